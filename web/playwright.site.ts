@@ -9,6 +9,14 @@ export default defineConfig({
   outputDir: "../target/site-tests",
   projects: [
     { name: "chromium" },
+    // The tests of `moot app`'s page again, with each member's client in their browser.
+    {
+      name: "app",
+      testDir: "tests",
+      testIgnore: "tests/site/**",
+      grepInvert: /@native/,
+      metadata: { clientInBrowser: true },
+    },
     {
       name: "firefox",
       testMatch: ["story.spec.ts", "files.spec.ts"],

@@ -3,17 +3,16 @@
 import { spawn } from "node:child_process";
 import { readFileSync, statSync } from "node:fs";
 import { Bot, MOOT } from "./processes.ts";
-import { expect, invite, type Member, test } from "./world.ts";
+import { expect, invite, type Member, NATIVE, test } from "./world.ts";
 
 const SECRET = "ebb and flow and ebb";
 
 async function saveBackup(member: Member, holds: string): Promise<string> {
   await member.page.getByLabel("Passphrase", { exact: true }).fill(SECRET);
   await member.page.getByLabel("Passphrase again").fill(SECRET);
-  await member.button("Save backup").click();
+  const file = await member.saveBackup();
   await expect(member.text(holds)).toBeVisible();
   await member.inspect("backup-saved");
-  const file = await member.page.locator("code.path").innerText();
   await member.button("Done").click();
   return file;
 }
@@ -44,7 +43,7 @@ test("a backup and a restore say what they hold, and a join or a create asks for
   await expect(laptop.button("Save a new backup")).toBeHidden();
 });
 
-test("the token alone neither gets the key nor changes its passphrase", async ({ world }) => {
+test("the token alone neither gets the key nor changes its passphrase", NATIVE, async ({ world }) => {
   const [ada] = await world.community("Ada");
   const answer = await ada.bot.call("backup", { passphrase: "chosen by a thief" });
   expect(JSON.stringify(answer)).not.toContain("ncryptsec");
@@ -65,7 +64,7 @@ test("the token alone neither gets the key nor changes its passphrase", async ({
   await expect.poll(() => ada.bot.account).toMatchObject({ protected: false });
 });
 
-test("in a terminal, moot app asks there for the passphrase of a protected home", async ({ world }) => {
+test("in a terminal, moot app asks there for the passphrase of a protected home", NATIVE, async ({ world }) => {
   const app = await world.app();
   const bot = await Bot.connect(app);
   await bot.call("start", { name: "Ada" });

@@ -3,7 +3,7 @@
 import { truncateSync } from "node:fs";
 import { join } from "node:path";
 import { App } from "./processes.ts";
-import { expect, type Member, promote, test, type World } from "./world.ts";
+import { expect, type Member, NATIVE, promote, test, type World } from "./world.ts";
 
 async function goOffline(world: World, member: Member) {
   await Promise.all(world.relays.map((relay) => relay.kill()));
@@ -60,28 +60,36 @@ test("an undo is not called done while what there is to undo cannot be known", a
 });
 
 for (const size of [0, 5000]) {
-  test(`a community whose database is cut to ${size} bytes is not left out without a word`, async ({ world }) => {
-    const [ada] = await world.community("Ada");
-    const { first } = await foundAnother(world, ada);
-    await ada.app.kill();
-    const file = join(ada.app.home, "communities", first, "state.db");
-    truncateSync(file, size);
-    truncateSync(`${file}-wal`, 0);
-    await ada.restart();
-    await expect(ada.box).toBeVisible();
-    await expect(ada.text(`${file} is damaged`)).toBeVisible();
-  });
+  test(
+    `a community whose database is cut to ${size} bytes is not left out without a word`,
+    NATIVE,
+    async ({ world }) => {
+      const [ada] = await world.community("Ada");
+      const { first } = await foundAnother(world, ada);
+      await ada.app.kill();
+      const file = join(ada.app.home, "communities", first, "state.db");
+      truncateSync(file, size);
+      truncateSync(`${file}-wal`, 0);
+      await ada.restart();
+      await expect(ada.box).toBeVisible();
+      await expect(ada.text(`${file} is damaged`)).toBeVisible();
+    },
+  );
 }
 
-test("a community that cannot be removed, since another program has it open, stays in the app", async ({ world }) => {
-  const [ada] = await world.community("Ada");
-  const other = new App(ada.app.home);
-  await other.start();
-  try {
-    await expect(ada.bot.call("forget", { target: ada.bot.community?.id ?? "" })).rejects.toThrow("another program");
-  } finally {
-    await other.kill();
-  }
-  await ada.bot.say("Still here");
-  await expect(ada.post("Still here")).toBeVisible();
-});
+test(
+  "a community that cannot be removed, since another program has it open, stays in the app",
+  NATIVE,
+  async ({ world }) => {
+    const [ada] = await world.community("Ada");
+    const other = new App(ada.app.home);
+    await other.start();
+    try {
+      await expect(ada.bot.call("forget", { target: ada.bot.community?.id ?? "" })).rejects.toThrow("another program");
+    } finally {
+      await other.kill();
+    }
+    await ada.bot.say("Still here");
+    await expect(ada.post("Still here")).toBeVisible();
+  },
+);

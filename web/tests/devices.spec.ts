@@ -3,7 +3,7 @@
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import type { Backup } from "../src/api/types.ts";
-import { expect, invite, type Member, test, type World } from "./world.ts";
+import { expect, invite, type Member, NATIVE, test, type World } from "./world.ts";
 
 const SECRET = "ebb and flow and ebb";
 const ready = ({ bot: { account } }: Member) => (account?.state === "ready" ? account : undefined);
@@ -11,9 +11,10 @@ const lastCode = ({ app }: Member) => [...app.terminal.matchAll(/new device: (\S
 
 async function link(world: World, member: Member): Promise<Member> {
   const other = await world.newcomer();
-  await member.bot.call("offerLink", {});
-  await expect.poll(() => lastCode(member)).toContain("@");
-  await member.bot.call("confirmLink", { digits: await other.bot.call("requestLink", { code: lastCode(member) }) });
+  const shown = await member.bot.call("offerLink", {});
+  const code = () => shown ?? lastCode(member);
+  await expect.poll(code).toContain("@");
+  await member.bot.call("confirmLink", { digits: await other.bot.call("requestLink", { code: code() }) });
   await other.bot.call("awaitLink", {});
   await expect(other.box).toBeVisible();
   return other;
@@ -37,7 +38,7 @@ async function restore(world: World, file: string): Promise<Member> {
   return device;
 }
 
-test("a code and its digits link a device, and the token alone does not", async ({ world }) => {
+test("a code and its digits link a device, and the token alone does not", NATIVE, async ({ world }) => {
   const [[ada], phone] = await Promise.all([world.community("Ada"), world.newcomer()]);
   await ada.say("Written on the laptop");
   expect(await ada.bot.call("offerLink", {})).toBeNull();
@@ -116,12 +117,12 @@ test("a backup made at any time restores every community, also after a change of
   const urls = world.relays.map(({ url }) => url);
   const ada = await world.newcomer();
   await ada.bot.call("start", { name: "Ada" });
-  const { file: keyOnly } = await ada.bot.call("backup", { passphrase: SECRET });
+  const keyOnly = await ada.backup(SECRET);
   const first = await ada.bot.call("create", { name: "Tidewater Commons", relays: urls.slice(0, 3) });
   await expect(ada.box).toBeVisible();
   await ada.say("Before the move");
   await expect(ada.post("Before the move")).toContainText("Saved on");
-  const { file: early } = await ada.bot.call("backup", { passphrase: SECRET });
+  const early = await ada.backup(SECRET);
   await ada.bot.call("setRelays", { relays: urls.slice(3, 6), anyway: false });
   await expect.poll(() => ada.bot.community?.relays, { timeout: 60_000 }).toEqual(urls.slice(3, 6));
   await expect.poll(async () => (await ada.bot.call("trust", {})).formerRelays, { timeout: 60_000 }).toEqual([]);
@@ -129,7 +130,7 @@ test("a backup made at any time restores every community, also after a change of
 
   const second = await restore(world, early);
   await passes(ada, second, async () => expect(ready(second)?.communities).toHaveLength(2));
-  await Promise.all([second.app, ada.app, ...world.relays.slice(0, 3)].map((process) => process.kill()));
+  await Promise.all([second.client, ada.client, ...world.relays.slice(0, 3)].map((process) => process.kill()));
 
   const third = await restore(world, keyOnly);
   await third.button("Later").click();
@@ -156,7 +157,7 @@ test("a community that the member has left and removed does not come back", asyn
   await bede.bot.call("forget", { target: left });
   const stays = await bede.bot.call("join", { link: await invite(kept.bot) });
   await expect(bede.box).toBeVisible();
-  const { file } = await bede.bot.call("backup", { passphrase: SECRET });
+  const file = await bede.backup(SECRET);
   await expect.poll(() => ready(bede)?.restorable).toEqual([stays]);
 
   const device = await restore(world, file);
@@ -164,7 +165,7 @@ test("a community that the member has left and removed does not come back", asyn
   for (const each of [bede, device]) expect(ready(each)?.communities).toEqual([stays]);
 });
 
-test("a community whose files are damaged is fetched again from the list", async ({ world }) => {
+test("a community whose files are damaged is fetched again from the list", NATIVE, async ({ world }) => {
   const [ada] = await world.community("Ada");
   await ada.say("Before the damage");
   await expect(ada.post("Before the damage")).toContainText("Saved on");

@@ -1,10 +1,10 @@
-// Images and files in the app that `moot app` serves. site/files.spec.ts has the static site.
+// Images and files in the app. site/files.spec.ts has what is peculiar to the static site.
 
 import { randomBytes } from "node:crypto";
 import { truncateSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { expectPixels, filesOf, forged, given, hand, PAGE, PLACE, photo, pick, saved, tray } from "./files.ts";
-import { expect, test } from "./world.ts";
+import { expect, NATIVE, test } from "./world.ts";
 
 test("files are picked, pasted and dropped, and others see and save them", async ({ world }) => {
   const [ada, bede] = await world.community("Ada", "Bede");
@@ -66,7 +66,7 @@ test("a message waits for its upload, which can be retried or taken back", async
   expect(String((await saved(bede.button("Download minutes.txt")))[1])).toBe("nothing was decided");
 });
 
-test("a forged, oversized or removed member's file does no harm", async ({ world }) => {
+test("a forged, oversized or removed member's file does no harm", NATIVE, async ({ world }) => {
   const [ada, xan] = await world.community("Ada", "Xan");
   const [community, channel] = [ada.bot.community?.id ?? "", ada.bot.channel("general")];
   const [adas, xans] = [filesOf(ada.app, community), filesOf(xan.app, community)];

@@ -4,12 +4,8 @@ import type { Person } from "../src/api/types.ts";
 import { expect, type Member, test } from "./world.ts";
 
 async function reportFlood(member: Member, floodedBy: Person[]) {
-  await member.page.routeWebSocket(/./, (page) => {
-    const app = page.connectToServer();
-    const flooded = `"floodedBy":${JSON.stringify(floodedBy)}`;
-    app.onMessage((frame) => page.send(String(frame).replace('"floodedBy":null', () => flooded)));
-  });
-  await member.page.reload();
+  const flooded = `"floodedBy":${JSON.stringify(floodedBy)}`;
+  await member.intercept({ toPage: (text, pass) => pass(text.replace('"floodedBy":null', () => flooded)) });
 }
 
 test("a flood is explained to all, and staff are told what to do", async ({ world }) => {

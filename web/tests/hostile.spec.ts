@@ -2,7 +2,7 @@ import { once } from "node:events";
 import { get } from "node:http";
 import { WebSocket } from "ws";
 import { Bot } from "./processes.ts";
-import { expect, test } from "./world.ts";
+import { expect, NATIVE, test } from "./world.ts";
 
 const MARKUP = [
   `<script>window.owned = true</script>`,
@@ -53,7 +53,7 @@ test("hostile markup stays text", async ({ world }) => {
   expect(await admission.textContent()).not.toContain("\u202e");
 });
 
-test("only the app's own page, with the token, gets in", async ({ world, browser }) => {
+test("only the app's own page, with the token, gets in", NATIVE, async ({ world, browser }) => {
   const app = await world.app();
   const { host, origin } = new URL(app.api.replace(/^ws/, "http"));
   const fetchPage = async (headers: Record<string, string>) => (await once(get(origin, { headers }), "response"))[0];

@@ -76,10 +76,7 @@ test("a post that fails to draw leaves the rest of the channel working", async (
   // No text is known to fail, so one post is damaged on its way to the page.
   const damage = (_: string, value: { text?: string } | null) =>
     value?.text === "Damaged" ? { ...value, reactions: null } : value;
-  await ada.page.routeWebSocket(/\/api$/, (page) => {
-    page.connectToServer().onMessage((frame) => page.send(JSON.stringify(JSON.parse(String(frame), damage))));
-  });
-  await ada.page.reload();
+  await ada.intercept({ toPage: (text, pass) => pass(JSON.stringify(JSON.parse(text, damage))) });
   for (const text of ["Before", "Damaged"]) await ada.bot.say(text);
   await expect(ada.post("This message cannot be shown.")).toContainText("Ada");
   await ada.say("After");

@@ -102,7 +102,7 @@ test("a badge gives no rights, and a role is replaced or deleted only after a wo
   expect((await ada.bot.call("member", { member: bede.key })).rank).toBe(0);
 
   await promote(ada, bede);
-  await ada.app.kill();
+  await ada.client.kill();
   await bede.bot.call("leave", {});
   await expect(bede.text("the app of someone senior to you")).toBeVisible();
 });

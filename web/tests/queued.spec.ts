@@ -29,7 +29,7 @@ test("a queued action that a later decision has overtaken is set aside", async (
   await Promise.all(world.relays.map((relay) => relay.kill()));
   await expect(bede.text("You’re offline.")).toBeVisible();
   expect((await bede.bot.call("configure", { change: { name: "Low Tide" } })).saved).toBe(false);
-  await bede.app.kill();
+  await bede.client.kill();
   await Promise.all(world.relays.map((relay) => relay.start()));
   await expect(async () => {
     expect((await ada.bot.call("configure", { change: { name: "High Tide" } })).saved).toBe(true);
@@ -68,7 +68,7 @@ test("a message that went out before its author was banned is not called unsent"
   for (const front of fronts) front.holds = ([type]) => type === "OK";
   await bede.say("Last words");
   await expect(ada.post("Last words")).toBeVisible();
-  await bede.app.kill();
+  await bede.client.kill();
   for (const front of fronts) front.release();
   await ada.bot.call("ban", { members: [bede.key], purge: false, reason: "" });
   // The page must be open before the client hears of the ban.
@@ -85,7 +85,7 @@ test("a message that was given up is kept, over restarts, until it is dismissed"
   await Promise.all(world.relays.map((relay) => relay.kill()));
   await bede.say("Written in the dark");
   await expect(bede.post("Written in the dark")).toContainText("Queued");
-  await bede.app.kill();
+  await bede.client.kill();
   await Promise.all(world.relays.map((relay) => relay.start()));
   await expect(async () => {
     expect((await ada.bot.call("configure", { change: { name: "High Tide" } })).saved).toBe(true);
@@ -96,7 +96,7 @@ test("a message that was given up is kept, over restarts, until it is dismissed"
   for (let run = 0; run < 2; run++) {
     await bede.restart();
     await expect(notice).toBeVisible();
-    if (run === 0) await bede.app.kill();
+    if (run === 0) await bede.client.kill();
   }
   await bede.inspect("given-up");
   await bede.button("See which").click();
@@ -106,7 +106,7 @@ test("a message that was given up is kept, over restarts, until it is dismissed"
   await bede.inspect("given-up-list");
   await dialog.getByRole("button", { name: "Dismiss" }).click();
   await expect(notice).toBeHidden();
-  await bede.app.kill();
+  await bede.client.kill();
   await bede.restart();
   await expect(bede.text(/banned/).first()).toBeVisible();
   await expect(notice).toBeHidden();

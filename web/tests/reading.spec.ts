@@ -125,7 +125,7 @@ test("a newcomer is told who they are waiting for, and why some history is missi
   await expect(ada.post("Before your time")).toContainText("Saved on 8 of 8");
   const { link } = await ada.bot.call("createInvite", { needsApproval: false, withholdsHistory: true });
   await ada.bot.call("rotate", {});
-  await ada.app.kill();
+  await ada.client.kill();
 
   const bede = await world.newcomer();
   await bede.bot.call("start", { name: "Bede" });

@@ -15,7 +15,7 @@ const showsWhole = (reader: Member, rows: number, last: number) =>
     .toBe(true);
 
 /** Holds back those of a page's readings of posts that `holds` picks. */
-async function slowReadings({ page }: Member) {
+async function slowReadings(member: Member) {
   const held: (() => void)[] = [];
   const slow = {
     holds: (_: { anchor: unknown; fetch: boolean }) => false,
@@ -25,15 +25,13 @@ async function slowReadings({ page }: Member) {
       for (const pass of held.splice(0)) pass();
     },
   };
-  await page.routeWebSocket(/api$/, (socket) => {
-    const app = socket.connectToServer();
-    socket.onMessage((message) => {
-      const call = JSON.parse(String(message));
-      if (call.method === "posts" && slow.holds(call)) held.push(() => app.send(message));
-      else app.send(message);
-    });
+  await member.intercept({
+    toClient(text, pass) {
+      const call = JSON.parse(text);
+      if (call.method === "posts" && slow.holds(call)) held.push(() => pass(text));
+      else pass(text);
+    },
   });
-  await page.reload();
   return slow;
 }
 

@@ -4,7 +4,7 @@
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { createServer } from "node:http";
-import { expect, openApp, test, type World } from "./world.ts";
+import { expect, NATIVE, openApp, test, type World } from "./world.ts";
 
 const NOBODY = 65534;
 
@@ -85,7 +85,7 @@ async function squat(world: World, { worker, cached }: { worker?: string; cached
 }
 
 for (const [behaviour, worker] of Object.entries(WORKERS)) {
-  test(`a service worker that ${behaviour} is found and removed`, async ({ world }) => {
+  test(`a service worker that ${behaviour} is found and removed`, NATIVE, async ({ world }) => {
     const { ada, expectNothingStolen } = await squat(world, { worker });
     await ada.page.goto(ada.app.link, { waitUntil: "commit" });
     await expect(ada.button("Remove it and continue")).toBeVisible();
@@ -97,14 +97,14 @@ for (const [behaviour, worker] of Object.entries(WORKERS)) {
   });
 }
 
-test("a cached page and an open tab get nothing, and the app keeps its storage", async ({ world }) => {
+test("a cached page and an open tab get nothing, and the app keeps its storage", NATIVE, async ({ world }) => {
   const { ada, expectNothingStolen } = await squat(world, { cached: true });
   await openApp(ada.page, ada.app);
   await expectNothingStolen();
   expect(await ada.page.evaluate(() => localStorage.getItem("kept"))).toBe("yes");
 });
 
-test("the link is safe to open in the squatter's own tab, even on going back", async ({ world }) => {
+test("the link is safe to open in the squatter's own tab, even on going back", NATIVE, async ({ world }) => {
   const { ada, tab } = await squat(world, { cached: true });
   await openApp(tab, ada.app);
   await expect(tab.getByLabel("Your name")).toBeVisible();
@@ -112,13 +112,13 @@ test("the link is safe to open in the squatter's own tab, even on going back", a
   await expect(tab.getByLabel("Your name")).toBeVisible();
 });
 
-test("the port is held in IPv6 too, where a browser looks first", async ({ world }) => {
+test("the port is held in IPv6 too, where a browser looks first", NATIVE, async ({ world }) => {
   const { port } = new URL((await world.app()).link);
   const squatter = createServer().listen(Number(port), "::1").unref();
   await expect(once(squatter, "listening")).rejects.toThrow(/EADDRINUSE|EADDRNOTAVAIL|EAFNOSUPPORT/);
 });
 
-test("another user's program cannot fetch the proof, nor any site clear the storage", async ({ world }) => {
+test("another user's program cannot fetch the proof, nor any site clear the storage", NATIVE, async ({ world }) => {
   const server = (await world.app()).api.replace(/^ws/, "http").replace(/\/api$/, "");
   const wipe = await fetch(`${server}/launch/clear/storage`, { method: "POST", headers: { origin: server } });
   expect([wipe.status, wipe.headers.get("clear-site-data")]).toEqual([403, null]);

@@ -45,7 +45,7 @@ test("a mention that waits on the relays is flagged, though its channel was open
   world,
 }) => {
   const [ada, bede] = await withLog(world);
-  await bede.app.kill();
+  await bede.client.kill();
   await ada.channel("log").click();
   await expect(ada.box).toHaveAccessibleName("Message #log");
   await ada.say("Are you there, @Bede?");

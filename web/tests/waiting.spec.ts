@@ -29,7 +29,7 @@ test("slow and withholding relays are shown for what they are", async ({ world }
   });
 
   await test.step("relays that connect but do not answer leave a returning member catching up", async () => {
-    await bede.app.kill();
+    await bede.client.kill();
     hold(() => true);
     await bede.restart();
     await expect(bede.text("Catching up.")).toBeVisible();
@@ -97,7 +97,7 @@ test("when a role ends, messages wait for someone who can change the key", async
   await expect.poll(async () => (await bede.bot.call("member", { member: cole.key })).role).toBe("Moderator");
 
   await test.step("the only one who can is away", async () => {
-    await ada.app.kill();
+    await ada.client.kill();
     await bede.bot.call("demote", { member: cole.key });
     await expect(cole.text("Waiting for a new key.")).toBeVisible();
     await cole.say("No hard feelings");

@@ -3,7 +3,8 @@
 import { execFile } from "node:child_process";
 import { promisify } from "node:util";
 import type { Browser, BrowserContext, BrowserContextOptions } from "@playwright/test";
-import { type PreviewServer, preview } from "vite";
+import type { PreviewServer } from "vite";
+import { serveSite } from "../backends.ts";
 import { type App, Bot, MOOT } from "../processes.ts";
 import { test as base, expect, Screen, type World } from "../world.ts";
 
@@ -75,7 +76,7 @@ export class Site {
 
   /** The same world, with a site that is served from another folder. */
   async at(folder: string): Promise<Site> {
-    return new Site(await serve(folder), this.world, this.browser);
+    return new Site(await serveSite(folder), this.world, this.browser);
   }
 
   /** Gives the owner, and an invite that opens in this site. */
@@ -108,15 +109,9 @@ export class Site {
   }
 }
 
-/** Below the root, as on a host that gives each project a folder. */
-function serve(outDir: string) {
-  const options = { base: "/chat/", appType: "mpa", build: { outDir } } as const;
-  return preview({ ...options, configFile: false, preview: { host: "127.0.0.1", port: 0 } });
-}
-
 export const test = base.extend<{ site: Site }>({
   site: async ({ world, browser }, use) => {
-    const host = await serve("site");
+    const host = await serveSite();
     await use(new Site(host, world, browser));
     await host.close();
   },
