@@ -18,7 +18,7 @@ The app could have hidden replies itself. But its window holds 60 posts, so a bu
 ## Unread marks
 
 A device that does not follow a channel learns only that its address has something new, so a reply lights the channel's mark too. Looking at the channel clears that, and leaves the thread's own count.
-A mention in a thread stays until the thread is opened. Threads' marks are not in the record that devices share, since that has a fixed size and threads have no bound.
+A mention in a thread stays until the thread is opened. Threads' marks were at first left out of the record that devices share, since that has a fixed size and threads have no bound. Each device now has 24 places in it, for those that it showed last.
 A thread stayed unread if the member left it by a button, since buttons stop their events from bubbling. The listener now captures.
 
 With 20,000 posts in a channel and three relays, a new device read a thread of 21 in 168 ms and the pins in 129 ms, where the whole channel took 4.5 s (one run, of a release build).

@@ -113,6 +113,23 @@ test("what is read on one device is read on the other, but not a mention that ne
   await passes(phone, bede, () => expect(bede.channel("asks")).toHaveAttribute("data-unread", "false", SOON));
 });
 
+test("a thread that is read on one device is read on the other, with its mention", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  const phone = await link(world, bede);
+  await phone.client.kill();
+  const thread = await ada.bot.say("Who is rowing?");
+  await ada.bot.call("send", { channel: ada.bot.channel("general"), thread, text: "You?", mentions: [bede.key] });
+  const line = ({ page }: Member) => page.getByRole("link", { name: /1 reply/ });
+  await expect(line(bede)).toContainText("1 new");
+  await line(bede).click();
+  await expect(bede.post("You?")).toBeVisible();
+  await phone.restart();
+  await passes(bede, phone, async () => {
+    await expect(line(phone)).not.toContainText("new", SOON);
+    await expect(phone.button("1 unseen mention")).toBeHidden(SOON);
+  });
+});
+
 test("a backup made at any time restores every community, also after a change of all the relays", async ({ world }) => {
   const urls = world.relays.map(({ url }) => url);
   const ada = await world.newcomer();

@@ -67,6 +67,8 @@ pub const STAFF_LISTED: usize = 3;
 
 /// The separate stretches of one channel that other devices are told have been shown.
 pub const STRETCHES_SHOWN: usize = 4;
+/// The threads of one community that other devices are told have been shown. They share a record with the channels.
+pub const THREADS_SHOWN: usize = 24;
 
 /// One setting with its key, and their number. They share a record with the communities, which they must not crowd out.
 pub const MAX_SETTING_BYTES: usize = 64;

@@ -146,8 +146,22 @@ pub enum Page {
     After(Cursor),
 }
 
-/// For each channel, the first and last Unix milliseconds of each stretch that the member has been shown.
-pub type Shown = BTreeMap<ChannelId, Vec<[u64; 2]>>;
+/// What the member has been shown.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Shown {
+    /// For each channel without its threads, the first and last Unix milliseconds of each stretch.
+    pub channels: BTreeMap<ChannelId, Vec<[u64; 2]>>,
+    pub threads: Vec<ThreadShown>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ThreadShown {
+    pub channel: ChannelId,
+    pub root: MessageId,
+    /// Unix milliseconds.
+    pub from: u64,
+    pub until: u64,
+}
 
 /// What the member has not read in a channel, among the posts that this home has stored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]

@@ -14,6 +14,7 @@ use anyhow::{Result, ensure};
 use folkmoot_protocol::ids::{ChannelId, CommunityId};
 use folkmoot_runtime::Home;
 use folkmoot_runtime::devices::{Record, Shelf, ShelfError};
+use folkmoot_session::timeline::ThreadShown;
 use tokio::sync::Notify;
 
 pub use self::linking::{Grant, Linking};
@@ -106,6 +107,12 @@ impl Devices {
         shown: RangeInclusive<u64>,
     ) {
         if lock(&self.notes).note_shown(community, channel, shown.into_inner().into(), now_ms()) {
+            lock(&self.wishes).read.insert(community);
+        }
+    }
+
+    pub fn note_thread_shown(&self, community: CommunityId, shown: ThreadShown) {
+        if lock(&self.notes).note_thread_shown(community, shown, now_ms()) {
             lock(&self.wishes).read.insert(community);
         }
     }

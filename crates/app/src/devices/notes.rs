@@ -5,16 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use folkmoot_protocol::ids::{ChannelId, CommunityId};
 use folkmoot_protocol::invite::Address;
 use folkmoot_runtime::devices::Record;
-use folkmoot_session::timeline::Shown;
+use folkmoot_session::timeline::{Shown, ThreadShown};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::limits::{DEVICE_FORGOTTEN_DAYS, STAFF_LISTED, STRETCHES_SHOWN};
+use crate::limits::{DEVICE_FORGOTTEN_DAYS, STAFF_LISTED, STRETCHES_SHOWN, THREADS_SHOWN};
 
 const NAME: &str = "name";
 const SETTING: &str = "setting/";
 const COMMUNITY: &str = "community/";
 const DEVICE: &str = "device/";
+const THREAD: &str = "thread/";
 const DAY_MS: u64 = 86_400_000;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -24,7 +25,7 @@ pub struct Notes {
     pub name: String,
     /// The name, the settings, the communities and the devices.
     pub account: Record,
-    /// For each community, the stretches of each channel that each device has shown.
+    /// For each community, the stretches of each channel and the latest threads that each device has shown.
     pub marks: BTreeMap<CommunityId, Record>,
     /// The communities that this device has had. One that is gone from it was removed, and is not brought back unasked.
     held: BTreeSet<CommunityId>,
@@ -123,19 +124,38 @@ impl Notes {
         marks.set(key, json!(joined(all)), now_ms)
     }
 
+    /// Takes the place of the thread that was shown longest ago, since a record never loses a key. Returns whether it is news.
+    pub fn note_thread_shown(
+        &mut self,
+        community: CommunityId,
+        mut shown: ThreadShown,
+        now_ms: u64,
+    ) -> bool {
+        let marks = self.marks.entry(community).or_default();
+        let keys = (0..THREADS_SHOWN).map(|place| format!("{THREAD}{}/{place}", self.device));
+        let same =
+            |key: &str| marks.get::<ThreadShown>(key).filter(|earlier| earlier.root == shown.root);
+        let key = keys
+            .min_by_key(|key| (same(key).is_none(), marks.date_of(key)))
+            .expect("there are places");
+        if let Some(earlier) = same(&key) {
+            (shown.from, shown.until) =
+                (shown.from.min(earlier.from), shown.until.max(earlier.until));
+        }
+        marks.set(key, json!(shown), now_ms)
+    }
+
     pub fn shown_elsewhere(&self, community: CommunityId) -> Shown {
-        let mut shown = Shown::new();
-        let marks = self
-            .marks
-            .get(&community)
-            .into_iter()
-            .flat_map(|marks| marks.under::<Vec<[u64; 2]>>(""));
-        for (key, stretches) in marks {
+        let mut shown = Shown::default();
+        let Some(marks) = self.marks.get(&community) else { return shown };
+        for (key, stretches) in marks.under::<Vec<[u64; 2]>>("") {
             let Some((device, channel)) = key.split_once('/') else { continue };
             if let Some(channel) = channel.parse().ok().filter(|_| device != self.device) {
-                shown.entry(channel).or_default().extend(stretches);
+                shown.channels.entry(channel).or_default().extend(stretches);
             }
         }
+        let threads = marks.under(THREAD).filter(|(key, _)| !key.starts_with(&self.device));
+        shown.threads = threads.map(|(_, thread)| thread).collect();
         shown
     }
 }
@@ -167,6 +187,8 @@ fn joined(mut stretches: Vec<[u64; 2]>) -> Vec<[u64; 2]> {
 
 #[cfg(test)]
 mod tests {
+    use folkmoot_protocol::ids::MessageId;
+
     use super::*;
 
     #[test]
@@ -178,8 +200,26 @@ mod tests {
         }
         assert!(!laptop.note_shown(community, channel, [12, 14], 2));
         phone.marks = laptop.marks.clone();
-        assert_eq!(phone.shown_elsewhere(community)[&channel], [[10, 30], [50, 60]]);
-        assert!(laptop.shown_elsewhere(community).is_empty());
+        assert_eq!(phone.shown_elsewhere(community).channels[&channel], [[10, 30], [50, 60]]);
+        assert_eq!(laptop.shown_elsewhere(community), Shown::default());
+    }
+
+    #[test]
+    fn the_threads_that_were_shown_last_are_passed_on() {
+        let (community, channel) = (CommunityId([1; 32]), ChannelId(Default::default()));
+        let thread =
+            |n: u8, until| ThreadShown { channel, root: MessageId([n; _]), from: 0, until };
+        let (mut laptop, mut phone) = (Notes::new("Ada".into()), Notes::new("Ada".into()));
+        for n in 1..100 {
+            laptop.note_thread_shown(community, thread(n, 5), n.into());
+            laptop.note_thread_shown(community, thread(0, n.into()), n.into());
+        }
+        assert!(!laptop.note_thread_shown(community, thread(0, 50), 100));
+        phone.marks = laptop.marks.clone();
+        let shown = phone.shown_elsewhere(community).threads;
+        assert_eq!(shown.len(), THREADS_SHOWN);
+        assert!(shown.contains(&thread(0, 99)) && shown.contains(&thread(99, 5)));
+        assert_eq!(laptop.shown_elsewhere(community), Shown::default());
     }
 
     #[test]

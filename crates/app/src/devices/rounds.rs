@@ -179,15 +179,15 @@ impl Devices {
             let lacking = listed.filter(|address| !notes.has_held(address.community));
             (notes.new_name(), Vec::from_iter(lacking))
         };
-        let adopted = account.adopt(name.clone(), lacking).await;
+        let mut outcome = account.adopt(name.clone(), lacking).await;
         if let Some(name) = name.filter(|name| *name == self.home.name()) {
             lock(&self.notes).name = name;
         }
         for seat in account.seats() {
             let shown = lock(&self.notes).shown_elsewhere(seat.community.id());
-            seat.set_shown_elsewhere(shown).await;
+            outcome = outcome.and(seat.set_shown_elsewhere(shown).await);
         }
-        adopted
+        outcome
     }
 
     /// Opens every community in the list on `relays`, of which one must answer. It writes nothing to them.
