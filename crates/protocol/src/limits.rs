@@ -12,7 +12,7 @@ pub const MAX_CONTROL_EVENT_BYTES: usize = 45_000;
 /// Parents of one control event. Bounds the work of placing it; a merge event joins more.
 pub const MAX_PARENTS: usize = 32;
 
-/// Accounts in one admission, kick, ban or unban: as many as fit with their names.
+/// Accounts in one admission, kick, ban or unban: as many as fit with names of ordinary length.
 pub const MAX_BATCH: usize = 400;
 
 /// Fields in one edition.
@@ -21,8 +21,11 @@ pub const MAX_EDITS: usize = 400;
 /// The text of one message. Far more than people type, and small enough to fan out to thousands.
 pub const MAX_MESSAGE_BYTES: usize = 32_000;
 
-/// A member's name. A full batch of admissions must fit one control event with its names.
-pub const MAX_NAME_BYTES: usize = 48;
+/// A member's name: 32 letters of nearly any script.
+pub const MAX_NAME_BYTES: usize = 96;
+
+/// The names of one admission together, for which a control event has room beside a full batch.
+pub const MAX_ADMITTED_NAMES_BYTES: usize = 48 * MAX_BATCH;
 
 /// A reaction. The longest emoji sequences take 35 bytes.
 pub const MAX_REACTION_BYTES: usize = 48;

@@ -68,6 +68,23 @@ fn one_invite_cannot_swell_the_log_without_limit() {
     assert_eq!(moot.fold(OWNER).member_count(Scope::Community), 105);
 }
 
+#[test]
+fn a_crowd_with_the_longest_names_is_admitted_at_once() {
+    let mut moot = Moot::on(1, true);
+    let terms = InviteTerms { max_uses: None, needs_approval: true, ..InviteTerms::default() };
+    let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else { panic!() };
+    let (invite_key, community) = (invite.key(), invite.address.community);
+    let crowd = Vec::from_iter((0..400).map(|_| SecretKey::random(&mut moot.rng)));
+    for key in &crowd {
+        let endorse = |by| Box::new(Endorsement::new(by, community, key.public()));
+        let (invite, identity) = (endorse(&invite_key), endorse(key));
+        moot.ask_as(key, Ask::Join { invite, identity, name: "潮".repeat(32) });
+    }
+    moot.wait(5);
+    moot.order(OWNER, StaffCommand::Approve(crowd.iter().map(SecretKey::public).collect()));
+    assert_eq!(moot.fold(OWNER).invite_uses(invite.id()), 400);
+}
+
 /// Such a newcomer can be given no key that is in use, so each admission takes a rotation.
 #[test]
 fn newcomers_without_history_share_rotations() {
