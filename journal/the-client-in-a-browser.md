@@ -50,7 +50,7 @@ Two failures there looked like ours and were the driver's: `fill` left React's f
 
 ## What is left
 
-- The client has one thread. Banning 3,000 stopped it for 3.2 s. scrypt takes 0.6 to 0.9 s, against 0.2 natively, and the module keeps its 64 MB. A throwaway worker would cure the second.
+- The client has one thread. Banning 3,000 stopped it for 3.2 s. scrypt takes 0.6 to 0.9 s, against 0.2 natively, and a module never gives its 64 MB back, so it now runs in a throwaway worker.
 - Chromium buffered an unfinished WebSocket message of 500 MB, unseen by any script. A streamed `fetch` could bound that for our own relay, but a hostile one would not offer it.
 - The relay check does not warn of a relay without CORS headers. Chat worked on those.
 - WebKitGTK 2.50 refused the private file system, and chatted with files faked in memory. We refuse to run instead, since the key would go with the tab.

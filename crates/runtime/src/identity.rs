@@ -1,11 +1,13 @@
 //! A member's Nostr key, and the standard ways to write it down (NIP-19 and NIP-49).
 
+use std::fmt;
+
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use nostr::nips::nip19::{FromBech32, ToBech32};
 use nostr::nips::nip49::{EncryptedSecretKey, KeySecurity};
 
 use crate::limits::PASSPHRASE_COST;
-use crate::{Error, Result};
+use crate::{Error, Result, host};
 
 /// The one secret from which every community's member key derives.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -57,6 +59,61 @@ impl Identity {
 
     fn nostr_key(&self) -> nostr::SecretKey {
         nostr::SecretKey::from_slice(&self.0.secret().0).expect("both are secp256k1 keys")
+    }
+}
+
+/// An identity, and the text that it is stored as. Nothing else waits while a passphrase is worked on.
+#[derive(Clone)]
+pub struct StoredKey {
+    pub(crate) identity: Identity,
+    pub(crate) text: String,
+}
+
+impl StoredKey {
+    pub async fn new(identity: Identity, passphrase: Option<String>) -> Result<Self> {
+        let text = match passphrase {
+            Some(passphrase) => {
+                host::convert_key(identity.nsec(), passphrase).await?.ok_or(Error::BadKey)?
+            }
+            None => identity.nsec(),
+        };
+        Ok(Self { identity, text })
+    }
+
+    /// Takes what [`Identity::import`] does.
+    pub async fn open(text: String, passphrase: Option<String>) -> Result<Self> {
+        let identity = match (Identity::import(&text, None), passphrase) {
+            (Err(Error::Locked), Some(passphrase)) => {
+                let nsec = host::convert_key(text.clone(), passphrase).await?;
+                Identity::import(&nsec.ok_or(Error::WrongPassphrase)?, None)?
+            }
+            (identity, _) => identity?,
+        };
+        Ok(Self { identity, text })
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    pub fn into_text(self) -> String {
+        self.text
+    }
+
+    /// The slow step: an `nsec` to an `ncryptsec`, or back. Nothing if the passphrase is wrong.
+    pub fn convert(text: &str, passphrase: &str) -> Option<String> {
+        let identity = Identity::import(text, Some(passphrase)).ok()?;
+        Some(if Identity::is_encrypted(text) {
+            identity.nsec()
+        } else {
+            identity.ncryptsec(passphrase)
+        })
+    }
+}
+
+impl fmt::Debug for StoredKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.identity.fmt(f)
     }
 }
 

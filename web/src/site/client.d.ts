@@ -2,6 +2,7 @@
 declare module "folkmoot-browser" {
   export default function init(): Promise<unknown>;
   export function open(): Promise<App>;
+  export function convertKey(text: string, passphrase: string): string | undefined;
 
   export interface App {
     accept(line: BroadcastChannel): Caller;

@@ -1,6 +1,7 @@
 // The whole client. It is a dedicated worker because no other kind may use files synchronously, as SQLite must.
 
-import init, { type App, open } from "folkmoot-browser";
+import init, { type App, convertKey, open } from "folkmoot-browser";
+import { ownScript } from "../api/scripts";
 import {
   type Breakdown,
   DOOR,
@@ -13,6 +14,8 @@ import {
 } from "./messages";
 
 const HOME_LOCK = "home";
+/** The name under which this script works on one passphrase, and does nothing else. */
+const ASIDE = "passphrase";
 
 /** What a failure at this point would be put down to. */
 let cause: Breakdown["cause"] = "download";
@@ -75,9 +78,27 @@ async function run() {
   serveTabs(app, { worker: id, version: location.href });
 }
 
+function convertKeyAside(text: string, passphrase: string): Promise<string | undefined> {
+  const worker = new Worker(ownScript(location.href), { type: "module", name: ASIDE });
+  const { promise, resolve, reject } = Promise.withResolvers<string | undefined>();
+  worker.onmessage = ({ data }: MessageEvent<Breakdown | string | undefined>) =>
+    typeof data === "object" ? reject(data) : resolve(data);
+  worker.onerror = (event) => {
+    event.preventDefault();
+    reject(event);
+  };
+  worker.postMessage([text, passphrase]);
+  return promise.finally(() => worker.terminate());
+}
+
+async function runAside({ data }: MessageEvent<[text: string, passphrase: string]>) {
+  await init();
+  postMessage(convertKey(...data));
+}
+
 // What the module imports.
 const offerFile = (text: string) => URL.createObjectURL(new Blob([text], { type: "application/json" }));
-Object.assign(self, { folkmoot: { offerFile, crashed: breakDown } });
+Object.assign(self, { folkmoot: { offerFile, convertKeyAside, crashed: breakDown } });
 
 // Running out of memory or stack is a trap, which no panic reports.
 addEventListener("error", (event) => {
@@ -85,4 +106,5 @@ addEventListener("error", (event) => {
   breakDown(event.error);
 });
 addEventListener("unhandledrejection", ({ reason }) => breakDown(reason));
-run().catch(breakDown);
+if (self.name === ASIDE) addEventListener("message", runAside);
+else run().catch(breakDown);

@@ -38,6 +38,20 @@ test("the app can be installed, and opens with its messages though its host and 
   await expect(bede.text("You’re offline.")).toBeVisible();
 });
 
+test("a passphrase is worked on aside, with no host in reach", async ({ site }) => {
+  const [, link] = await site.community();
+  const bede = await site.visitor(link);
+  await bede.join("Bede");
+  await isKept(bede);
+  await site.host.close();
+  await bede.page.reload();
+  await bede.button("Save a backup").click();
+  for (const label of ["Passphrase", "Passphrase again"])
+    await bede.page.getByLabel(label, { exact: true }).fill("ebb and flow");
+  const aside = bede.page.waitForEvent("worker").then((worker) => worker.waitForEvent("close"));
+  await Promise.all([aside, bede.page.waitForEvent("download"), bede.button("Save backup").click()]);
+});
+
 test("a member keeps their version until they accept another", async ({ world, site }) => {
   const folder = join(world.folder, "site");
   cpSync("site", folder, { recursive: true });
