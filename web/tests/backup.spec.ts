@@ -19,7 +19,7 @@ async function saveBackup(member: Member, holds: string): Promise<string> {
 
 test("a backup and a restore say what they hold, and a join or a create asks for a new one", async ({ world }) => {
   const [[ada], bede, laptop] = await Promise.all([world.community("Ada"), world.newcomer(), world.newcomer()]);
-  await expect(ada.button("Save a new backup")).toBeVisible();
+  await expect(ada.button(world.site ? "Save a backup" : "Save a new backup")).toBeVisible();
 
   await bede.bot.call("start", { name: "Bede" });
   await bede.inspect("backup-first");

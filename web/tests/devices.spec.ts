@@ -182,6 +182,25 @@ test("a community that the member has left and removed does not come back", asyn
   for (const each of [bede, device]) expect(ready(each)?.communities).toEqual([stays]);
 });
 
+test("a relay's old list does not bring back a community that the member has left", async ({ world }) => {
+  const [, bede] = await world.community("Ada", "Bede");
+  const [left, [fresh, stale]] = [bede.bot.community?.id ?? "", world.relays];
+  await bede.backup(SECRET);
+  await expect(() => bede.bot.call("restore", { from: stale?.url ?? "" })).toPass();
+  await stale?.kill();
+  await bede.bot.call("leave", {});
+  await expect(bede.text("You left this community.")).toBeVisible();
+  await bede.bot.call("forget", { target: left });
+  const stays = await bede.bot.call("create", { name: "Allotments", relays: [fresh?.url ?? ""] });
+  await bede.backup(SECRET);
+  await expect(async () =>
+    expect(await bede.bot.call("restore", { from: fresh?.url ?? "" })).toEqual([stays]),
+  ).toPass();
+  await stale?.start();
+  expect(await bede.bot.call("restore", { from: stale?.url ?? "" })).not.toContain(left);
+  expect(ready(bede)?.communities).toEqual([stays]);
+});
+
 test("a community whose files are damaged is fetched again from the list", NATIVE, async ({ world }) => {
   const [ada] = await world.community("Ada");
   await ada.say("Before the damage");

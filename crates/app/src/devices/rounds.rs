@@ -8,6 +8,7 @@ use anyhow::{Result, anyhow, ensure};
 use folkmoot_client::Membership;
 use folkmoot_protocol::ids::{CommunityId, EventId};
 use folkmoot_runtime::Snapshot;
+use folkmoot_runtime::devices::Record;
 use folkmoot_runtime::host::{Instant, timeout};
 use folkmoot_session::api::to_ms;
 use folkmoot_session::names;
@@ -200,18 +201,19 @@ impl Devices {
         }
         let mut outcome = Err(anyhow!("no relay was named"));
         while let Some(shelf) = reads.next().await {
-            outcome = match shelf.map(|shelf| shelf.get(ACCOUNT)) {
-                Ok(Some(list)) => Ok(Vec::from_iter(notes::addresses(&list))),
-                Ok(None) => Ok(Vec::new()),
+            outcome = match shelf {
+                Ok(shelf) => Ok(outcome.unwrap_or(false) || shelf.get::<Record>(ACCOUNT).is_some()),
                 Err(error) => outcome.map_err(|_| error),
             };
-            if outcome.as_ref().is_ok_and(|listed| !listed.is_empty()) {
+            if matches!(outcome, Ok(true)) && 2 * reads.len() < relays.len() {
                 break;
             }
         }
-        let listed = outcome?;
+        // Any one relay's list may be old. The notes have the newest entries of all.
+        let (has_list, listed) =
+            (outcome?, Vec::from_iter(notes::addresses(&lock(&self.notes).account)));
         ensure!(
-            !listed.is_empty(),
+            has_list && !listed.is_empty(),
             "no community of this key is listed there. Try another relay, or paste an invite"
         );
         let ids = listed.iter().map(|address| address.community).collect();
