@@ -11,8 +11,10 @@ const PUT_OFF_MS = DAY * 1000;
 
 /** A browser may clear a site's storage without asking, and nobody can reset a key. */
 export function BackupReminder() {
+  const keySaved = usePreferences((preferences) => preferences.keySaved);
   const isAtRisk = useStore(
-    ({ account }) => account?.state === "ready" && account.backedUp.length + account.otherDevices === 0,
+    ({ account }) =>
+      account?.state === "ready" && account.npub !== keySaved && account.backedUp.length + account.otherDevices === 0,
   );
   const putOffAt = usePreferences((preferences) => preferences.backupPutOffAt) ?? 0;
   if (!isAtRisk || Date.now() - putOffAt < PUT_OFF_MS) return null;

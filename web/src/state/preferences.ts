@@ -11,6 +11,8 @@ interface Preferences {
   notify: boolean;
   /** The identity whose backup has been saved or put off. */
   backupSeen?: string;
+  /** The identity whose key has been saved from here, though perhaps with no community. */
+  keySaved?: string;
   /** When the site's reminder to save a backup was last put off, in Unix milliseconds. */
   backupPutOffAt?: number;
   /** The member’s own void actions that they have been told of. */

@@ -4,6 +4,7 @@ import type { Backup, BackupSaved } from "../api/types";
 import { BackupDownload } from "../site/BackupDownload";
 import { isSite } from "../site/mode";
 import { closeDialog } from "../state/overlays";
+import { prefer } from "../state/preferences";
 import { useStore } from "../state/store";
 import { Button, CopyButton } from "../ui/Button";
 import { Form, Switch, TextField, useDraft } from "../ui/Form";
@@ -76,6 +77,8 @@ export function BackupForm({ beside, onDone }: { beside?: ReactNode; onDone(): v
   const save = async () => {
     const saved = await call("backup", checked());
     if (protect) await call("protect", checked());
+    const { account } = useStore.getState();
+    if (account?.state === "ready") prefer({ keySaved: account.npub });
     setSaved(saved);
   };
   return (
