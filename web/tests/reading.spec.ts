@@ -1,3 +1,4 @@
+import { watchNotifications } from "./notifications.ts";
 import { entries, expect, test } from "./world.ts";
 
 test("a long channel pages back without a gap or a jump, while more arrives", async ({ world }) => {
@@ -49,18 +50,7 @@ test("mentions and unread marks come from channels that are not open", async ({ 
   const [ada, sam, otherSam] = await world.community("Ada", "Sam", "Sam");
   for (const name of ["boats", "tides"])
     await ada.bot.call("createChannel", { private: false, change: { name, category: "On the water" } });
-  await sam.page.evaluate(() => {
-    const shown: string[] = [];
-    Object.assign(window, {
-      shown,
-      Notification: class extends Notification {
-        constructor(title: string, options?: NotificationOptions) {
-          super(title, options);
-          shown.push(title);
-        }
-      },
-    });
-  });
+  const notified = await watchNotifications(sam, "title");
 
   await test.step("by keyboard alone, and of two members with one name only the one chosen", async () => {
     const { keyboard } = ada.page;
@@ -98,7 +88,7 @@ test("mentions and unread marks come from channels that are not open", async ({ 
 
   await expect(sam.channel("boats")).toContainText("1 mentions");
   await expect(sam.page).toHaveTitle(/^\(1\)/);
-  await expect.poll(() => sam.page.evaluate("shown")).toEqual(["Ada in #boats · Tidewater Commons"]);
+  await expect.poll(notified).toEqual(["Ada in #boats · Tidewater Commons"]);
   await expect(otherSam.channel("tides")).toContainText("unread");
   await expect(otherSam.channel("boats")).toContainText("unread");
   await expect(otherSam.channel("boats")).not.toContainText("mentions");
