@@ -9,6 +9,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 - [Ordering concurrent edits](ordering-concurrent-edits.md)
 - [The new formats](the-new-formats.md): files, threads, direct messages, roles, successions, and the request key that changes
+- [Member roles](member-roles.md), and mentioning everyone without a subscription
 - [Key distribution](key-distribution.md), and [dealing cohorts ahead](dealing-ahead.md)
 - [Binding a key to its rotation](binding-a-key-to-its-rotation.md)
 - [Five answers prove nothing](five-answers-prove-nothing.md), and [showing a rotation](showing-a-rotation.md)

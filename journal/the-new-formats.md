@@ -148,6 +148,8 @@ Each end keeps its conversation's envelopes and records, and publishes them agai
 
 ## Roles
 
+**Built.** [The specification](../docs/reference/roles.md) has the format. It departs from this draft in how mentions of everyone travel, which takes field 69: see [member roles](member-roles.md).
+
 A role is a scope. It reuses the actions and rules of a private channel, with a rank in its id. Stored ids are random, so there is no spare bit, and a fixed start marks the new kind: one stored id in 2^47 has it.
 
     role    = ff 72 6f 6c 65 00, rank: byte, random[5], 00 00 00 00

@@ -11,7 +11,7 @@ use crate::sync::Readiness;
 use crate::sync::floods::Floods;
 use crate::wake::{Change, Part, Parts};
 use crate::withdrawals;
-use crate::{Client, Command, Hold};
+use crate::{Client, Command, Hold, Setting, StaffCommand};
 
 /// What is worked out once in a pass.
 #[derive(Debug, Default)]
@@ -76,6 +76,16 @@ impl Client {
             match notice {
                 Notice::HeadNamed(event) => self.catch_up.hear_of(&mut self.core, event),
                 Notice::KeyWanted(key) => _ = self.epochs.note_wanted(key),
+                Notice::CrowdMentioned(post) => self.calls.note_received(post),
+                Notice::Call(field, call) => {
+                    let setting = Setting::Text(call.to_text());
+                    self.staff.push(
+                        &mut self.core,
+                        None,
+                        StaffCommand::Edit(vec![(field, setting)]),
+                    );
+                    self.core.io.raise(Change::Progress(Part::Staff));
+                }
                 Notice::Withdrawn(name) => _ = self.withdrawals.withdrawn.note(name),
             }
         }
@@ -110,6 +120,7 @@ impl Client {
                 self.history.drive(core, log, &mut self.reader, &self.epochs);
             }
             Part::Unread => self.unread.drive(core, &self.epochs),
+            Part::Calls => self.calls.drive(core),
             Part::Marks => self.drive_marks(),
             Part::Amendments => {
                 if self.amendments.is_wanted() {
@@ -124,6 +135,7 @@ impl Client {
                 let awaits_rotation = *hold == Some(Hold::AwaitingRotation);
                 let in_doubt = self.withdrawals.is_in_doubt();
                 self.standing.drive(&mut self.core, readiness, awaits_rotation, in_doubt);
+                self.picks.drive(&mut self.core);
             }
             Part::Steward => self.drive_steward(pass),
             Part::Staff => self.drive_staff(pass),
@@ -194,6 +206,11 @@ impl Client {
         let (following, reader, void_search) = (&self.following, &self.reader, &self.void_search);
         self.marks.drive(&mut self.core, Unshown { following, reader, void_search });
         self.watch_backlog();
+        if self.calls.has_fetched()
+            && let Some(until) = self.passed_on_until()
+        {
+            self.calls.record(&mut self.core, until);
+        }
         if self.following.has_heard_mentions(&mut self.core)
             && self.marks.covers_mentions()
             && let Some(until) = self.passed_on_until()

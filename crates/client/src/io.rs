@@ -18,12 +18,16 @@ use crate::{Event, Now, Output, Write};
 pub type Map<K, V> = foldhash::HashMap<K, V>;
 
 /// What a part has found out for another, whose state it may not touch. It is handed over before any other part runs.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Notice {
     /// A message or a request has named a control event, which we may lack.
     HeadNamed(EventId),
     /// The queued work of this name must never be done.
     Withdrawn([u8; 16]),
+    /// A post that mentions us as one of many has been passed on, so its call needs no fetch.
+    CrowdMentioned(folkmoot_protocol::ids::MessageId),
+    /// A saved message of ours needs this [call](crate::chat::calls) in the log.
+    Call(folkmoot_protocol::control::Field, Box<folkmoot_protocol::roles::Call>),
     KeyWanted(KeyWanted),
 }
 

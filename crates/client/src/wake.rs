@@ -21,6 +21,7 @@ pub enum Part {
     VoidSearch,
     History,
     Unread,
+    Calls,
     Marks,
     Amendments,
     Withdrawals,
@@ -37,7 +38,7 @@ pub enum Part {
 }
 
 impl Part {
-    pub const ALL: [Self; 22] = {
+    pub const ALL: [Self; 23] = {
         use Part::*;
         [
             Intake,
@@ -49,6 +50,7 @@ impl Part {
             VoidSearch,
             History,
             Unread,
+            Calls,
             Marks,
             Amendments,
             Withdrawals,
@@ -71,6 +73,7 @@ impl Part {
         let readers: &[Self] = match self {
             Net | Unread | Amendments | Outbox | Marks | Pieces | Status => &[],
             Dealer => &[Pieces],
+            Calls => &[Marks],
             VoidSearch => &[History, Marks, Pieces, Moving],
             History => &[VoidSearch, Marks, Amendments],
             Steward => &[Staff, Signer, Pieces, Replication],

@@ -85,7 +85,7 @@ id!(
     16
 );
 id!(
-    /// A role: a name for a rank and permissions.
+    /// A staff role, which is a name for a rank and permissions, or a [member role](crate::roles).
     RoleId,
     16
 );
@@ -140,11 +140,16 @@ impl ChannelId {
 
     /// Whose roster and epochs decide who reads this channel.
     pub fn scope(self) -> Scope {
-        if self.is_private() { Scope::Channel(self) } else { Scope::Community }
+        match self.role() {
+            Some(role) => role.scope(),
+            None if self.is_private() => Scope::Channel(self),
+            None => Scope::Community,
+        }
     }
 }
 
-/// Something with a roster and epochs of its own: the community, or one private channel.
+/// Something with a roster and epochs of its own: the community, one private channel, or a [member role](crate::roles), which
+/// takes the place of a channel here.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Scope {
     Community,

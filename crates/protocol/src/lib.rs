@@ -18,6 +18,7 @@ pub mod pack;
 pub mod publish;
 pub mod recovery;
 pub mod request;
+pub mod roles;
 pub mod signatures;
 pub mod text;
 pub mod wire;

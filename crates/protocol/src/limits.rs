@@ -33,7 +33,13 @@ pub const MAX_REACTION_BYTES: usize = 48;
 /// Different emoji that count from one member on one post. Each is sent to the screen whenever the post changes.
 pub const MAX_REACTIONS_PER_MEMBER: usize = 20;
 
-/// Members that one message notifies. Each is a tag, and relays limit tags.
+/// Member roles that a client shows, as many as Discord has. Each with a channel costs its holders five addresses.
+pub const MAX_MEMBER_ROLES: usize = 250;
+
+/// Roles whose holders may post in one announcement-only channel. Each is looked up for each message there.
+pub const MAX_POSTERS: usize = 16;
+
+/// Members and roles that one message notifies. Each is a tag, and relays limit tags.
 pub const MAX_MENTIONS: usize = 16;
 
 /// Pins that a channel shows: those of the newest posts. A reader may have to fetch a page for each.

@@ -198,7 +198,12 @@ impl Publisher<'_> {
             content.body.amends().map(|_| Tag::amendments(address_secret, content.channel));
         let root = content.body.post().and_then(|post| post.thread);
         let thread = root.map(|root| Tag::thread(address_secret, content.channel, root));
-        let mentioned = mentioned.iter().map(|&member| Tag::mentions(address_secret, member));
+        let addressee = |&mention| crate::roles::addressee(mention, content.channel);
+        let mut addressees = Vec::new();
+        for key in mentioned.iter().filter_map(addressee) {
+            addressees.extend((!addressees.contains(&key)).then_some(key));
+        }
+        let mentioned = addressees.into_iter().map(|key| Tag::mentions(address_secret, key));
         // Relays take no more mentions than a post can have.
         let further = amended.or(thread).into_iter().chain(mentioned.take(MAX_MENTIONS));
         let addresses: Vec<_> =

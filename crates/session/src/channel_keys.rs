@@ -8,6 +8,8 @@ use crate::names;
 
 /// How many of a channel's staff are named as those who can help.
 const STAFF_NAMED: usize = 3;
+/// With more members than this, a wholly new key is too large for one of them to make.
+const LARGE: usize = 500;
 
 pub fn notice(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> Option<KeyNotice> {
     let (need, name) = (keys.need(channel.id)?, &channel.name);
@@ -21,8 +23,12 @@ pub fn notice(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> Option<
              and who is mentioned there, but not what is said."
         ),
     };
+    let by_a_member = "The app of the next member who writes there makes one, as soon as any moderator's app is online to sign it.";
     let remedy = match need.stops_messages() {
-        true => "The app of the next member who writes there makes one, as soon as any moderator's app is online to sign it.".into(),
+        true if view.authority().member_count(channel.id.scope()) > LARGE => {
+            format!("{by_a_member} After a large change it cannot. {}", remedy(view, keys, channel))
+        }
+        true => by_a_member.into(),
         false => remedy(view, keys, channel),
     };
     Some(KeyNotice { stopped: need.stops_messages(), reason, remedy })
@@ -56,7 +62,12 @@ pub fn key_from_others(view: &View, channel: &Channel) -> Option<String> {
             "None of the staff is, so they get none until the owner or an admin joins it.".into()
         }
     };
-    Some(format!("You are not in #{}, so you cannot give its key. {when}", channel.name))
+    let meanwhile =
+        "Meanwhile their apps make a new key, which opens nothing that was said before.";
+    Some(format!(
+        "You are not in #{}, so you cannot give its key. {when} {meanwhile}",
+        channel.name
+    ))
 }
 
 fn any_of(view: &View, staff: &[MemberKey]) -> Option<String> {

@@ -1,18 +1,20 @@
 //! Turns the API's calls into what the client is asked to send or sign.
 
-use folkmoot_client::{InviteTerms, Setting, StaffCommand, View};
+use folkmoot_client::{Command, InviteTerms, Setting, StaffCommand, View};
 use folkmoot_protocol::control::{Field, Rank};
-use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, Scope};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, RoleId, Scope};
 use folkmoot_protocol::limits::MAX_PINS;
 use rand::CryptoRng;
 
-use crate::api::{ChannelChange, Done, Id, RoleChange, SettingsChange, StaffCall, bare};
+use crate::api::{
+    ChannelChange, Done, Id, MemberRoleChange, RoleChange, SettingsChange, StaffCall, bare,
+};
 use crate::present::{Roster, permission_bits};
 use crate::{Error, Result, audit, label, names, staff};
 
 type Edits = Vec<(Field, Setting)>;
 
-/// Whom a post mentions: those whom the caller picked, and the readers of the channel whose `@name` was only typed.
+/// Whom a post mentions: those whom the caller picked, and the readers of the channel and the roles whose `@name` was only typed.
 pub fn mentions(
     view: &View,
     roster: &Roster,
@@ -25,12 +27,22 @@ pub fn mentions(
         .iter()
         .map(|listed| (listed.member.name.as_str(), listed.member.key))
         .filter(|(_, key)| view.authority().is_member(channel.scope(), *key));
-    let mut mentions = names::mentioned(readers, text);
+    let mut mentions = names::named_in(view, readers, text).mentions;
     mentions.remove(&view.me());
     mentions.extend(picked);
     let mentions = Vec::from_iter(mentions);
     names::check_mentions(&mentions)?;
     Ok(mentions)
+}
+
+/// Picks a member role for this member, or gives it up. Staff who manage it need no steward for that.
+pub fn pick_role(view: &View, role: RoleId, on: bool) -> Command {
+    let me = view.me();
+    match view.may_take(role, me) && view.holds(me, role) != on {
+        true if on => Command::Staff(StaffCommand::GiveRole { role, members: vec![me] }),
+        true => Command::Staff(staff::take_role(role, vec![me])),
+        false => Command::PickRole { role, on },
+    }
 }
 
 /// What carries out a staff call.
@@ -53,7 +65,7 @@ pub enum Work {
     },
 }
 
-/// The client checks that this member may give these commands. The id of a new channel, and what an undo leaves, are put in `done`.
+/// The client checks that this member may give these commands. The id of a new channel or member role, and what an undo leaves, are put in `done`.
 pub fn staff(
     view: &View,
     call: StaffCall,
@@ -87,7 +99,9 @@ pub fn staff(
             let role = role.ok_or_else(|| Error::invalid("there is no such role"))?;
             staff::grant(view, member.0, &role, replace == Some(true))?
         }
-        StaffCall::Demote { member } => StaffCommand::Demote(member.0),
+        StaffCall::Demote { member, keep_roles } => {
+            return Ok(Work::Commands(staff::demote(view, member.0, keep_roles == Some(true))));
+        }
         StaffCall::Resign => StaffCommand::Resign,
         StaffCall::Kick { members, channel, reason } => {
             let scope = channel.map_or(Scope::Community, |channel| Scope::Channel(channel.0));
@@ -114,18 +128,26 @@ pub fn staff(
         }
         StaffCall::RemovePost { author, post } => raise(Field::MessageRemoved(author.0, post.0)),
         StaffCall::Rotate { channel } => {
-            StaffCommand::Rotate(channel.map_or(Scope::Community, |id| Scope::Channel(id.0)))
+            StaffCommand::Rotate(channel.map_or(Scope::Community, |id| {
+                id.0.role().map_or(Scope::Channel(id.0), RoleId::scope)
+            }))
         }
         StaffCall::Configure { mut change } => {
             change.name = change.name.map(|name| label::checked("community", &name)).transpose()?;
             edit(settings(change, now_s))?
         }
-        StaffCall::CreateChannel { private, mut change } => {
+        StaffCall::CreateChannel { private, role, mut change } => {
             change.category = change.category.as_deref().map(label::category).transpose()?;
             let name = change.name.take().unwrap_or_default();
-            let (channel, commands) = staff::create_channel(view, &name, private, rng, |id| {
-                channel_fields(id, change, now_s)
-            })?;
+            let posters = posters(view, &mut change)?;
+            let fields = |id| channel_fields(id, change, posters, now_s);
+            let (channel, commands) = match role {
+                Some(_) if !private => {
+                    return Err(Error::invalid("a role's channel must be private"));
+                }
+                Some(role) => staff::create_role_channel(view, &name, role.0, rng, fields)?,
+                None => staff::create_channel(view, &name, private, rng, fields)?,
+            };
             done.channel = Some(Id(channel));
             return Ok(Work::Commands(commands));
         }
@@ -136,7 +158,10 @@ pub fn staff(
                 .take()
                 .map(|name| staff::name_channel(view, channel.0, &name))
                 .transpose()?;
-            edit(channel_fields(channel.0, change, now_s).into_iter().chain(name).collect())?
+            let posters = posters(view, &mut change)?;
+            edit(
+                channel_fields(channel.0, change, posters, now_s).into_iter().chain(name).collect(),
+            )?
         }
         StaffCall::DeleteChannel { channel } => raise(Field::ChannelDeleted(channel.0)),
         StaffCall::AddToChannel { channel, members } => {
@@ -146,6 +171,26 @@ pub fn staff(
             role_fields(change).edit(view, role.0)?
         }
         StaffCall::SaveRole { role: None, change } => role_fields(change).create(view, rng)?,
+        StaffCall::SaveMemberRole { role, change, managed_by } => {
+            let MemberRoleChange { name, colour, open, mentionable } = change;
+            let fields = staff::MemberRoleFields { name, colour, open, mentionable };
+            let (id, command) = match role {
+                Some(_) if managed_by.is_some() => {
+                    return Err(Error::invalid("who manages a role cannot be changed"));
+                }
+                Some(Id(id)) => (id, fields.edit(view, id)?),
+                None => fields.create(view, managed_by.map(Rank), rng)?,
+            };
+            done.role = Some(Id(id));
+            command
+        }
+        StaffCall::GiveRole { role, members } => StaffCommand::GiveRole {
+            role: staff::member_role(view, role.0)?.id,
+            members: bare(members),
+        },
+        StaffCall::TakeRole { role, members } => {
+            staff::take_role(staff::member_role(view, role.0)?.id, bare(members))
+        }
         StaffCall::DeleteRole { role } => {
             return staff::delete_role(view, role.0).map(Work::Commands);
         }
@@ -201,7 +246,9 @@ fn undoing(undo: audit::Undo, done: &mut Done) -> Work {
 /// The accounts to which this call can do nothing unless they have been admitted or banned.
 fn known_targets(call: &StaffCall) -> Vec<MemberKey> {
     match call {
-        StaffCall::Kick { members, .. } | StaffCall::Unban { members } => bare(members.clone()),
+        StaffCall::Kick { members, .. }
+        | StaffCall::Unban { members }
+        | StaffCall::TakeRole { members, .. } => bare(members.clone()),
         StaffCall::Timeout { member, .. } | StaffCall::Undo { by: member, .. } => vec![member.0],
         _ => Vec::new(),
     }
@@ -227,8 +274,17 @@ fn settings(change: SettingsChange, now_s: u64) -> Edits {
     ])
 }
 
+fn posters(view: &View, change: &mut ChannelChange) -> Result<Option<Setting>> {
+    change.posters.take().map(|roles| staff::posters(view, bare(roles))).transpose()
+}
+
 /// All but the name, which has to be checked against the other channels'.
-fn channel_fields(id: ChannelId, change: ChannelChange, now_s: u64) -> Edits {
+fn channel_fields(
+    id: ChannelId,
+    change: ChannelChange,
+    posters: Option<Setting>,
+    now_s: u64,
+) -> Edits {
     given([
         (Field::ChannelTopic(id), change.topic.map(Setting::Text)),
         (Field::ChannelCategory(id), change.category.map(Setting::Text)),
@@ -237,6 +293,7 @@ fn channel_fields(id: ChannelId, change: ChannelChange, now_s: u64) -> Edits {
             Field::ChannelAnnouncementOnly(id),
             change.announcement_only.map(|on| from_now(on, now_s)),
         ),
+        (Field::ChannelPosters(id), posters),
         (Field::ChannelSlowMode(id), change.slow_mode_seconds.map(Setting::Number)),
     ])
 }

@@ -113,6 +113,10 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
                 let is_deleted = view.setting(Field::ChannelDeleted(channel)) == Some(Setting::Flag(true));
                 let name = match view.channel(channel) {
                     Some(channel) => format!("The private channel #{}", channel.name),
+                    None if let Some(role) = channel.role() => match view.member_role(role) {
+                        Some(role) => format!("The chat of the role {}", role.name),
+                        None => "The chat of a deleted role, which can still be restored,".into(),
+                    },
                     None if is_deleted => "A deleted private channel, which can still be restored,".into(),
                     None => "The private channel".into(),
                 };

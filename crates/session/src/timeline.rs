@@ -26,6 +26,10 @@ pub struct Post {
     /// If it is such a root.
     pub replies: Option<Replies>,
     pub mentions: Vec<MemberKey>,
+    /// Everyone, or the member roles that it names. That notifies nobody unless its author may.
+    pub crowds: Vec<folkmoot_protocol::roles::Crowd>,
+    /// It has notified the member, by name or as one of those.
+    pub mentions_me: bool,
     /// Their names are safe to show and to save under. None once deleted.
     #[serde(serialize_with = "crate::api::Attached::all")]
     pub files: Vec<Attachment>,
@@ -224,6 +228,8 @@ impl Post {
             thread: None,
             replies: None,
             mentions: Vec::new(),
+            crowds: Vec::new(),
+            mentions_me: false,
             files: Vec::new(),
             edited: false,
             deleted: false,

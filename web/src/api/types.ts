@@ -36,7 +36,7 @@ thread: string | null,
 /**
  * The `record` of each uploaded file.
  */
-files: Array<string> | null, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "cancelWork", work: string, } | { "method": "leave" };
+files: Array<string> | null, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "cancelWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, };
 
 export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, 
 /**
@@ -46,13 +46,21 @@ thread: string | null,
 /**
  * Only the posts that are in no thread.
  */
-withoutThreads: boolean | null, limit: number, fetch: boolean, } | { "method": "post", channel: string, post: Cursor, } | { "method": "threads", channel: string, limit: number, } | { "method": "pins", channel: string, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" } | { "method": "fileServers" };
+withoutThreads: boolean | null, limit: number, fetch: boolean, } | { "method": "post", channel: string, post: Cursor, } | { "method": "threads", channel: string, limit: number, } | { "method": "pins", channel: string, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "members", channel: string | null, 
+/**
+ * Only the holders of this member role.
+ */
+role: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" } | { "method": "fileServers" };
 
 export type StaffCall = { "method": "grant", member: string, role: string, 
 /**
  * Without this, a grant that would cost the member their present role is refused.
  */
-replace: boolean | null, } | { "method": "demote", member: string, } | { "method": "resign" } | { "method": "kick", members: Array<string>, channel: string | null, reason: string, } | { "method": "ban", members: Array<string>, purge: boolean, 
+replace: boolean | null, } | { "method": "demote", member: string, 
+/**
+ * Without this, it also takes their member roles that are not open.
+ */
+keepRoles: boolean | null, } | { "method": "resign" } | { "method": "kick", members: Array<string>, channel: string | null, reason: string, } | { "method": "ban", members: Array<string>, purge: boolean, 
 /**
  * Also revokes the invites that they came by.
  */
@@ -60,7 +68,15 @@ revokeInvites: boolean | null, reason: string, } | { "method": "unban", members:
 /**
  * A private channel, to change its key and not the community's.
  */
-channel?: string, } | { "method": "configure", change: SettingsChange, } | { "method": "createChannel", private: boolean, change: ChannelChange, } | { "method": "editChannel", channel: string, change: ChannelChange, } | { "method": "deleteChannel", channel: string, } | { "method": "addToChannel", channel: string, members: Array<string>, } | { "method": "saveRole", role: string | null, change: RoleChange, } | { "method": "deleteRole", role: string, } | { "method": "createInvite", seconds: number | null, 
+channel?: string, } | { "method": "configure", change: SettingsChange, } | { "method": "createChannel", private: boolean, 
+/**
+ * For a private one: the member role whose holders read it, for good.
+ */
+role: string | null, change: ChannelChange, } | { "method": "editChannel", channel: string, change: ChannelChange, } | { "method": "deleteChannel", channel: string, } | { "method": "addToChannel", channel: string, members: Array<string>, } | { "method": "saveRole", role: string | null, change: RoleChange, } | { "method": "saveMemberRole", role: string | null, change: MemberRoleChange, 
+/**
+ * For a new one: the least rank that may change, give or take it.
+ */
+managedBy: number | null, } | { "method": "giveRole", role: string, members: Array<string>, } | { "method": "takeRole", role: string, members: Array<string>, } | { "method": "deleteRole", role: string, } | { "method": "createInvite", seconds: number | null, 
 /**
  * 100 if absent, and 0 for no limit.
  */
@@ -140,7 +156,11 @@ export type Community = { id: string, name: string, description: string, me: Per
 /**
  * The member has asked to give up their role, and nobody senior has confirmed it yet.
  */
-steppingDown: boolean, membership: Membership, joining: Joining | null, 
+steppingDown: boolean, 
+/**
+ * The member roles that the member has picked or given up, for which no steward has answered yet.
+ */
+picks: Array<RolePick>, membership: Membership, joining: Joining | null, 
 /**
  * What a message would wait for.
  */
@@ -232,15 +252,27 @@ export type Layout = {
  */
 channels: Array<Channel>, 
 /**
- * Seniors first.
+ * The staff roles, seniors first.
  */
-roles: Array<Role>, };
+roles: Array<Role>, 
+/**
+ * By name.
+ */
+memberRoles: Array<MemberRole>, };
 
 export type Channel = { id: string, name: string, topic: string, category: string, position: number, private: boolean, 
 /**
+ * The member role whose holders read it.
+ */
+role: string | null, 
+/**
  * False for a private channel that this member may manage but is not in.
  */
-readable: boolean, announcementOnly: boolean, slowModeSeconds: number, keyNotice: KeyNotice | null, 
+readable: boolean, announcementOnly: boolean, 
+/**
+ * The member roles whose holders may post all the same.
+ */
+posters: Array<string>, slowModeSeconds: number, keyNotice: KeyNotice | null, 
 /**
  * A change of relays lets the owner, who is not in it, see the times, sizes and mentions of its messages until then.
  */
@@ -258,9 +290,31 @@ colour: number | null, };
 
 export type Person = { key: string, name: string, rank: number, 
 /**
- * The name of the role that they hold now.
+ * The name of the staff role that they hold now.
  */
-role: string | null, colour: number | null, };
+role: string | null, colour: number | null, 
+/**
+ * Their member roles.
+ */
+roles: Array<string>, };
+
+export type MemberRole = { id: string, name: string, colour: number | null, 
+/**
+ * Any member may pick it.
+ */
+open: boolean, 
+/**
+ * Any member may mention it. Otherwise only those who may moderate can.
+ */
+mentionable: boolean, 
+/**
+ * The least rank that may change, give or take it.
+ */
+managedBy: number, holders: number, };
+
+export type MemberRoleChange = { name?: string, colour?: number, open?: boolean, mentionable?: boolean, };
+
+export type RolePick = { role: string, on: boolean, };
 
 export type Member = { present: boolean, banned: boolean, 
 /**
@@ -268,9 +322,13 @@ export type Member = { present: boolean, banned: boolean,
  */
 purged: boolean, joinedAt: number | null, invite: string | null, timedOutUntil: number | null, key: string, name: string, rank: number, 
 /**
- * The name of the role that they hold now.
+ * The name of the staff role that they hold now.
  */
-role: string | null, colour: number | null, };
+role: string | null, colour: number | null, 
+/**
+ * Their member roles.
+ */
+roles: Array<string>, };
 
 export type Roster = { 
 /**
@@ -328,7 +386,15 @@ thread: string | null,
 /**
  * If it is such a root.
  */
-replies: Replies | null, pinned: boolean, mentions: Array<Person>, files: Array<Attached>, reactions: Array<Reaction>, 
+replies: Replies | null, pinned: boolean, mentions: Array<Person>, 
+/**
+ * The member roles that it mentions, and whether it mentions everyone, as far as its author may.
+ */
+mentionsRoles: Array<string>, mentionsEveryone: boolean, 
+/**
+ * In any of those three ways.
+ */
+mentionsMe: boolean, files: Array<Attached>, reactions: Array<Reaction>, 
 /**
  * For the member's own posts, if this device sent them.
  */
@@ -461,7 +527,7 @@ export type Unread = { channel: string, mentions: number,
  */
 firstMention: Cursor | null, readAt: number, };
 
-export type ChannelChange = { name?: string, topic?: string, category?: string, position?: number, announcementOnly?: boolean, slowModeSeconds?: number, };
+export type ChannelChange = { name?: string, topic?: string, category?: string, position?: number, announcementOnly?: boolean, posters?: Array<string>, slowModeSeconds?: number, };
 
 export type RoleChange = { name?: string, rank?: number, permissions?: Array<Permission>, colour?: number, };
 
@@ -484,6 +550,10 @@ link: string | null,
  * A new channel.
  */
 channel: string | null, 
+/**
+ * The member role that was saved.
+ */
+role: string | null, 
 /**
  * What an undo has not put back, or a copying has not found, a sentence for each.
  */

@@ -6,20 +6,20 @@ import { complain } from "../state/overlays";
 import { useStore } from "../state/store";
 import { useNow } from "../state/time";
 import { IconButton } from "../ui/Button";
-import { duration, moment } from "../ui/format";
+import { count, duration, moment } from "../ui/format";
 import { Name, PersonLine, RoleBadge } from "../ui/Person";
 import { amend, type Editable, giveBack, type Intent, useChannelDraft } from "./drafts";
 import { EmojiButton } from "./EmojiPicker";
 import type { Feed } from "./feed";
 import { prose } from "./markup";
-import { useMentionChoices } from "./mentions";
+import { type Crowd, idOf, useMentionChoices } from "./mentions";
 import { AttachButton, DropZone, Outgoing, Tray, useStaged } from "./Tray";
 import { attach, sendWhenReady } from "./uploads";
 
 const TYPING_MS = 5000;
 
 function barrier(
-  { membership, permissions, timedOutUntil, lockedDown }: Community,
+  { me, membership, permissions, timedOutUntil, lockedDown }: Community,
   channel: Channel,
   now: number,
 ): string | undefined {
@@ -27,7 +27,8 @@ function barrier(
   if (timedOutUntil !== null && timedOutUntil > now)
     return `A moderator timed you out. You can post again from ${moment(timedOutUntil)}.`;
   if (permissions.length === 0 && lockedDown) return "Only staff can post during a lockdown.";
-  if (permissions.length === 0 && channel.announcementOnly) return "Only staff can post in this channel.";
+  if (permissions.length === 0 && channel.announcementOnly && !channel.posters.some((role) => me.roles.includes(role)))
+    return `Only staff${channel.posters.length > 0 ? " and certain roles" : ""} can post in this channel.`;
 }
 
 interface Props {
@@ -102,7 +103,8 @@ function Editor({ channel, feed, onIntent }: Props) {
     setCaret(area.selectionStart);
     requestAnimationFrame(() => area.focus());
   };
-  const complete = (person: Person) => insert(`${person.name} `, query?.length, person);
+  const complete = (chosen: Person | Crowd) =>
+    insert(`${chosen.name} `, query?.length, "key" in chosen ? chosen : undefined);
 
   const send = () => {
     const said = text.trim();
@@ -165,21 +167,32 @@ function Editor({ channel, feed, onIntent }: Props) {
     <>
       {choice && (
         <div className="popover menu completions" role="listbox" id={listId} aria-label="People to mention">
-          {choices.map((person) => (
+          {choices.map((each) => (
             <div
-              key={person.key}
-              id={`${listId}${person.key}`}
+              key={idOf(each)}
+              id={`${listId}${idOf(each)}`}
               role="option"
               tabIndex={-1}
               className="menu-item"
-              aria-selected={person === choice}
-              data-focused={person === choice || undefined}
+              aria-selected={each === choice}
+              data-focused={each === choice || undefined}
               onMouseDown={(event) => {
                 event.preventDefault();
-                complete(person);
+                complete(each);
               }}
             >
-              <PersonLine person={person} /> <RoleBadge role={person.role} colour={person.colour} />
+              {"key" in each ? (
+                <>
+                  <PersonLine person={each} /> <RoleBadge role={each.role} colour={each.colour} />
+                </>
+              ) : (
+                <>
+                  <RoleBadge role={`@${each.name}`} colour={each.colour} />{" "}
+                  <span className="help">
+                    {channel.private ? "Those in this channel" : count(each.holders, "member")}
+                  </span>
+                </>
+              )}
             </div>
           ))}
         </div>
@@ -206,7 +219,7 @@ function Editor({ channel, feed, onIntent }: Props) {
           placeholder={feed.thread ? "Reply in thread" : `Message ${place}`}
           aria-autocomplete="list"
           aria-controls={choice && listId}
-          aria-activedescendant={choice && `${listId}${choice.key}`}
+          aria-activedescendant={choice && `${listId}${idOf(choice)}`}
           onKeyDown={(event) => {
             const action = event.nativeEvent.isComposing ? undefined : keyAction(event);
             if (action) event.preventDefault();

@@ -2,19 +2,23 @@
 // a script, a style or a request.
 
 import { createElement, Fragment, memo, type ReactNode, useState } from "react";
-import type { Person } from "../api/types";
+import { useShallow } from "zustand/shallow";
+import type { Person, Post } from "../api/types";
 import { showProfile } from "../people/Profile";
+import { useSeat } from "../state/community";
 import { withMessageLinks } from "./links";
 import { type Markup, parse } from "./markup";
 
 /** What is drawn of a long message until the reader asks for the rest, so that nobody can take over the screen. */
 const FOLD = { characters: 2000, lines: 20 };
 
+type Mention = Person | { name: string };
+
 const group = (children: ReactNode[]) => createElement(Fragment, null, ...children);
 
-const draw = (nodes: Markup[], mentions: Person[]) => group(nodes.map((node) => element(node, mentions)));
+const draw = (nodes: Markup[], mentions: Mention[]) => group(nodes.map((node) => element(node, mentions)));
 
-function element(node: Markup, mentions: Person[]): ReactNode {
+function element(node: Markup, mentions: Mention[]): ReactNode {
   switch (node.kind) {
     case "text":
       return withMessageLinks(node.text, (text) => withMentions(text, mentions));
@@ -36,22 +40,27 @@ function element(node: Markup, mentions: Person[]): ReactNode {
   }
 }
 
-/** Marks each `@name` of someone whom the message really notifies. */
-function withMentions(text: string, mentions: Person[]): ReactNode {
+/** Marks each `@name` of a person or a role that the message really notifies. */
+function withMentions(text: string, mentions: Mention[]): ReactNode {
   if (mentions.length === 0) return text;
   const longestFirst = mentions.filter(({ name }) => name).sort((a, b) => b.name.length - a.name.length);
   return group(
     text.split(/(?=@)/).map((part) => {
-      const person = longestFirst.find(
+      const named = longestFirst.find(
         ({ name }) => part.slice(0, name.length + 1).toLowerCase() === `@${name.toLowerCase()}`,
       );
-      if (!person) return part;
-      const mention = (
-        <button type="button" className="mention" tabIndex={-1} onClick={() => showProfile(person)}>
-          @<bdi>{person.name}</bdi>
-        </button>
-      );
-      return group([mention, part.slice(person.name.length + 1)]);
+      if (!named) return part;
+      const mention =
+        "key" in named ? (
+          <button type="button" className="mention" tabIndex={-1} onClick={() => showProfile(named)}>
+            @<bdi>{named.name}</bdi>
+          </button>
+        ) : (
+          <span className="mention">
+            @<bdi>{named.name}</bdi>
+          </span>
+        );
+      return group([mention, part.slice(named.name.length + 1)]);
     }),
   );
 }
@@ -69,14 +78,21 @@ function Link({ href, host, masked, children }: { href: string; host: string; ma
 
 export const Markdown = memo(function Markdown({
   text,
-  mentions = [],
+  mentions: post,
   edited,
 }: {
   text: string;
-  mentions?: Person[];
+  mentions?: Pick<Post, "mentions" | "mentionsRoles" | "mentionsEveryone">;
   edited?: boolean;
 }) {
   const [whole, setWhole] = useState(false);
+  const roles = useSeat(
+    useShallow(({ layout }) =>
+      post?.mentionsRoles.map((role) => layout.memberRoles.find(({ id }) => id === role)?.name ?? ""),
+    ),
+  );
+  const crowds = [...(roles ?? []), ...(post?.mentionsEveryone ? ["everyone"] : [])];
+  const mentions = [...crowds.map((name) => ({ name })), ...(post?.mentions ?? [])];
   const shown = whole ? text : text.slice(0, FOLD.characters).split("\n", FOLD.lines).join("\n");
   return (
     <div className="markdown" dir="auto" data-edited={edited || undefined}>

@@ -2,6 +2,7 @@ import { CircleAlert, Clock, CornerUpRight } from "lucide-react";
 import { memo, use, useState } from "react";
 import type { Change, Delivery, Person, Post, Progress, Quote } from "../api/types";
 import { showProfile } from "../people/Profile";
+import { useTint } from "../roles/hooks";
 import { CommunityId, useAsk, useSeat } from "../state/community";
 import { complain } from "../state/overlays";
 import { go } from "../state/route";
@@ -22,7 +23,6 @@ const MOST_REACTIONS = 20;
 
 interface Props {
   post: Post;
-  me: string;
   /** Follows another by the same author, so it needs no heading. */
   continued: boolean;
   progress: Progress | null;
@@ -55,11 +55,11 @@ export const PostRow = memo(function PostRow(props: Props) {
 });
 
 /** Hundreds are made each second in a busy channel, so a row is plain elements until it is pointed at or focused. */
-function Row({ post, me, continued, progress, changes, inThread, latestOwn, sought, onIntent }: Props) {
+function Row({ post, continued, progress, changes, inThread, latestOwn, sought, onIntent }: Props) {
   const [hovered, setHovered] = useState(false);
   const [focused, setFocused] = useState(false);
   const tabIndex = focused ? 0 : -1;
-  const mentioned = !post.deleted && post.mentions.some(({ key }) => key === me);
+  const mentioned = !post.deleted && post.mentionsMe;
   return (
     <article
       className="post"
@@ -99,7 +99,7 @@ function Row({ post, me, continued, progress, changes, inThread, latestOwn, soug
         {post.deleted ? (
           <p className="deleted">Deleted by its author</p>
         ) : (
-          <Markdown text={post.text} mentions={post.mentions} edited={post.edited} />
+          <Markdown text={post.text} mentions={post} edited={post.edited} />
         )}
         {post.files.length > 0 && <Attachments post={post} />}
         {post.reactions.length > 0 && !post.deleted && <Reactions post={post} tabIndex={tabIndex} />}
@@ -134,11 +134,12 @@ export function Heading({
   tabIndex?: number;
   children?: React.ReactNode;
 }) {
+  const tint = useTint(author);
   return (
     <header>
       <button type="button" className="author" tabIndex={tabIndex} onClick={() => showProfile(author)}>
         <Arms id={author.key} />
-        <Name person={author} />
+        <Name person={author} tint={tint} />
       </button>
       <RoleBadge role={author.role} colour={author.colour} />
       {children}

@@ -86,7 +86,6 @@ export function Timeline({
               {news && <p className="divider news">New</p>}
               <PostRow
                 post={post}
-                me={me}
                 continued={!newDay && !news && continues(before, post)}
                 progress={deliveries.get(post.id)?.progress ?? post.progress}
                 changes={changes(post)}

@@ -1,10 +1,16 @@
 import { useEffect, useState } from "react";
-import type { Person } from "../api/types";
-import { useAsk } from "../state/community";
+import type { MemberRole, Person } from "../api/types";
+import { useMemberRoles } from "../roles/hooks";
+import { may, useAsk, useSeat } from "../state/community";
 
 const OFFERED = 8;
+const CROWDS_OFFERED = 4;
 
-/** The `@name` being typed just before the caret, and the members it could mean: recent speakers first. */
+/** Everyone, or a member role. */
+export type Crowd = Pick<MemberRole, "id" | "name" | "colour" | "holders">;
+export const idOf = (choice: Person | Crowd) => ("key" in choice ? choice.key : choice.id);
+
+/** The `@name` being typed just before the caret, and whom it could mean: recent speakers, other members, and then roles. */
 export function useMentionChoices(channel: string, beforeCaret: string, speakers: () => Person[]) {
   const ask = useAsk();
   const query = /(?:^|\s)@([^\s@]{0,48}(?: [^\s@]{1,48})?)$/.exec(beforeCaret)?.[1];
@@ -27,5 +33,13 @@ export function useMentionChoices(channel: string, beforeCaret: string, speakers
     };
   }, [ask, channel, query, speakers]);
 
-  return { query, choices: query === undefined ? [] : found };
+  const moderates = useSeat(({ community }) => may(community, "moderate"));
+  const holders = useSeat(({ community }) => community.members);
+  const roles = useMemberRoles();
+  if (query === undefined) return { query, choices: [] };
+  const everyone = { id: "everyone", name: "everyone", colour: null, holders };
+  const crowds: Crowd[] = moderates ? [...roles, everyone] : roles.filter(({ mentionable }) => mentionable);
+  const fitting = crowds.filter(({ name }) => name.toLowerCase().startsWith(query.toLowerCase()));
+  const exact = fitting.filter(({ name }) => name.length === query.length);
+  return { query, choices: [...new Set([...exact, ...found, ...fitting.slice(0, CROWDS_OFFERED)])] };
 }

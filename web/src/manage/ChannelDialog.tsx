@@ -1,6 +1,8 @@
 import { Trash2 } from "lucide-react";
 import { useState } from "react";
 import type { Channel } from "../api/types";
+import { RoleChoice } from "../roles/Holders";
+import { useMemberRoles } from "../roles/hooks";
 import { may, report, useAsk, useCommunity } from "../state/community";
 import { openDialog } from "../state/overlays";
 import { go } from "../state/route";
@@ -10,7 +12,16 @@ import { duration, HOUR, MINUTE } from "../ui/format";
 import { FormDialog } from "../ui/Overlay";
 
 const SLOW_MODES = [0, 5, 30, 2 * MINUTE, 10 * MINUTE, HOUR];
-const BLANK = { name: "", topic: "", category: "", position: 0, announcementOnly: false, slowModeSeconds: 0 };
+const BLANK = {
+  name: "",
+  topic: "",
+  category: "",
+  position: 0,
+  announcementOnly: false,
+  posters: [] as string[],
+  slowModeSeconds: 0,
+};
+const NAMED_PEOPLE = "named";
 
 /** Makes a channel, or edits the one given. */
 export function ChannelDialog({ channel }: { channel?: Channel }) {
@@ -18,6 +29,8 @@ export function ChannelDialog({ channel }: { channel?: Channel }) {
   const community = useCommunity();
   const { values, changes, changed, bind } = useDraft<typeof BLANK>(channel ?? BLANK);
   const [secret, setSecret] = useState(false);
+  const [readers, setReaders] = useState(NAMED_PEOPLE);
+  const roles = useMemberRoles().filter(({ managedBy }) => managedBy <= community.me.rank);
   const manages = may(community, "channels");
   const slowModes = [...new Set([...SLOW_MODES, values.slowModeSeconds])].map(
     (seconds) => [seconds, seconds ? `One message every ${duration(seconds)}` : "Off"] as const,
@@ -26,7 +39,8 @@ export function ChannelDialog({ channel }: { channel?: Channel }) {
 
   const save = async () => {
     if (channel) return ask("editChannel", { channel: channel.id, change: changes }).then(report("Channel saved."));
-    const done = await ask("createChannel", { private: secret, change: changes });
+    const role = secret && readers !== NAMED_PEOPLE ? readers : undefined;
+    const done = await ask("createChannel", { private: secret, role, change: changes });
     report(`Made #${values.name}.`)(done);
     if (done.channel) go(community.id, done.channel);
   };
@@ -61,9 +75,23 @@ export function ChannelDialog({ channel }: { channel?: Channel }) {
           {!channel && (
             <Switch
               label="Private"
-              help="It gets a key of its own, held only by people you add. This cannot be changed later."
+              help="It gets a key of its own, held only by its readers. This cannot be changed later."
               value={secret}
               onChange={setSecret}
+            />
+          )}
+          {!channel && secret && roles.length > 0 && (
+            <Select
+              label="Who reads it"
+              help={readers !== NAMED_PEOPLE && "You are given the role too."}
+              options={[
+                [NAMED_PEOPLE, "People you add"],
+                ...roles.map(
+                  ({ id, name, open }) => [id, `Holders of ${name}${open ? ", which anyone can pick" : ""}`] as const,
+                ),
+              ]}
+              value={readers}
+              onChange={setReaders}
             />
           )}
           <Switch
@@ -71,6 +99,7 @@ export function ChannelDialog({ channel }: { channel?: Channel }) {
             help="Everyone reads, and only staff post."
             {...bind("announcementOnly")}
           />
+          {values.announcementOnly && <RoleChoice label="These roles can post too" {...bind("posters")} />}
         </>
       )}
       {may(community, "moderate") && <Select label="Slow mode" options={slowModes} {...bind("slowModeSeconds")} />}

@@ -1,11 +1,12 @@
 import { Plus, Trash2 } from "lucide-react";
-import { CheckboxGroup, ColorSwatch, ColorSwatchPicker, ColorSwatchPickerItem, Label } from "react-aria-components";
+import { CheckboxGroup, Label } from "react-aria-components";
 import type { Permission, Role } from "../api/types";
+import { Colours, FIRST_COLOUR } from "../roles/Colours";
+import { MemberRoles } from "../roles/MemberRoles";
 import { may, report, useAsk, useCommunity, useQuery, useSeat } from "../state/community";
 import { openDialog } from "../state/overlays";
 import { Button } from "../ui/Button";
 import { Checkbox, NumberField, TextField, useDraft } from "../ui/Form";
-import { hexColour } from "../ui/format";
 import { Listing } from "../ui/Listing";
 import { FormDialog } from "../ui/Overlay";
 import { RoleBadge } from "../ui/Person";
@@ -13,7 +14,6 @@ import { Loaded } from "../ui/States";
 import { grantable, OWNER_RANK, PERMISSIONS } from "./permissions";
 import { Section } from "./Section";
 
-const COLOURS = [0x3f7fd0, 0x2f9e6b, 0xd9a023, 0xd9662b, 0xcc4444, 0xc2569b, 0x8560c9, 0x7d8794];
 const ALL = Object.keys(PERMISSIONS) as Permission[];
 
 function describe(permissions: Permission[]): string {
@@ -33,7 +33,7 @@ export function RolesPage() {
   const { rank, role } = community.me;
   const { steppingDown } = community;
   const add = edits && (
-    <Button tone="primary" icon={Plus} onPress={() => openDialog(<RoleEditor />)}>
+    <Button icon={Plus} onPress={() => openDialog(<RoleEditor />)}>
       New role
     </Button>
   );
@@ -49,9 +49,10 @@ export function RolesPage() {
   );
   return (
     <>
+      <MemberRoles />
       <Section
-        title="Who can do what"
-        about="Staff can act only on people of a lower rank. Every member’s app checks this, and ignores an action that breaks it."
+        title="Staff roles"
+        about="A member has at most one. Staff can act only on people of a lower rank. Every member’s app checks this, and ignores an action that breaks it."
         action={add}
       >
         <ul className="card rows">
@@ -99,7 +100,7 @@ function RoleEditor({ role }: { role?: Role }) {
     name: role?.name ?? "",
     rank: role?.rank ?? 1,
     permissions: role?.permissions ?? [],
-    colour: role?.colour ?? (COLOURS[0] as number),
+    colour: role?.colour ?? FIRST_COLOUR,
   });
   const save = () => ask("saveRole", { role: role?.id, change: role ? changes : values }).then(report("Role saved."));
   const remove = role && (
@@ -113,18 +114,7 @@ function RoleEditor({ role }: { role?: Role }) {
         <TextField label="Name" isRequired autoFocus {...bind("name")} />
         <NumberField label={`Rank, 1 to ${me.rank - 1}`} minValue={1} maxValue={me.rank - 1} {...bind("rank")} />
       </div>
-      <ColorSwatchPicker
-        className="swatches"
-        aria-label="Colour"
-        value={hexColour(values.colour)}
-        onChange={(colour) => bind("colour").onChange(colour.toHexInt())}
-      >
-        {COLOURS.map((colour) => (
-          <ColorSwatchPickerItem key={colour} color={hexColour(colour)}>
-            <ColorSwatch />
-          </ColorSwatchPickerItem>
-        ))}
-      </ColorSwatchPicker>
+      <Colours {...bind("colour")} />
       <CheckboxGroup
         className="field checks"
         value={values.permissions}

@@ -1,6 +1,8 @@
 import { UserPlus } from "lucide-react";
 import { useState } from "react";
 import type { Channel, Person } from "../api/types";
+import { HoldersDialog } from "../roles/Holders";
+import { useMemberRoles } from "../roles/hooks";
 import { may, report, useAsk, useChannels, useQuery, useSeat } from "../state/community";
 import { complain, openDialog } from "../state/overlays";
 import { Button } from "../ui/Button";
@@ -37,6 +39,11 @@ export function MemberPanel({ channel }: { channel: Channel }) {
 }
 
 export function AddPeopleDialog({ channel }: { channel: Channel }) {
+  const role = useMemberRoles().find(({ id }) => id === channel.role);
+  return role ? <HoldersDialog role={role} giving /> : <AddNamedPeople channel={channel} />;
+}
+
+function AddNamedPeople({ channel }: { channel: Channel }) {
   const ask = useAsk();
   const [query, setQuery] = useState("");
   const { readable, keyNotice } = useChannels().find(({ id }) => id === channel.id) ?? channel;
@@ -51,7 +58,7 @@ export function AddPeopleDialog({ channel }: { channel: Channel }) {
       <p>
         {readable
           ? "Each person you choose is given the channel’s key."
-          : "You are not in this channel, so you cannot give its key. Those you choose get it once staff who are in it are online."}
+          : "You are not in this channel, so you cannot give its key. Those you choose can read its history once staff who are in it are online."}
       </p>
       {keyNotice?.stopped && (
         <p>

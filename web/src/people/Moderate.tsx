@@ -1,9 +1,10 @@
 import { useState } from "react";
 import type { Channel, Member, Person } from "../api/types";
 import { grantable } from "../manage/permissions";
+import { mayTake, useMemberRoles } from "../roles/hooks";
 import { may, report, useAsk, useCommunity, useQuery, useSeat } from "../state/community";
 import { useNow } from "../state/time";
-import { Select, Switch, TextField, useDraft } from "../ui/Form";
+import { Checkbox, Select, Switch, TextField, useDraft } from "../ui/Form";
 import { count, DAY, duration, HOUR, MINUTE, short } from "../ui/format";
 import { FormDialog } from "../ui/Overlay";
 import { PersonLine } from "../ui/Person";
@@ -128,11 +129,15 @@ export function RoleDialog({ member }: { member: Person }) {
     ...roles.map(({ id, name, rank }) => [id, `${name} (rank ${rank})`] as const),
     [NO_ROLE, "No role"] as const,
   ];
+  const [keepRoles, setKeepRoles] = useState(false);
+  const lost = useMemberRoles().filter(
+    (each) => member.roles.includes(each.id) && !each.open && mayTake(community, each, member),
+  );
   const replace = held !== NO_ROLE && chosen !== held;
   const save = () =>
     role
       ? ask("grant", { member: member.key, role: role.id, replace }).then(report(`${member.name} is now ${role.name}.`))
-      : ask("demote", { member: member.key }).then(report(`${member.name} no longer has a role.`));
+      : ask("demote", { member: member.key, keepRoles }).then(report(`${member.name} no longer has a role.`));
   return (
     <FormDialog
       title={`Change ${member.name}’s role`}
@@ -150,8 +155,13 @@ export function RoleDialog({ member }: { member: Person }) {
       />
       {replace && (
         <p className="note waiting">
-          A member has one role at a time, so they will no longer be <bdi>{member.role}</bdi>.
+          A member has one staff role at a time, so they will no longer be <bdi>{member.role}</bdi>.
         </p>
+      )}
+      {replace && !role && lost.length > 0 && (
+        <Checkbox isSelected={keepRoles} onChange={setKeepRoles}>
+          Let them keep {lost.map(({ name }) => name).join(", ")}
+        </Checkbox>
       )}
     </FormDialog>
   );

@@ -25,6 +25,8 @@ function locate(groups: Group[], row: number): Group | number {
 interface Props {
   of: "members" | "banned";
   channel?: string;
+  /** A member role. */
+  holding?: string;
   query: string;
   /** Shown when the list is empty even without a query. */
   empty?: ReactNode;
@@ -33,10 +35,11 @@ interface Props {
   onChoose(person: Person): void;
 }
 
-export function PeopleList({ of, channel, query, empty, whyNot, onChoose }: Props) {
+export function PeopleList({ of, channel, holding, query, empty, whyNot, onChoose }: Props) {
   const [page, setPage] = useState(0);
   const roster = useQuery(of, {
     ...(channel && { channel }),
+    ...(holding && { role: holding }),
     query,
     offset: Math.max(0, page - 1) * PAGE,
     limit: 3 * PAGE,

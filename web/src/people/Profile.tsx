@@ -1,6 +1,8 @@
-import { Ban, Clock, DoorOpen, EyeOff, Shield, Undo2 } from "lucide-react";
+import { Ban, Clock, DoorOpen, EyeOff, Shield, Tags, Undo2 } from "lucide-react";
 import type { Channel, Member, Person } from "../api/types";
 import { UndoDialog } from "../manage/UndoDialog";
+import { HeldRolesDialog } from "../roles/Holders";
+import { mayGive, useMemberRoles } from "../roles/hooks";
 import { may, report, useAsk, useCommunity, useQuery } from "../state/community";
 import { openDialog } from "../state/overlays";
 import { useNow } from "../state/time";
@@ -27,7 +29,8 @@ function standing(member: Member, now: number): string {
 function Profile({ person, within }: { person: Person; within?: Channel }) {
   const now = useNow(1000);
   const query = useQuery("member", { member: person.key });
-  const { role, colour } = query.data ?? person;
+  const { role, colour, roles } = query.data ?? person;
+  const held = useMemberRoles().filter(({ id }) => roles.includes(id));
   const title = (
     <span className="profile">
       <Arms id={person.key} size="large" />
@@ -43,6 +46,16 @@ function Profile({ person, within }: { person: Person; within?: Channel }) {
             <dl className="facts">
               <dt>Standing</dt>
               <dd>{standing(member, now)}</dd>
+              {held.length > 0 && (
+                <>
+                  <dt>Roles</dt>
+                  <dd className="row">
+                    {held.map(({ id, name, colour }) => (
+                      <RoleBadge key={id} role={name} colour={colour} />
+                    ))}
+                  </dd>
+                </>
+              )}
               {member.joinedAt !== null && (
                 <>
                   <dt>Joined</dt>
@@ -71,6 +84,7 @@ function Actions({ member, within }: { member: Member; within?: Channel }) {
   const ask = useAsk();
   const now = useNow(1000);
   const { key, name, present, banned } = member;
+  const givesRoles = useMemberRoles().some((role) => mayGive(community, role));
   const can = (permission: Parameters<typeof may>[1]) => may(community, permission, member);
   const opens = (dialog: React.ReactNode) => ({ onPress: () => openDialog(dialog) });
   return (
@@ -78,6 +92,11 @@ function Actions({ member, within }: { member: Member; within?: Channel }) {
       {present && (can("grant") || (can("demote") && member.rank > 0)) && (
         <Button icon={Shield} {...opens(<RoleDialog member={member} />)}>
           Change role
+        </Button>
+      )}
+      {present && givesRoles && (
+        <Button icon={Tags} {...opens(<HeldRolesDialog member={member} />)}>
+          Member roles
         </Button>
       )}
       {present &&
@@ -94,7 +113,7 @@ function Actions({ member, within }: { member: Member; within?: Channel }) {
             Time out
           </Button>
         ))}
-      {present && within && can("channels") && (
+      {present && within && !within.role && can("channels") && (
         <Button icon={DoorOpen} {...opens(<KickDialog person={member} channel={within} />)}>
           Remove from #{within.name}
         </Button>

@@ -80,7 +80,7 @@ export function applyPush(push: Push) {
       return useStore.setState({ account: push.account });
     case "community": {
       const { community } = push;
-      const empty = { layout: { channels: [], roles: [] }, unread: new Map(), deliveries: new Map() };
+      const empty = { layout: { channels: [], roles: [], memberRoles: [] }, unread: new Map(), deliveries: new Map() };
       return useStore.setState(({ seats }) => ({
         seats: { ...seats, [community.id]: { ...(seats[community.id] ?? empty), community } },
       }));

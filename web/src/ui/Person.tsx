@@ -33,9 +33,12 @@ export function Seal({ id, name }: { id: string; name: string }) {
   );
 }
 
-export function Name({ person }: { person: Person }) {
+export function Name({ person, tint }: { person: Person; tint?: number | null }) {
   return (
-    <span className="name">
+    <span
+      className="name"
+      style={typeof tint === "number" ? ({ "--tint": hexColour(tint) } as CSSProperties) : undefined}
+    >
       <bdi>{person.name || "Unnamed"}</bdi> <span className="tag">{short(person.key)}</span>
     </span>
   );

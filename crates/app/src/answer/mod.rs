@@ -52,6 +52,10 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
         ChatCall::DismissAtRisk => return command(Command::DismissAtRisk).await,
         ChatCall::CancelWork { work } => return command(Command::CancelWork(work.parse()?)).await,
         ChatCall::Leave => return command(Command::Leave).await,
+        ChatCall::PickRole { role, on } => {
+            let view = seat.community.latest_view().await?;
+            return command(plan::pick_role(&view, role.0, on)).await;
+        }
         ChatCall::Send { channel, text, reply_to, mentions, thread, files } => {
             let files = files.iter().flatten().map(|record| Uploaded::parse(record));
             let files = &files.collect::<Result<Vec<_>, _>>()?;

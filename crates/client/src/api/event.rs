@@ -76,6 +76,15 @@ pub struct Arrival {
     /// For a post in slow mode, the Unix second at which its interval begins. Only its author's earliest in that channel and
     /// interval counts, by `sent_ms` and then id. That one may come last, and then whatever stores messages drops this one.
     pub turn: Option<u64>,
+    /// It mentions everyone, or a role that the member had by then, and its author may do that.
+    pub mentions_our_crowd: bool,
+}
+
+impl Arrival {
+    /// Whether it mentions `me`, who is this client's member, by name or as one of many.
+    pub fn mentions(&self, me: folkmoot_protocol::ids::MemberKey) -> bool {
+        self.mentions_our_crowd || self.message.content.body.mentions().contains(&me)
+    }
 }
 
 /// Why every client keeps a message off the screen.

@@ -49,6 +49,8 @@ pub struct Status {
     pub at_risk: usize,
     /// Staff commands from an earlier run that will never be signed, and that the member has yet to dismiss.
     pub set_aside: usize,
+    /// The member roles that the member has asked to have, or to be rid of, and for which no steward has answered.
+    pub picks: Vec<(folkmoot_protocol::ids::RoleId, bool)>,
     /// Something is still on its way to a connected relay, or this steward has work in hand.
     pub busy: bool,
     /// A steward that may rotate, other than this device, has lately said that it is online. Only staff know.

@@ -3,7 +3,7 @@
 //! We read the [traces](super::traces) of the followed channels. For mentions we read those of our private channels, and of our
 //! [group](super::mention_groups).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
@@ -14,6 +14,7 @@ use crate::core::Core;
 use crate::keys::mention_groups;
 use crate::keys::traces::TraceSearch;
 use crate::limits::*;
+use crate::log::roles;
 use crate::net::{RelayId, RelaySet};
 use crate::wake::{Change, Part};
 
@@ -104,11 +105,10 @@ impl Absences {
     /// It waits until the mentions' mark is about to move, so that it does not compete with a start.
     fn read_for_mentions(&mut self, core: &mut Core, following: &Following) {
         if matches!(self.mentions, Mentions::Unread) && following.has_heard_mentions(core) {
-            let private = core.scopes.iter().filter_map(|&scope| match scope {
-                Scope::Channel(channel) => Some(channel),
-                Scope::Community => None,
-            });
-            let channels = Vec::from_iter(private.chain(mention_groups::for_reading(core.key())));
+            let private =
+                core.scopes.iter().flat_map(|&scope| roles::channels_of(&core.authority, scope));
+            let groups = following.addressees(core).flat_map(mention_groups::for_reading);
+            let channels = Vec::from_iter(private.chain(BTreeSet::from_iter(groups)));
             // A new device has no mark, and is owed all the member's mentions.
             let admissions = core.authority.admissions(Scope::Community, core.key());
             let admitted = admissions.iter().map(|admission| admission.at()).min().unwrap_or(0);

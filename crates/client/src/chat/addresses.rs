@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
+use folkmoot_protocol::roles::Crowd;
 use folkmoot_protocol::wire::Tag;
 
 use super::former::Former;
@@ -18,20 +19,22 @@ pub enum Target {
     Channel(ChannelId),
     /// The messages of a scope that mention this member.
     Mentions(Scope),
+    /// Those that mention a role of theirs which anyone may mention.
+    Role(Scope, Crowd),
 }
 
 impl Target {
     pub fn scope(self) -> Scope {
         match self {
             Self::Channel(channel) => channel.scope(),
-            Self::Mentions(scope) => scope,
+            Self::Mentions(scope) | Self::Role(scope, _) => scope,
         }
     }
 
     pub fn topic(self) -> Topic {
         match self {
             Self::Channel(_) => Topic::Chat,
-            Self::Mentions(_) => Topic::Mentions,
+            Self::Mentions(_) | Self::Role(..) => Topic::Mentions,
         }
     }
 }

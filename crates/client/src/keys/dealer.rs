@@ -1,11 +1,16 @@
 //! Making a private channel's next key as an ordinary member, when none of its staff has.
 //!
+//! That is so after a removal, and for a newcomer whom none of its staff hands the present key. A newcomer's keys do not lead back to
+//! the earlier ones, under which the channel's name is sealed. So one of the others then deals once more.
+//!
 //! Only staff write the log, so the keys go to the stewards as a request. Whoever signs it cannot open them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::{Forest, Repairs, ScopeRoster};
 use folkmoot_protocol::limits::MAX_PARENTS;
@@ -16,17 +21,23 @@ use super::epochs::{Attempt, Epochs};
 use super::pieces::PieceStore;
 use crate::core::Core;
 use crate::limits::*;
-use crate::log::private_channels::needs_key;
+use crate::log::private_channels::{is_newcomer, may_deal_again, needs_key};
 
 #[derive(Debug, Default)]
 pub struct Dealer {
     waits: BTreeMap<Scope, Wait>,
+    /// The scopes whose present keys were dealt without a link to earlier ones that we have.
+    unlinked: BTreeSet<Scope>,
+    /// The present epochs that we had opened when that was worked out.
+    opened: Vec<EventId>,
 }
 
 #[derive(Debug)]
 struct Wait {
     /// The epoch that has to be replaced.
     epoch: Option<EventId>,
+    /// We cannot read or write there meanwhile.
+    is_urgent: bool,
     due: Duration,
     deals: u32,
     forest: Forest,
@@ -47,15 +58,33 @@ impl Dealer {
                 && core.scopes.contains(&scope)
                 && (needs_key(&core.authority, scope) || is_dealt_rubbish(core, epochs, scope))
         });
+        let private = || core.scopes.iter().copied().filter(|&scope| scope != Scope::Community);
+        wanted.extend(private().filter(|&scope| is_left_without_key(core, epochs, scope)));
+        let opened = private().filter_map(|scope| core.authority.epoch(scope));
+        let opened = Vec::from_iter(opened.filter(|&epoch| core.keyring.secret(epoch).is_some()));
+        if self.opened != opened {
+            self.opened = opened;
+            self.unlinked = private().filter(|&scope| can_mend_links(core, scope)).collect();
+        }
         self.waits.retain(|scope, wait| {
-            wanted.contains(scope) && wait.epoch == core.authority.epoch(*scope)
+            (wanted.contains(scope) || self.unlinked.contains(scope))
+                && (wait.epoch, wait.is_urgent)
+                    == (core.authority.epoch(*scope), wanted.contains(scope))
         });
-        for scope in wanted {
+        for &scope in wanted.union(&self.unlinked) {
             let wait = self.waits.entry(scope).or_insert_with(|| {
-                let members = core.authority.member_count(scope).min(1_000) as u32;
-                let due =
-                    core.io.now + OWN_STAFF_FIRST + core.io.up_to(DEAL_SPREAD_PER_MEMBER * members);
+                let (members, is_urgent) =
+                    (core.authority.member_count(scope) as u32, wanted.contains(&scope));
+                let spread = match is_urgent {
+                    true if is_left_without_key(core, epochs, scope) => {
+                        DEAL_SPREAD_PER_NEWCOMER * newcomers(core, scope)
+                    }
+                    true => DEAL_SPREAD_PER_MEMBER * members.min(1_000),
+                    false => MENDING_SPREAD_PER_MEMBER * members,
+                };
+                let due = core.io.now + OWN_STAFF_FIRST + core.io.up_to(spread);
                 Wait {
+                    is_urgent,
                     epoch: core.authority.epoch(scope),
                     due,
                     deals: 0,
@@ -76,7 +105,18 @@ impl Wait {
     /// Whatever cohorts do not come in time are made anew.
     fn has_loaded(&mut self, core: &mut Core, pieces: &mut PieceStore, scope: Scope) -> bool {
         let authority = core.authority.clone();
-        let Some(rotation) = self.epoch.and_then(|epoch| authority.event(epoch)) else {
+        // The cohorts of a member's rubbish are no use, and a whole new tree may not fit a request.
+        let is_rubbish = |epoch| {
+            core.keyring.secret(epoch).is_none() && authority.in_audience(epoch, core.key())
+        };
+        let mut counting = authority
+            .rotations(scope)
+            .rev()
+            .filter(|each| each.verdict.counts())
+            .map(|each| each.event);
+        let Some(rotation) =
+            counting.find(|each| each.action().dealer().is_none() || !is_rubbish(each.id()))
+        else {
             return true;
         };
         let needed = self.forest.load(rotation, &ScopeRoster(&authority, scope), &pieces.cache);
@@ -99,6 +139,10 @@ impl Wait {
         // Whoever knows the old address sees when the channel is used.
         let inheritance = core.keyring.inheritance(&authority, scope, true);
         let roster = ScopeRoster(&authority, scope);
+        let wraps = self.forest.estimate(&roster, &repairs).wraps;
+        if wraps * size_of::<Secret>() > DEAL_BYTES {
+            return warn!(wraps, "a private channel's keys are too large for a member to deal");
+        }
         let Ok(new) =
             self.forest.rotate(&roster, &core.me, &repairs, &inheritance, &mut core.io.rng)
         else {
@@ -114,6 +158,36 @@ impl Wait {
             bytes => warn!(bytes, "a private channel's keys are too large for a member to deal"),
         }
     }
+}
+
+/// Whether we have asked the stewards in vain for a key that was made before we were let in.
+fn is_left_without_key(core: &Core, epochs: &Epochs, scope: Scope) -> bool {
+    core.authority.epoch(scope).is_some_and(|epoch| {
+        epochs.attempt(epoch).is_some_and(Attempt::has_failed)
+            && !epochs.is_coming(core, epoch)
+            && is_newcomer(&core.authority, scope, core.key())
+    })
+}
+
+/// About how many have been let in since the present key was made.
+fn newcomers(core: &Core, scope: Scope) -> u32 {
+    let epoch = core.authority.epoch(scope).and_then(|epoch| core.authority.event(epoch));
+    let later = core.authority.events_since(epoch.map_or(0, |epoch| epoch.at()));
+    let admitted = later.map(|event| match event.action() {
+        Action::Admit { scope: to, members, .. } if *to == scope => members.len() as u32,
+        _ => 0,
+    });
+    admitted.sum()
+}
+
+fn can_mend_links(core: &Core, scope: Scope) -> bool {
+    let authority = &core.authority;
+    authority.epoch(scope).is_some_and(|current| {
+        core.keyring.secret(current).is_some()
+            && may_deal_again(authority, scope, core.key())
+            && (core.keyring.inheritance(authority, scope, true).text_keys.iter())
+                .any(|&(earlier, _)| authority.in_past(earlier, current))
+    })
 }
 
 /// Whether another member has dealt an epoch that was meant for us, and that we cannot open.

@@ -3,7 +3,7 @@
 use folkmoot_protocol::control::{Action, Field};
 use folkmoot_protocol::ids::Scope;
 
-use super::rules;
+use super::{roles, rules};
 use crate::RelayList;
 use crate::core::Core;
 
@@ -14,11 +14,9 @@ pub fn take_in_news(core: &mut Core) {
     if core.news.in_fold() {
         let (authority, me) = (&core.authority, core.me.public());
         core.scopes.edit(super::OWNER).clear();
-        let scopes =
-            [Scope::Community].into_iter().chain(authority.private_channels().map(Scope::Channel));
-        core.scopes
-            .edit(super::OWNER)
-            .extend(scopes.filter(|&scope| authority.is_member(scope, me)));
+        let community = Some(Scope::Community).filter(|&scope| authority.is_member(scope, me));
+        let private = authority.scopes_of(me).filter(|&scope| roles::has_keys(authority, scope));
+        core.scopes.edit(super::OWNER).extend(community.into_iter().chain(private));
     }
 }
 

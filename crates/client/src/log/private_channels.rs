@@ -1,7 +1,7 @@
 //! Who can read or watch a private channel without being in it, and who can put that right.
 
 use folkmoot_protocol::authority::{Authority, Removal, Unsendable};
-use folkmoot_protocol::control::{Field, Permissions};
+use folkmoot_protocol::control::{Action, Field, Permissions};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::Keyring;
 
@@ -73,7 +73,9 @@ impl ChannelKeys<'_> {
     /// Its members who can change its key, seniors first.
     pub fn changers(&self, channel: ChannelId) -> Vec<MemberKey> {
         let mut staff = self.givers(channel);
-        staff.retain(|&key| rules::may(self.authority, key, to_rotate(channel.scope())));
+        staff.retain(|&key| {
+            rules::may_in(self.authority, key, channel.scope(), to_rotate(channel.scope()))
+        });
         staff
     }
 
@@ -103,11 +105,39 @@ pub fn needs_key(authority: &Authority, scope: Scope) -> bool {
         || authority.has_intruder(scope)
 }
 
+/// Whether a member was let into a private channel after its present key was made, so that only its staff could hand that over.
+pub fn is_newcomer(authority: &Authority, scope: Scope, member: MemberKey) -> bool {
+    authority.is_member(scope, member)
+        && authority.epoch(scope).is_some_and(|epoch| !authority.in_audience(epoch, member))
+}
+
+/// Nobody outside can tell whether one member dealt the others rubbish, or keys that do not lead back to the channel's name. So each
+/// of the others may deal once more, for each removal and each admission there.
+pub fn may_deal_again(authority: &Authority, scope: Scope, dealer: MemberKey) -> bool {
+    let current = authority.epoch(scope).and_then(|epoch| authority.event(epoch));
+    let has_dealt = || {
+        let renews_the_right = |action: &Action| {
+            action.is_removal() || matches!(action, Action::Admit { scope: to, .. } if *to == scope)
+        };
+        let counting =
+            authority.events().rev().filter(|event| authority.event_rank(event.id()).is_some());
+        counting.take_while(|event| !renews_the_right(event.action())).any(|event| {
+            matches!(event.action(), Action::Rotate { scope: of, .. } if *of == scope)
+                && event.action().dealer() == Some(dealer)
+        })
+    };
+    current.is_some_and(|rotation| rotation.action().dealer().is_some_and(|by| by != dealer))
+        && !has_dealt()
+}
+
 /// The private channel under whose key this edit is sealed. An empty text hides nothing, so anyone may set it.
 pub fn sealed_in(field: Field, setting: &Setting) -> Option<Scope> {
     match (field, setting) {
         (
-            Field::ChannelName(id) | Field::ChannelTopic(id) | Field::ChannelCategory(id),
+            Field::ChannelName(id)
+            | Field::ChannelTopic(id)
+            | Field::ChannelCategory(id)
+            | Field::Call(id, _),
             Setting::Text(text),
         ) if id.is_private() && !text.is_empty() => Some(id.scope()),
         _ => None,

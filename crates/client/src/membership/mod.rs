@@ -1,5 +1,6 @@
 //! Joining and leaving, and showing the stewards when we are stuck.
 
+pub mod picks;
 mod retraction;
 
 use std::cmp::Reverse;

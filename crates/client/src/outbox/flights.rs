@@ -5,14 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_feeds::limits::CLOSES_AFTER;
+use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::message::{EpochRef, Message, epoch_ref};
+use folkmoot_protocol::roles::Call;
 use folkmoot_protocol::wire::NostrId;
 
 use super::intent::{Exposure, Intent, Stage, Stored};
 use super::{Outbox, current_key};
 use crate::chat::restrictions::turn_of;
 use crate::core::Core;
+use crate::io::Notice;
 use crate::keys::epochs::Epochs;
 use crate::limits::*;
 use crate::log::relay_list;
@@ -28,6 +31,7 @@ pub struct Flight {
     pub envelope: NostrId,
     /// The epochs of its key for which our attestations were not yet saved. It is no better saved than they are.
     pub attested: Vec<EventId>,
+    pub call: Option<Box<Call>>,
     pub sealed: Duration,
     pub expires: Duration,
     /// How many relays acknowledged it while its date still said when it arrived, and before its write key can have closed.
@@ -214,8 +218,19 @@ impl Outbox {
             let inside = core.scopes.contains(&message.content.channel.scope());
             let hidden = (!inside).then_some(crate::Hidden::AuthorRemoved);
             let turn = turn_of(&core.authority, &message);
-            let arrival = Arrival { at_ms: message.sent_ms, message, live: true, hidden, turn };
+            let arrival = Arrival {
+                at_ms: message.sent_ms,
+                message,
+                live: true,
+                hidden,
+                turn,
+                mentions_our_crowd: false,
+            };
             core.io.emit(Event::Message(arrival));
+        }
+        if let Some(call) = flight.call.take() {
+            let field = Field::Call(flight.message.content.channel, flight.message.id);
+            core.io.notify(Notice::Call(field, call));
         }
         flight.intent.tell(core, Progress::Saved { acks, relays });
     }

@@ -5,8 +5,10 @@ use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::message::{KeyRef, Sealing, envelope_tweak};
 use folkmoot_protocol::publish::{Destination, Publisher};
-use folkmoot_protocol::wire::Envelope;
+use folkmoot_protocol::roles::Call;
+use folkmoot_protocol::wire::{Envelope, Tag};
 
+use crate::chat::calls;
 use crate::core::Core;
 use crate::sync::SendPermit;
 
@@ -30,6 +32,19 @@ impl Writer {
             core.keyring.destination(&core.authority, own)?;
         let proof = write_key.write_proof(envelope_key.public());
         Some(Self { key, chat_key, envelope_key, address_secret, proof })
+    }
+
+    /// What to put in the log once the message is saved, if it mentions any whom only that reaches.
+    pub fn call(
+        &self,
+        core: &Core,
+        sealing: &Sealing,
+        mentioned: &[MemberKey],
+    ) -> Option<Box<Call>> {
+        let crowds = Some(calls::called(core, mentioned)).filter(|crowds| !crowds.is_empty())?;
+        let address = Tag::channel(&self.address_secret, sealing.content.channel).0;
+        let (envelope_key, second) = (self.envelope_key.public(), sealing.sent_ms / 1000);
+        Some(Box::new(Call { address, envelope_key, second, crowds }))
     }
 
     pub fn envelope(

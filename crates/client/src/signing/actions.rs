@@ -2,20 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use folkmoot_protocol::authority::Forbidden;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Admission, Edit, Field, Permissions, Rank, Value};
 use folkmoot_protocol::ids::{InviteId, MemberKey, PublicKey, Scope};
 use folkmoot_protocol::keys::TextError;
-use folkmoot_protocol::limits::{MAX_BATCH, MAX_EDITS, MAX_NAME_BYTES};
+use folkmoot_protocol::limits::{MAX_BATCH, MAX_EDITS, MAX_NAME_BYTES, MAX_POSTERS};
 use folkmoot_protocol::text;
 
 use crate::core::Core;
 use crate::keys::request_keys;
 use crate::limits::*;
-use crate::log::private_channels::{sealed_in, sealing_epoch};
-use crate::log::{rules, urls};
+use crate::log::private_channels::{sealed_in, sealing_epoch, to_rotate};
+use crate::log::{roles, rules, urls};
 use crate::signing::seal_text;
 use crate::{InviteTerms, Refusal, RelayList, Setting, StaffCommand, View};
+
+const BY_ROLE: &str = "that channel is for the holders of a role, so give or take the role instead";
 
 /// Whether the fold, as we have it, lets us do this.
 pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
@@ -28,6 +31,12 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
             .ok_or(Refusal::Outranked(*target))
     };
     let invalid = |why: &str| Err(Refusal::Invalid(why.into()));
+    let ranking = |least: Rank, needed| match rules::has_term(authority, me, least, needed) {
+        true => Ok(()),
+        false => {
+            permitted(needed).and_then(|()| invalid(&Forbidden::RankTooLow(least).to_string()))
+        }
+    };
     let too_long = |what: &str, text: &str, most: usize| {
         invalid(&format!(
             "the {what} is too long: it has {} bytes, and may have {most}",
@@ -39,6 +48,7 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
         | StaffCommand::Ban { targets, .. }
         | StaffCommand::Unban(targets)
         | StaffCommand::AddToChannel { members: targets, .. }
+        | StaffCommand::GiveRole { members: targets, .. }
             if targets.is_empty() =>
         {
             invalid("nobody was named")
@@ -90,8 +100,18 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
         {
             invalid("that channel is not private")
         }
-        StaffCommand::Kick { targets, .. } => permitted(Permissions::CHANNELS)
-            .and_then(|()| targets.iter().filter(|&&target| target != me).try_for_each(above)),
+        StaffCommand::AddToChannel { channel, .. } if channel.role().is_some() => invalid(BY_ROLE),
+        StaffCommand::Kick { scope: scope @ Scope::Channel(channel), .. }
+        | StaffCommand::Rotate(scope @ Scope::Channel(channel))
+            if channel.scope() != *scope =>
+        {
+            invalid(BY_ROLE)
+        }
+        StaffCommand::Kick { scope, targets, .. } => ranking(
+            scope.managers(),
+            scope.role().map_or(Permissions::CHANNELS, |_| Permissions::GIVE_ROLES),
+        )
+        .and_then(|()| targets.iter().filter(|&&target| target != me).try_for_each(above)),
         StaffCommand::Ban { targets, .. } => {
             permitted(Permissions::BAN).and_then(|()| targets.iter().try_for_each(above))
         }
@@ -116,7 +136,7 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
         StaffCommand::Rotate(scope) if !authority.is_member(*scope, me) => {
             Err(Refusal::NotInChannel)
         }
-        StaffCommand::Rotate(_) => permitted(Permissions::ROTATE | Permissions::CHANNELS),
+        StaffCommand::Rotate(scope) => ranking(scope.managers(), to_rotate(*scope)),
         StaffCommand::Resign if authority.terms(me).is_empty() => {
             invalid("you have no role to resign from")
         }
@@ -124,7 +144,7 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
         StaffCommand::Edit(edits) if edits.is_empty() => invalid("nothing was changed"),
         StaffCommand::Edit(edits) => edits.iter().try_for_each(|(field, setting)| {
             match field.permission() {
-                Some(needed) => permitted(needed)?,
+                Some(needed) => ranking(field.least_rank(), needed)?,
                 None if authority.owner() == Some(me) => {}
                 None => return Err(Refusal::NotPermitted),
             }
@@ -142,6 +162,11 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
                 }
                 (Field::RolePermissions(_), &Setting::Number(bits)) => {
                     permitted(Permissions::from_bits_truncate(bits as u32))
+                }
+                (Field::ChannelPosters(_), Setting::Text(list))
+                    if roles::parse_posters(list).is_none() =>
+                {
+                    invalid(&format!("a channel's posters are up to {MAX_POSTERS} member roles"))
                 }
                 (Field::Relays, Setting::Text(list)) => Ok(RelayList::parse(list).map(drop)?),
                 (Field::FileServers | Field::AppUrl, Setting::Text(text)) => {
@@ -162,6 +187,17 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
             invalid("only members of the community can be added to a channel")
         }
         StaffCommand::AddToChannel { .. } => permitted(Permissions::CHANNELS),
+        StaffCommand::GiveRole { role, .. } if !roles::exists(authority, *role) => {
+            invalid("there is no such member role")
+        }
+        StaffCommand::GiveRole { members, .. }
+            if members.iter().any(|&member| !authority.is_member(Scope::Community, member)) =>
+        {
+            invalid("only members of the community can be given a role")
+        }
+        StaffCommand::GiveRole { role, .. } => {
+            ranking(role.scope().managers(), Permissions::GIVE_ROLES)
+        }
         StaffCommand::Invite(_) => permitted(Permissions::INVITES),
         StaffCommand::Approve(_) | StaffCommand::Decline(_) => permitted(Permissions::ADMIT),
         StaffCommand::WithEdits { removal, edits } => match **removal {
@@ -214,6 +250,15 @@ fn batches(accounts: &[MemberKey]) -> Vec<Vec<MemberKey>> {
     sorted.chunks(MAX_BATCH).map(<[_]>::to_vec).collect()
 }
 
+fn admissions(scope: Scope, members: &[MemberKey]) -> Vec<Action> {
+    let admit = |batch: Vec<MemberKey>| {
+        let members =
+            batch.into_iter().map(|member| Admission { member, identity: None }).collect();
+        Action::Admit { scope, invite: None, members, names: None }
+    };
+    batches(members).into_iter().map(admit).collect()
+}
+
 /// The actions of a command that has passed `check`, but for rotations and answers to applicants, which are steward's work.
 pub fn actions(core: &mut Core, command: &StaffCommand) -> Result<Vec<Action>, TextError> {
     let mut seal_reason = |reason: &str| {
@@ -255,14 +300,8 @@ pub fn actions(core: &mut Core, command: &StaffCommand) -> Result<Vec<Action>, T
         StaffCommand::WithEdits { ref removal, ref edits } => {
             [editions(core, edits.iter().cloned())?, actions(core, removal)?].concat()
         }
-        StaffCommand::AddToChannel { channel, ref members } => {
-            let admit = |batch: Vec<MemberKey>| {
-                let members =
-                    batch.into_iter().map(|member| Admission { member, identity: None }).collect();
-                Action::Admit { scope: channel.scope(), invite: None, members, names: None }
-            };
-            batches(members).into_iter().map(admit).collect()
-        }
+        StaffCommand::AddToChannel { channel, ref members } => admissions(channel.scope(), members),
+        StaffCommand::GiveRole { role, ref members } => admissions(role.scope(), members),
         StaffCommand::Rotate(_)
         | StaffCommand::Invite(_)
         | StaffCommand::Approve(_)

@@ -5,7 +5,7 @@
 
 use folkmoot_protocol::control::{Action, ControlEvent, Edit, Field, Value};
 
-/// Whether `event` can hide a member's posts. A demotion does so wherever only staff may post.
+/// Whether `event` can hide a member's posts. A demotion does so wherever only staff may post, and so may the loss of a role.
 pub fn is_needed(event: &ControlEvent) -> bool {
     let restricts = |edit: &Edit| {
         let is_set = matches!(edit.value, Value::Number(1..));
@@ -17,9 +17,12 @@ pub fn is_needed(event: &ControlEvent) -> bool {
                     | Field::ChannelAnnouncementOnly(_)
                     | Field::ChannelSlowMode(_)
             )
+            || matches!(edit.field, Field::ChannelPosters(_))
+            || matches!(edit.field, Field::RoleDeleted(role) if role.is_for_members())
     };
     match event.action() {
         Action::Edit { edits } => edits.iter().any(restricts),
+        Action::Kick { scope, .. } => scope.role().is_some(),
         action => matches!(action, Action::Demote { .. }),
     }
 }

@@ -177,6 +177,7 @@ pub fn overtakes(event: &ControlEvent, me: MemberKey, command: &StaffCommand) ->
         (StaffCommand::AddToChannel { channel, members }, _) => {
             decides_on(action, channel.scope(), members)
         }
+        (StaffCommand::GiveRole { role, members }, _) => decides_on(action, role.scope(), members),
         _ => false,
     }
 }

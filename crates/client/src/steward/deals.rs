@@ -16,7 +16,7 @@ use super::Tools;
 use super::presence::Presence;
 use crate::core::Core;
 use crate::limits::*;
-use crate::log::private_channels::needs_key;
+use crate::log::private_channels::{is_newcomer, may_deal_again, needs_key};
 
 #[derive(Debug, Default)]
 pub struct Deals {
@@ -77,6 +77,13 @@ impl Deals {
         let Some(turn) = presence.turn(core, Scope::Community, Permissions::ROTATE) else { return };
         self.asked.retain(|&(scope, member), Asked { deal, seen, .. }| {
             match is_placed(core, deal) {
+                // Its own staff can give a newcomer the earlier keys too.
+                true if presence.has_rotator(core, scope)
+                    && !needs_key(&core.authority, scope)
+                    && is_newcomer(&core.authority, scope, member) =>
+                {
+                    false
+                }
                 true => is_called_for(&core.authority, scope, member),
                 false => !core.io.due(*seen + CONTROL_LIFETIME),
             }
@@ -141,22 +148,11 @@ fn is_placed(core: &Core, deal: &Deal) -> bool {
     deal.parents.iter().all(|&parent| core.authority.is_placed(parent))
 }
 
-/// Nobody outside can tell whether one member dealt the others rubbish. So each may deal once more, for each removal.
 fn is_called_for(authority: &Authority, scope: Scope, dealer: MemberKey) -> bool {
-    let is_dealt = || {
-        let current = authority.epoch(scope).and_then(|epoch| authority.event(epoch));
-        current.is_some_and(|rotation| rotation.action().dealer().is_some_and(|by| by != dealer))
-    };
-    let has_dealt = || {
-        let counting =
-            authority.events().rev().filter(|event| authority.event_rank(event.id()).is_some());
-        counting.take_while(|event| !event.action().is_removal()).any(|event| {
-            matches!(event.action(), Action::Rotate { scope: of, .. } if *of == scope)
-                && event.action().dealer() == Some(dealer)
-        })
-    };
     authority.is_member(scope, dealer)
-        && (needs_key(authority, scope) || is_dealt() && !has_dealt())
+        && (needs_key(authority, scope)
+            || is_newcomer(authority, scope, dealer)
+            || may_deal_again(authority, scope, dealer))
 }
 
 /// Tries the rotation on a copy of the fold.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use folkmoot_client::{Channel, ChannelKeys, Setting, StaffCommand, View};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{ChannelId, MemberKey};
@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::output::{note, remarks, table};
 use super::settings::{Switch, since_now};
-use super::{Session, moderation, time};
+use super::{Session, moderation, roles, time};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -30,6 +30,9 @@ pub enum Change {
         /// Readable only by those who are added to it. This can never be changed
         #[arg(long)]
         private: bool,
+        /// Private, and readable by the holders of this member role, which you are given. This can never be changed
+        #[arg(long)]
+        role: Option<String>,
         #[command(flatten)]
         fields: Fields,
     },
@@ -70,18 +73,38 @@ pub struct Fields {
     /// Let only staff post
     #[arg(long, value_name = "on|off", num_args = 0..=1, default_missing_value = "on")]
     announcement_only: Option<Switch>,
+    /// The member roles that may post while it is announcement-only, or "" for none
+    #[arg(long, value_name = "ROLES", value_delimiter = ',')]
+    posters: Option<Vec<String>>,
     /// The least time between one member's posts, or 0
     #[arg(long, value_name = "TIME", value_parser = time::duration)]
     slow_mode: Option<Duration>,
 }
 
 impl Fields {
-    fn edits(self, id: ChannelId) -> Vec<(Field, Setting)> {
+    fn warn_of_idle_posters(&self, was_limited: bool) {
+        let is_limited = self.announcement_only.map_or(was_limited, |switch| switch == Switch::On);
+        if !is_limited && self.posters.iter().flatten().any(|name| !name.is_empty()) {
+            note(
+                "warning: everyone who reads this channel can post in it, until you add --announcement-only",
+            );
+        }
+    }
+
+    fn posters(&self, view: &View) -> Result<Option<Setting>> {
+        let Some(names) = &self.posters else { return Ok(None) };
+        let names = names.iter().map(|name| name.trim()).filter(|name| !name.is_empty());
+        let ids = names.map(|name| Ok(roles::member_role(view, name)?.id));
+        Ok(Some(staff::posters(view, ids.collect::<Result<_>>()?)?))
+    }
+
+    fn edits(self, id: ChannelId, posters: Option<Setting>) -> Vec<(Field, Setting)> {
         let all = [
             (Field::ChannelTopic(id), self.topic.map(Setting::Text)),
             (Field::ChannelCategory(id), self.category.map(Setting::Text)),
             (Field::ChannelPosition(id), self.position.map(Setting::Number)),
             (Field::ChannelAnnouncementOnly(id), self.announcement_only.map(since_now)),
+            (Field::ChannelPosters(id), posters),
             (Field::ChannelSlowMode(id), self.slow_mode.map(|gap| Setting::Number(gap.as_secs()))),
         ];
         all.into_iter().filter_map(|(field, setting)| Some((field, setting?))).collect()
@@ -99,15 +122,23 @@ impl Command {
                 .for_each(note);
             return session.answer(
                 Vec::from_iter(channels.iter().map(|each| json(&view, &keys, each))),
-                table(channels.iter().map(|each| row(&keys, each))),
+                table(channels.iter().map(|each| row(&view, &keys, each))),
             );
         };
         match change {
-            Change::Create { name, private, fields } => {
-                let (id, commands) =
-                    staff::create_channel(&view, &name, private, &mut rand::rng(), |id| {
-                        fields.edits(id)
-                    })?;
+            Change::Create { name, private, role, fields } => {
+                let posters = fields.posters(&view)?;
+                fields.warn_of_idle_posters(false);
+                let edits = |id| fields.edits(id, posters);
+                let (id, commands) = match role
+                    .map(|role| roles::member_role(&view, &role))
+                    .transpose()?
+                {
+                    Some(role) => {
+                        staff::create_role_channel(&view, &name, role.id, &mut rand::rng(), edits)?
+                    }
+                    None => staff::create_channel(&view, &name, private, &mut rand::rng(), edits)?,
+                };
                 let events = session.save(commands).await?;
                 let name = name.trim_start_matches('#');
                 let json = json!({ "state": "saved", "id": id, "events": events });
@@ -116,7 +147,9 @@ impl Command {
             }
             Change::Set { channel, name, fields } => {
                 let channel = session.channel(&channel).await?;
-                let mut edits = fields.edits(channel.id);
+                let posters = fields.posters(&view)?;
+                fields.warn_of_idle_posters(channel.announcement_only);
+                let mut edits = fields.edits(channel.id, posters);
                 edits.extend(
                     name.map(|name| staff::name_channel(&view, channel.id, &name)).transpose()?,
                 );
@@ -138,7 +171,7 @@ impl Command {
             }
             Change::Add { channel, who } => {
                 let (channel, members) =
-                    (private(session, &channel).await?, session.members(&who).await?);
+                    (for_named_people(session, &channel).await?, session.members(&who).await?);
                 let who = session.describe(&members).await?;
                 let events = session
                     .save([StaffCommand::AddToChannel { channel: channel.id, members }])
@@ -154,7 +187,7 @@ impl Command {
             }
             Change::Remove { channel, who } => {
                 let (channel, targets) =
-                    (private(session, &channel).await?, session.members(&who).await?);
+                    (for_named_people(session, &channel).await?, session.members(&who).await?);
                 session.refuse_strangers(&targets).await?;
                 let done = describe_removal(session, &channel, &targets).await?;
                 let scope = channel.id.scope();
@@ -201,21 +234,46 @@ pub async fn private(session: &Session<'_>, name: &str) -> Result<Channel> {
     Ok(channel)
 }
 
+async fn for_named_people(session: &Session<'_>, name: &str) -> Result<Channel> {
+    let channel = private(session, name).await?;
+    if let Some(role) = role_of(&session.community.view().await?, &channel) {
+        bail!(
+            "#{} is for the holders of the role {role}, so use `moot role give` or `moot role take`",
+            channel.name
+        );
+    }
+    Ok(channel)
+}
+
+fn role_of(view: &View, channel: &Channel) -> Option<String> {
+    Some(view.member_role(channel.id.role()?)?.name)
+}
+
+fn posters_of(view: &View, channel: &Channel) -> Vec<String> {
+    channel.posters.iter().filter_map(|&id| Some(view.member_role(id)?.name)).collect()
+}
+
 fn json(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> serde_json::Value {
     json!({
         "id": channel.id, "name": channel.name, "topic": channel.topic, "category": channel.category,
         "private": channel.id.is_private(), "announcement_only": channel.announcement_only,
         "slow_mode_s": channel.slow_mode_s, "key_notice": channel_keys::notice(view, keys, channel),
-        "lent_to_owner": keys.was_lent(channel.id),
+        "lent_to_owner": keys.was_lent(channel.id), "role": role_of(view, channel), "posters": posters_of(view, channel),
     })
 }
 
-fn row(keys: &ChannelKeys<'_>, channel: &Channel) -> [String; 4] {
+fn row(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> [String; 4] {
+    let (role, posters) = (role_of(view, channel), posters_of(view, channel));
     let remarks = remarks([
         (channel.id.is_private(), "private".into()),
+        (role.is_some(), format!("for {}", role.unwrap_or_default())),
         (keys.need(channel.id).is_some_and(|need| need.stops_messages()), "stopped".into()),
         (keys.was_lent(channel.id), "a move showed the owner its times, sizes and mentions".into()),
         (channel.announcement_only, "announcement-only".into()),
+        (
+            channel.announcement_only && !posters.is_empty(),
+            format!("{} may post", posters.join(" and ")),
+        ),
         (channel.slow_mode_s > 0, format!("slow mode {} s", channel.slow_mode_s)),
     ]);
     [format!("#{}", channel.name), channel.category.clone(), remarks, channel.topic.clone()]

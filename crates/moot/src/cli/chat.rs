@@ -26,7 +26,7 @@ pub enum Command {
     /// Send a message. Exits with 0 once it is saved, or with 3 and the reason if it stays queued
     Send {
         channel: String,
-        /// @name mentions a member. A lone - reads standard input
+        /// @name mentions a member, a member role or everyone. A lone - reads standard input
         #[arg(allow_hyphen_values = true, required_unless_present = "files")]
         text: Option<String>,
         /// Send each line as a message of its own
@@ -161,9 +161,19 @@ async fn find_own(session: &Session<'_>, id: &str) -> Result<Post> {
 }
 
 async fn post(session: &Session<'_>, text: &str, reply_to: Option<MessageId>) -> Result<Body> {
-    let members = if text.contains('@') { session.community.members().await? } else { Vec::new() };
+    if !text.contains('@') {
+        return Ok(Body::Post { text: text.into(), reply_to, mentions: Vec::new() });
+    }
+    let (members, view) =
+        (session.community.members().await?, session.community.latest_view().await?);
     let accounts = members.iter().map(|member| (member.name.as_str(), member.key));
-    let mentions = Vec::from_iter(names::mentioned(accounts, text));
+    let names::Named { mentions, barred } = names::named_in(&view, accounts, text);
+    for name in barred {
+        note(format_args!(
+            "warning: @{name} notifies nobody, since that takes permission to moderate"
+        ));
+    }
+    let mentions = Vec::from_iter(mentions);
     names::check_mentions(&mentions)?;
     Ok(Body::Post { text: text.into(), reply_to, mentions })
 }

@@ -13,6 +13,7 @@ mod outbox;
 mod output;
 mod read;
 mod relays;
+mod roles;
 mod roster;
 mod session;
 mod settings;
@@ -59,6 +60,8 @@ pub enum Inside {
     #[command(flatten)]
     Roster(roster::Command),
     #[command(flatten)]
+    Roles(roles::Command),
+    #[command(flatten)]
     Moderation(moderation::Command),
     #[command(flatten)]
     Settings(settings::Command),
@@ -97,6 +100,7 @@ impl Inside {
             Self::Channels(command) => command.run(session).await,
             Self::Invites(command) => command.run(session).await,
             Self::Roster(command) => command.run(session).await,
+            Self::Roles(command) => command.run(session).await,
             Self::Moderation(command) => command.run(session).await,
             Self::Settings(command) => command.run(session).await,
             Self::Audit(command) => command.run(session).await,

@@ -57,10 +57,22 @@ pub async fn join(folder: &Path, invite: &Invite) -> Result<Vec<Bot>> {
         let channel = names::channel(&community.view().await?, channel)?.id;
         if let Act::Answer = act {
             community.follow(channel).await?;
+            take_up_sailing(&community).await?;
         }
         anyhow::Ok(Bot { name, community, channel, act })
     });
     try_join_all(bots).await
+}
+
+/// Picks a role, and leaves a message in the channel that it opens.
+async fn take_up_sailing(community: &Community) -> Result<()> {
+    let role = names::member_role(&community.view().await?, "Sailors")?.id;
+    community.pick_role(role, true).await?;
+    let channels = community.view().await?.channels();
+    let boathouse = channels.iter().find(|channel| channel.id.role() == Some(role));
+    let text = "You picked Sailors, so you were given this channel's key. Give the role up, and the key changes.";
+    community.send(boathouse.context("the demo has no boathouse")?.id, Body::text(text)).await?;
+    Ok(())
 }
 
 /// The spammer's name with the start of its key. A name alone is refused once three relays are down, or its channel is long.
@@ -112,7 +124,8 @@ impl Bot {
         spool.write(PICTURE)?;
         let picture = NewFile::named("harbour.png", spool.finish().await?);
         let files = &[self.community.upload(picture, |_| ()).await?];
-        let text = "Welcome! Say something or drop in a picture, and I will answer. The relays see only ciphertext.";
+        let text = "Welcome! Say something or drop in a picture, and I will answer. The relays see only ciphertext. \
+                    Pick Sailors under *Roles* in the community's menu, and a private channel opens.";
         let welcome = PostParts { text, reply_to: None, mentions: &[], thread: None, files };
         let thread = Some(self.community.send(self.channel, welcome.into()).await?);
         let text = "A thread keeps a side conversation out of the channel. Staff can pin any message from its menu.";

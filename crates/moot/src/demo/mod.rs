@@ -12,7 +12,7 @@ use folkmoot_client::{InviteTerms, Outcome, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::invite::Invite;
 use folkmoot_runtime::{Community, Duty, Home, Identity};
-use folkmoot_session::staff;
+use folkmoot_session::staff::{self, MemberRoleFields};
 use futures_util::future::try_join_all;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -31,6 +31,10 @@ const CHANNELS: [(&str, &str, bool); 3] = [
     ("raid-practice", "A demo bot spams here until you ban it", false),
     ("staff-room", "Only those who are added can read this", true),
 ];
+
+/// Member roles that anyone may pick and mention: name, colour, and the channel that it opens.
+const ROLES: [(&str, u32, Option<&str>); 2] =
+    [("Sailors", 0x3f7fd0, Some("boathouse")), ("Birders", 0x2f9e6b, None)];
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -111,6 +115,7 @@ async fn play(
              {moot} --home {guest} init --name you\n  \
              {moot} --home {guest} join {invite}\n  \
              {moot} --home {guest} send general hello\n  \
+             {moot} --home {guest} role pick Sailors\n  \
              {moot} --home {guest} read general --follow\n\n\
              To act as its owner, and lock the spammer out:\n\n  \
              {moot} --home {owner} ban --purge '{}'\n  \
@@ -144,6 +149,24 @@ async fn found(home: &Home, relays: Vec<String>) -> Result<(Community, Invite)> 
         for command in commands {
             community.staff(command).await?;
         }
+    }
+    for (name, colour, channel) in ROLES {
+        let fields = MemberRoleFields {
+            name: Some(name.into()),
+            colour: Some(colour),
+            open: Some(true),
+            mentionable: Some(true),
+        };
+        let (role, command) = fields.create(&community.view().await?, None, &mut rand::rng())?;
+        community.staff(command).await?;
+        let Some(channel) = channel else { continue };
+        let topic = |id| {
+            vec![(Field::ChannelTopic(id), Setting::Text(format!("Only {name} can read this")))]
+        };
+        let view = community.view().await?;
+        let (_, commands) =
+            staff::create_role_channel(&view, channel, role, &mut rand::rng(), topic)?;
+        community.staff_all(commands, std::future::pending::<()>()).await?;
     }
     let invite = invite(&community, InviteTerms::default()).await?;
     Ok((community, invite))

@@ -19,6 +19,7 @@ mod reasons;
 mod recovery;
 mod relays;
 mod rescue;
+mod roles;
 mod sending;
 mod staff;
 mod stock;

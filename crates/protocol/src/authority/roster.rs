@@ -216,6 +216,14 @@ impl Authority {
         members.map(|(key, ())| PublicKey(*key))
     }
 
+    /// The private channels and member roles that an account is in, in the order of their ids.
+    pub fn scopes_of(&self, key: MemberKey) -> impl Iterator<Item = Scope> {
+        self.graph
+            .channels_mentioning(key)
+            .map(Scope::Channel)
+            .filter(move |&scope| self.is_member(scope, key))
+    }
+
     pub fn member_count(&self, scope: Scope) -> usize {
         self.realms.get(scope).map_or(0, |realm| realm.roster.members.len())
     }

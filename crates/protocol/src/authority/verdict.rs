@@ -73,6 +73,8 @@ pub enum Forbidden {
     Lacks(Permissions),
     #[error("a grant must give a lower rank than its signer's")]
     RankTooHigh,
+    #[error("that role is managed by staff of rank {} or more", .0.0)]
+    RankTooLow(Rank),
     #[error("the founder's key cannot be given a rank")]
     GrantToOwner,
 }
@@ -100,6 +102,9 @@ impl Power {
             Action::Demote { .. } => Permissions::DEMOTE,
             Action::Admit { scope: Scope::Community, .. } => Permissions::ADMIT,
             Action::Kick { scope: Scope::Community, .. } => Permissions::KICK,
+            Action::Admit { scope, .. } | Action::Kick { scope, .. } if scope.role().is_some() => {
+                Permissions::GIVE_ROLES
+            }
             Action::Admit { .. } | Action::Kick { .. } => Permissions::CHANNELS,
             Action::Ban { .. } => Permissions::BAN,
             Action::Unban { .. } if self.permissions.contains(Permissions::GRANT) => return Ok(()),
@@ -117,6 +122,22 @@ impl Power {
             Action::Resign | Action::Merge { .. } | Action::Unknown(_) => return Ok(()),
         };
         let lacking = needed - self.permissions;
-        if lacking.is_empty() { Ok(()) } else { Err(Forbidden::Lacks(lacking)) }
+        match least_rank(action) {
+            _ if !lacking.is_empty() => Err(Forbidden::Lacks(lacking)),
+            least if self.rank < least => Err(Forbidden::RankTooLow(least)),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// A member role's id says which ranks manage it.
+fn least_rank(action: &Action) -> Rank {
+    match action {
+        Action::Admit { scope, .. } | Action::Kick { scope, .. } => scope.managers(),
+        Action::Rotate { scope, .. } if action.dealer().is_none() => scope.managers(),
+        Action::Edit { edits } => {
+            edits.iter().map(|edit| edit.field.least_rank()).fold(Rank::MEMBER, Ord::max)
+        }
+        _ => Rank::MEMBER,
     }
 }

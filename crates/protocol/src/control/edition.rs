@@ -1,4 +1,4 @@
-use super::{Permissions, SealedText};
+use super::{Permissions, Rank, SealedText};
 use crate::ids::{ChannelId, InviteId, MemberKey, MessageId, RoleId};
 use crate::{codec_enum, codec_struct};
 
@@ -39,6 +39,8 @@ pub enum Field {
     ChannelAnnouncementOnly(ChannelId),
     /// Number: the least seconds between one member's posts.
     ChannelSlowMode(ChannelId),
+    /// Plain: the ids of member roles in hex, one a line. Their holders may post though it is announcement-only.
+    ChannelPosters(ChannelId),
     /// Text. A role exists once it has a name.
     RoleName(RoleId),
     /// Number.
@@ -49,6 +51,10 @@ pub enum Field {
     RoleColour(RoleId),
     /// Flag.
     RoleDeleted(RoleId),
+    /// Flag: any member may pick this member role.
+    RoleOpen(RoleId),
+    /// Flag: any member may mention this member role.
+    RoleMentionable(RoleId),
     /// Number: Unix time, or 0 for never. An invite exists once this is set.
     InviteExpiry(InviteId),
     /// Number, or 0 for no limit.
@@ -69,6 +75,8 @@ pub enum Field {
     Declined(MemberKey),
     /// Number: the Unix time of the post, by which a reader finds it, or 0 for not pinned.
     Pinned(ChannelId, MessageId),
+    /// Text: where to find a message that mentions everyone, or roles that are not mentionable, and which of those it mentions.
+    Call(ChannelId, MessageId),
 }
 
 codec_enum!(Field {
@@ -88,11 +96,14 @@ codec_enum!(Field {
     20 => ChannelDeleted(channel),
     21 => ChannelAnnouncementOnly(channel),
     22 => ChannelSlowMode(channel),
+    23 => ChannelPosters(channel),
     32 => RoleName(role),
     33 => RoleRank(role),
     34 => RolePermissions(role),
     35 => RoleColour(role),
     36 => RoleDeleted(role),
+    37 => RoleOpen(role),
+    38 => RoleMentionable(role),
     48 => InviteExpiry(invite),
     49 => InviteMaxUses(invite),
     50 => InviteNeedsApproval(invite),
@@ -103,12 +114,37 @@ codec_enum!(Field {
     65 => MessageRemoved(author, message),
     66 => Declined(member),
     67 => Pinned(channel, message),
+    69 => Call(channel, message),
 });
 
 impl Field {
     /// Whether its text is left unsealed, because it is needed before any key is.
     pub fn is_plain(&self) -> bool {
-        matches!(self, Self::Relays | Self::FileServers | Self::AppUrl | Self::InviteKey(_))
+        matches!(
+            self,
+            Self::Relays
+                | Self::FileServers
+                | Self::AppUrl
+                | Self::InviteKey(_)
+                | Self::ChannelPosters(_)
+        )
+    }
+
+    /// The least rank that may set it: that of a member role's managers, for the role and for its channels. Moderating those takes none.
+    pub fn least_rank(&self) -> Rank {
+        use Field::*;
+        match *self {
+            ChannelName(id)
+            | ChannelTopic(id)
+            | ChannelCategory(id)
+            | ChannelPosition(id)
+            | ChannelDeleted(id)
+            | ChannelAnnouncementOnly(id)
+            | ChannelPosters(id) => id.scope().managers(),
+            RoleName(id) | RoleRank(id) | RolePermissions(id) | RoleColour(id)
+            | RoleDeleted(id) | RoleOpen(id) | RoleMentionable(id) => id.scope().managers(),
+            _ => Rank::MEMBER,
+        }
     }
 
     /// What a term needs to set this field, or `None` if only the owner may.
@@ -117,18 +153,18 @@ impl Field {
         Some(match self {
             Relays | OwnerName | FileServers | AppUrl => return None,
             Name | Description | SendQuorum | WithholdHistory => Permissions::SETTINGS,
-            Lockdown | ChannelSlowMode(_) | Timeout(_) | MessageRemoved(..) | Pinned(..) => {
-                Permissions::MODERATE
-            }
+            Lockdown | ChannelSlowMode(_) | Timeout(_) | MessageRemoved(..) | Pinned(..)
+            | Call(..) => Permissions::MODERATE,
             ChannelName(_)
             | ChannelTopic(_)
             | ChannelCategory(_)
             | ChannelPosition(_)
             | ChannelDeleted(_)
-            | ChannelAnnouncementOnly(_) => Permissions::CHANNELS,
-            RoleName(_) | RoleRank(_) | RolePermissions(_) | RoleColour(_) | RoleDeleted(_) => {
-                Permissions::ROLES
-            }
+            | ChannelAnnouncementOnly(_)
+            | ChannelPosters(_) => Permissions::CHANNELS,
+            RoleOpen(_) => Permissions::GIVE_ROLES,
+            RoleName(_) | RoleRank(_) | RolePermissions(_) | RoleColour(_) | RoleDeleted(_)
+            | RoleMentionable(_) => Permissions::ROLES,
             InviteExpiry(_)
             | InviteMaxUses(_)
             | InviteNeedsApproval(_)

@@ -55,9 +55,9 @@ impl Draft {
             Action::Admit { scope: Scope::Channel(channel), .. }
             | Action::Kick { scope: Scope::Channel(channel), .. }
             | Action::Rotate { scope: Scope::Channel(channel), .. }
-                if !channel.is_private() =>
+                if channel.scope() != Scope::Channel(*channel) =>
             {
-                Err(DecodeError::Invalid("a public channel's roster"))
+                Err(DecodeError::Invalid("the roster of a channel that has none of its own"))
             }
             Action::Grant { rank: Rank::MEMBER, .. } => {
                 Err(DecodeError::Invalid("a grant of no rank"))

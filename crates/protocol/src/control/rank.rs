@@ -40,13 +40,15 @@ bitflags::bitflags! {
         const ROLES = 1 << 8;
         const INVITES = 1 << 9;
         const SETTINGS = 1 << 10;
-        /// Time members out, remove messages, set slow mode and lock the community down.
+        /// Time members out, remove messages, set slow mode, lock the community down and mention everyone.
         const MODERATE = 1 << 11;
     }
 }
 
 impl Permissions {
     pub const ADMIN: Self = Self::all();
+    /// To give and take member roles, any of which can come to have a private channel.
+    pub const GIVE_ROLES: Self = Self::ROLES.union(Self::CHANNELS);
     pub const MODERATOR: Self = Self::ADMIT
         .union(Self::KICK)
         .union(Self::BAN)

@@ -12,4 +12,5 @@ mod openings;
 mod packs;
 mod random;
 mod reference;
+mod roles;
 mod vectors;

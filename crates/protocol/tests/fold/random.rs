@@ -33,7 +33,7 @@ fn targets(action: &Action) -> &[MemberKey] {
     }
 }
 
-fn check_events(fold: &Authority, reference: &Reference) {
+pub fn check_events(fold: &Authority, reference: &Reference) {
     assert_eq!(
         fold.events().map(|event| event.id()).collect::<BTreeSet<_>>(),
         ids(reference, reference.all())
@@ -86,7 +86,7 @@ fn check_events(fold: &Authority, reference: &Reference) {
     }
 }
 
-fn check_accounts(fold: &Authority, reference: &Reference) {
+pub fn check_accounts(fold: &Authority, reference: &Reference) {
     assert_eq!(fold.banned().collect::<Vec<_>>(), keys_where(|key| reference.banned(key)));
     let admitted = keys_where(|key| !reference.admissions(ALL, key).is_empty());
     let bans = Vec::from_iter(
@@ -139,7 +139,7 @@ fn check_accounts(fold: &Authority, reference: &Reference) {
     }
 }
 
-fn check_scope(fold: &Authority, reference: &Reference, scope: Scope) {
+pub fn check_scope(fold: &Authority, reference: &Reference, scope: Scope) {
     assert_eq!(
         fold.members(scope).collect::<Vec<_>>(),
         keys_where(|key| reference.member(scope, key)),

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
@@ -116,6 +117,25 @@ impl Reference {
         }
     }
 
+    /// What the section on member roles adds to rule 1.
+    fn meets_its_roles(&self, e: usize) -> bool {
+        let (rank, may) = self.power(e);
+        let managers = |id: [u8; 16]| id.strip_prefix(b"\xffrole\0").map(|rest| rest[0].min(100));
+        match self.action(e) {
+            Action::Admit { scope: Scope::Channel(id), .. }
+            | Action::Kick { scope: Scope::Channel(id), .. } => managers(id.0)
+                .is_none_or(|least| rank.0 >= least && may.contains(Permissions::ROLES)),
+            Action::Rotate { scope: Scope::Channel(id), .. } => managers(id.0) <= Some(rank.0),
+            Action::Edit { edits } => edits.iter().all(|edit| match edit.field.to_bytes()[..] {
+                [16..=21 | 23 | 32..=38, ref id @ ..] => {
+                    managers(id.try_into().unwrap()) <= Some(rank.0)
+                }
+                _ => true,
+            }),
+            _ => true,
+        }
+    }
+
     /// Rules 1 and 3.
     pub fn authorised(&self, e: usize) -> bool {
         if let Some(&known) = self.authorised.borrow().get(&e) {
@@ -124,6 +144,7 @@ impl Reference {
         let in_term =
             |g| self.authorised(g) && self.endings(g).iter().all(|&d| self.survives(e, d, g));
         let verdict = self.permitted(e)
+            && self.meets_its_roles(e)
             && (self.events[e].signer() == OWNER || self.term_of(e).is_some_and(in_term));
         self.authorised.borrow_mut().insert(e, verdict);
         verdict

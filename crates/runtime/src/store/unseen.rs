@@ -46,12 +46,12 @@ impl Archive {
         }
         let (author, channel) = (content.author.0, content.channel.0);
         match &content.body {
-            Body::Post { mentions, .. } | Body::RichPost { mentions, .. } => {
+            Body::Post { .. } | Body::RichPost { .. } => {
                 // History that is fetched from under the mark is not news.
                 let sql = "INSERT OR IGNORE INTO unseen SELECT id, author, channel, at_ms, ?4, NULL FROM posts
                     WHERE iif(?3 > ifnull((SELECT read_ms FROM marks WHERE channel = ?2), 0), ?4, ?5)
                     AND substr(id, 17) = substr(?1, 17) AND id = ?1 AND NOT deleted";
-                let (id, is_mention) = (arrival.message.id.0, mentions.contains(&self.me));
+                let (id, is_mention) = (arrival.message.id.0, arrival.mentions(self.me));
                 self.run(sql, params![id, channel, time(arrival.at_ms), is_mention, arrival.live])?;
             }
             Body::Edit { of, text } if self.is_named_in(text, joined_as)? => {

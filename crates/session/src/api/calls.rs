@@ -6,7 +6,7 @@ use folkmoot_protocol::ids::{
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
-use super::{Anchor, ChannelChange, Cursor, Id, RoleChange, SettingsChange};
+use super::{Anchor, ChannelChange, Cursor, Id, MemberRoleChange, RoleChange, SettingsChange};
 
 /// Calls that name no community.
 #[expect(missing_debug_implementations, reason = "it holds keys and passphrases")]
@@ -158,6 +158,11 @@ pub enum ChatCall {
         work: String,
     },
     Leave,
+    /// Asks for an open member role, or gives up any. It is in `Community.picks` until a steward has answered.
+    PickRole {
+        role: Id<RoleId>,
+        on: bool,
+    },
 }
 
 #[derive(Debug, Deserialize, TS)]
@@ -201,6 +206,8 @@ pub enum ReadCall {
     /// Members by role and then by name: those who can read `channel`, and whose name or key matches `query`.
     Members {
         channel: Option<Id<ChannelId>>,
+        /// Only the holders of this member role.
+        role: Option<Id<RoleId>>,
         query: Option<String>,
         offset: usize,
         limit: usize,
@@ -255,7 +262,7 @@ pub enum ReadCall {
     ChannelMembers {
         channel: Id<ChannelId>,
     },
-    /// Those whom `deleteRole` would take a role from.
+    /// Those whom `deleteRole` would take a staff role from.
     Holders {
         role: Id<RoleId>,
     },
@@ -275,6 +282,8 @@ pub enum StaffCall {
     },
     Demote {
         member: Id<MemberKey>,
+        /// Without this, it also takes their member roles that are not open.
+        keep_roles: Option<bool>,
     },
     Resign,
     /// With a private `channel`, removes from that channel only.
@@ -319,6 +328,8 @@ pub enum StaffCall {
     },
     CreateChannel {
         private: bool,
+        /// For a private one: the member role whose holders read it, for good.
+        role: Option<Id<RoleId>>,
         change: ChannelChange,
     },
     EditChannel {
@@ -337,7 +348,22 @@ pub enum StaffCall {
         role: Option<Id<RoleId>>,
         change: RoleChange,
     },
-    /// Also takes it from those who hold it.
+    /// Makes a new one unless one is named.
+    SaveMemberRole {
+        role: Option<Id<RoleId>>,
+        change: MemberRoleChange,
+        /// For a new one: the least rank that may change, give or take it.
+        managed_by: Option<u8>,
+    },
+    GiveRole {
+        role: Id<RoleId>,
+        members: Vec<Id<MemberKey>>,
+    },
+    TakeRole {
+        role: Id<RoleId>,
+        members: Vec<Id<MemberKey>>,
+    },
+    /// Also takes it from those who hold it. A member role's channels go with it.
     DeleteRole {
         role: Id<RoleId>,
     },

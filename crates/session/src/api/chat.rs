@@ -1,6 +1,6 @@
 //! Posts, and how the member's own are getting on.
 
-use folkmoot_protocol::ids::{ChannelId, MessageId};
+use folkmoot_protocol::ids::{ChannelId, MessageId, RoleId};
 use folkmoot_protocol::message::Body;
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
@@ -31,6 +31,11 @@ pub struct Post {
     pub replies: Option<Replies>,
     pub pinned: bool,
     pub mentions: Vec<Person>,
+    /// The member roles that it mentions, and whether it mentions everyone, as far as its author may.
+    pub mentions_roles: Vec<Id<RoleId>>,
+    pub mentions_everyone: bool,
+    /// In any of those three ways.
+    pub mentions_me: bool,
     pub files: Vec<Attached>,
     pub reactions: Vec<Reaction>,
     /// For the member's own posts, if this device sent them.

@@ -16,6 +16,8 @@ pub struct Community {
     pub permissions: Vec<Permission>,
     /// The member has asked to give up their role, and nobody senior has confirmed it yet.
     pub stepping_down: bool,
+    /// The member roles that the member has picked or given up, for which no steward has answered yet.
+    pub picks: Vec<RolePick>,
     pub membership: Membership,
     pub joining: Option<Joining>,
     /// What a message would wait for.
@@ -57,6 +59,12 @@ pub struct Community {
     pub disk_trouble: Option<String>,
     /// Changes whenever the roster or the audit log may have.
     pub revision: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, TS)]
+pub struct RolePick {
+    pub role: Id<RoleId>,
+    pub on: bool,
 }
 
 /// How many relays have confirmed the current key, and how many it takes.
@@ -137,11 +145,14 @@ pub enum Permission {
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
 pub struct Layout {
     /// In the order to show them.
     pub channels: Vec<Channel>,
-    /// Seniors first.
+    /// The staff roles, seniors first.
     pub roles: Vec<Role>,
+    /// By name.
+    pub member_roles: Vec<MemberRole>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, TS)]
@@ -153,9 +164,13 @@ pub struct Channel {
     pub category: String,
     pub position: u64,
     pub private: bool,
+    /// The member role whose holders read it.
+    pub role: Option<Id<RoleId>>,
     /// False for a private channel that this member may manage but is not in.
     pub readable: bool,
     pub announcement_only: bool,
+    /// The member roles whose holders may post all the same.
+    pub posters: Vec<Id<RoleId>>,
     pub slow_mode_seconds: u64,
     pub key_notice: Option<KeyNotice>,
     /// A change of relays lets the owner, who is not in it, see the times, sizes and mentions of its messages until then.
@@ -190,15 +205,33 @@ pub struct Role {
     pub colour: Option<u32>,
 }
 
+/// A role that confers no rank and no permission. A member may hold many.
+#[derive(Debug, Clone, PartialEq, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct MemberRole {
+    pub id: Id<RoleId>,
+    pub name: String,
+    pub colour: Option<u32>,
+    /// Any member may pick it.
+    pub open: bool,
+    /// Any member may mention it. Otherwise only those who may moderate can.
+    pub mentionable: bool,
+    /// The least rank that may change, give or take it.
+    pub managed_by: u8,
+    pub holders: usize,
+}
+
 /// Names are chosen freely and may repeat. Only the key says who someone is.
 #[derive(Debug, Clone, PartialEq, Serialize, TS)]
 pub struct Person {
     pub key: Id<MemberKey>,
     pub name: String,
     pub rank: u8,
-    /// The name of the role that they hold now.
+    /// The name of the staff role that they hold now.
     pub role: Option<String>,
     pub colour: Option<u32>,
+    /// Their member roles.
+    pub roles: Vec<Id<RoleId>>,
 }
 
 #[derive(Debug, Serialize, TS)]

@@ -63,6 +63,7 @@ mod tests {
             AccountCall, DeviceCall, ChatCall, ReadCall, StaffCall, Failure, Push, Account, Backup, BackedUp,
             BackupSaved, Preview,
             Community, Membership, Joining, Hold, HoldKind, Permission, KeyNotice, Layout, Channel, Role, Person,
+            MemberRole, MemberRoleChange, RolePick,
             Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery, Change,
             Gap, GapCause, Replies, Thread, Pins, Attached, Pixels, Upload, Uploaded, Download, FilePart, FileServers,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,

@@ -1,6 +1,6 @@
 //! What staff change, and what they review.
 
-use folkmoot_protocol::ids::{ChannelId, EventId, InviteId};
+use folkmoot_protocol::ids::{ChannelId, EventId, InviteId, RoleId};
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
@@ -29,6 +29,7 @@ pub struct ChannelChange {
     pub category: Option<String>,
     pub position: Option<u64>,
     pub announcement_only: Option<bool>,
+    pub posters: Option<Vec<Id<RoleId>>>,
     pub slow_mode_seconds: Option<u64>,
 }
 
@@ -41,6 +42,15 @@ pub struct RoleChange {
     pub colour: Option<u32>,
 }
 
+#[derive(Debug, Deserialize, TS)]
+#[ts(optional_fields)]
+pub struct MemberRoleChange {
+    pub name: Option<String>,
+    pub colour: Option<u32>,
+    pub open: Option<bool>,
+    pub mentionable: Option<bool>,
+}
+
 /// The answer to a staff call.
 #[derive(Debug, Default, Serialize, TS)]
 pub struct Done {
@@ -50,6 +60,8 @@ pub struct Done {
     pub link: Option<String>,
     /// A new channel.
     pub channel: Option<Id<ChannelId>>,
+    /// The member role that was saved.
+    pub role: Option<Id<RoleId>>,
     /// What an undo has not put back, or a copying has not found, a sentence for each.
     pub remains: Vec<String>,
 }

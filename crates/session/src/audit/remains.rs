@@ -45,13 +45,16 @@ pub(super) fn remains(
         bans.keys().partition(|&&key| log.is_banned(key) && unbanned.binary_search(&key).is_err());
     let roles = staff::roles(view);
     let mut private = Vec::from_iter(view.channels().into_iter().map(|channel| channel.id));
-    private.retain(|channel| channel.is_private());
+    private.retain(|channel| channel.is_private() && channel.role().is_none());
+    let member_roles = view.member_roles();
     let invites = view.invites();
     let describe = |Member { key, name, .. }| {
         let ban = bans[&key];
         let invite =
             was_put_out(view, Scope::Community, key, ban).then(|| "an invite to come back".into());
         let role = lost_role(view, &roles, key, ban).map(|role| format!("the role {role}"));
+        let lost = member_roles.iter().filter(|role| was_put_out(view, role.id.scope(), key, ban));
+        let role = role.into_iter().chain(lost.map(|role| format!("the role {}", role.name)));
         let channels = private.iter().filter(|id| was_put_out(view, id.scope(), key, ban));
         let places =
             channels.map(|&id: &ChannelId| format!("a place in {}", words::channel(view, id)));

@@ -31,7 +31,11 @@ fn text(view: &View, field: Field) -> Option<String> {
     }
 }
 
+/// The id may be that of a member role, as a scope.
 pub(super) fn channel(view: &View, id: ChannelId) -> String {
+    if let Some(own) = id.role().filter(|role| role.0 == id.0) {
+        return role(view, own);
+    }
     let name = match id.is_private() {
         true => view.channel(id).map(|channel| channel.name),
         false => text(view, Field::ChannelName(id)),
@@ -39,7 +43,7 @@ pub(super) fn channel(view: &View, id: ChannelId) -> String {
     name.map_or("a private or unknown channel".into(), |name| format!("#{name}"))
 }
 
-fn role(view: &View, id: RoleId) -> String {
+pub(super) fn role(view: &View, id: RoleId) -> String {
     text(view, Field::RoleName(id)).map_or("a role".into(), |name| format!("the role {name}"))
 }
 
@@ -55,6 +59,13 @@ pub(super) fn summary(view: &View, roles: &[Role], action: &Action) -> (&'static
             ("grant", format!("made {who} {}", title(roles, *rank, *role)))
         }
         Action::Demote { .. } => ("demote", format!("demoted {who}")),
+        Action::Admit { scope, .. } if let Some(id) = scope.role() => {
+            ("admit", format!("gave {who} {}", role(view, id)))
+        }
+        Action::Kick { scope, left, .. } if let Some(id) = scope.role() => match left {
+            true => ("leave", format!("confirmed that {who} gave up {}", role(view, id))),
+            false => ("kick", format!("took {} from {who}", role(view, id))),
+        },
         Action::Admit { scope, .. } => ("admit", format!("admitted {who}{}", place("to", scope))),
         Action::Kick { scope, left: true, .. } => {
             ("leave", format!("confirmed that {who} left{}", place("from", scope)))
@@ -132,6 +143,9 @@ pub fn describe_command(view: &View, command: &StaffCommand) -> String {
         StaffCommand::AddToChannel { channel: id, members } => {
             format!("add {} to {}", who(members), channel(view, *id))
         }
+        StaffCommand::GiveRole { role: id, members } => {
+            format!("give {} {}", who(members), role(view, *id))
+        }
         StaffCommand::Invite(_) => "make an invite".into(),
         StaffCommand::Approve(members) => format!("approve {}", who(members)),
         StaffCommand::Decline(members) => format!("decline {}", who(members)),
@@ -187,6 +201,15 @@ fn change(view: &View, Edit { field, value }: &Edit) -> String {
         RoleName(id) | RoleRank(id) | RolePermissions(id) | RoleColour(id) => {
             format!("defined {}", role(view, *id))
         }
+        RoleOpen(id) => either("let anyone pick", "stopped members picking", role(view, *id)),
+        RoleMentionable(id) => {
+            either("let anyone mention", "let only moderators mention", role(view, *id))
+        }
+        ChannelPosters(id) => format!("set the roles that may post in {}", channel(view, *id)),
+        Call(id, _) if *value == Value::Plain(String::new()) => {
+            format!("withdrew a notification in {}", channel(view, *id))
+        }
+        Call(id, _) => format!("notified everyone or a role in {}", channel(view, *id)),
         RoleDeleted(id) => either("deleted", "restored", role(view, *id)),
         InviteNeedsApproval(id) if !on => format!("let invite {id:.8} admit without approval"),
         InviteExpiry(id)

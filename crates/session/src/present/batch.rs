@@ -35,7 +35,7 @@ impl Batch {
     pub fn add(&mut self, me: MemberKey, update: Update) -> bool {
         match update {
             Update::Posted { post, live } => {
-                if live && !post.unverified && post.author != me && post.mentions.contains(&me) {
+                if live && !post.unverified && post.author != me && post.mentions_me {
                     self.mentions.push(Post::clone(&post));
                 }
                 !keep(&mut self.channels.entry(post.channel).or_default().new, post)
@@ -47,8 +47,8 @@ impl Batch {
                 let changed = &mut self.channels.entry(post.channel).or_default().changed;
                 changed.retain(|earlier| earlier.id != post.id);
                 // A screen may have it as a notification, and not follow its channel.
-                let is_rewritten_mention =
-                    (post.edited || post.deleted) && post.mentions.contains(&me);
+                let is_rewritten_mention = (post.edited || post.deleted)
+                    && (post.mentions.contains(&me) || !post.crowds.is_empty());
                 !keep(changed, post) || is_rewritten_mention
             }
             Update::Outbox { id, channel, progress } => {

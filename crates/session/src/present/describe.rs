@@ -7,6 +7,7 @@ use folkmoot_client::{Hold, Member, Progress, Refusal, Role, Setting, View};
 use folkmoot_protocol::control::{Field, Permissions, Rank};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, RoleId, Scope};
 use folkmoot_protocol::message::Content;
+use folkmoot_protocol::roles::Crowd;
 
 use super::Roster;
 use crate::api::{self, Id, Permission, Person, to_ms};
@@ -65,7 +66,15 @@ impl Describer {
         let (rank, role) = (log.rank(key), log.terms(key).first().and_then(|term| term.role));
         let colour =
             self.roles.iter().find(|known| Some(known.id) == role).and_then(|role| role.colour);
-        Person { key: Id(key), name, rank: rank.0, role: title(&self.roles, rank, role), colour }
+        let roles = self.view.roles_of(key).into_iter().map(Id).collect();
+        Person {
+            key: Id(key),
+            name,
+            rank: rank.0,
+            role: title(&self.roles, rank, role),
+            colour,
+            roles,
+        }
     }
 
     pub fn person(&self, key: MemberKey) -> Person {
@@ -108,6 +117,13 @@ impl Describer {
             mine: reaction.by.contains(&self.view.me()),
             emoji: reaction.emoji,
         });
+        let crowds = || {
+            post.crowds.iter().copied().filter(|&crowd| self.view.may_mention(post.author, crowd))
+        };
+        let roles = crowds().filter_map(|crowd| match crowd {
+            Crowd::Holders(role) => Some(Id(role)),
+            Crowd::Everyone => None,
+        });
         api::Post {
             id: Id(post.id),
             channel: Id(post.channel),
@@ -120,6 +136,9 @@ impl Describer {
             unverified: post.unverified,
             unchecked: post.unchecked,
             mentions: post.mentions.into_iter().map(|key| self.person(key)).collect(),
+            mentions_roles: roles.collect(),
+            mentions_everyone: crowds().any(|crowd| crowd == Crowd::Everyone),
+            mentions_me: post.mentions_me,
             files: post.files.iter().map(Into::into).collect(),
             thread: post.thread.map(Id),
             replies: post.replies.map(Into::into),

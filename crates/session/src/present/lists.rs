@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 
 use folkmoot_client::{Applicant, Member, QueuedWork, Status};
 use folkmoot_protocol::control::Action;
-use folkmoot_protocol::ids::{ChannelId, Scope};
+use folkmoot_protocol::ids::Scope;
 
 use super::{Describer, Listed};
 use crate::api::{self, Id, to_ms};
@@ -15,7 +15,7 @@ use crate::staff::Selection;
 pub fn people(
     now: &Describer,
     all: &[Listed],
-    channel: Option<ChannelId>,
+    within: &[Scope],
     query: Option<String>,
     offset: usize,
     limit: usize,
@@ -23,11 +23,12 @@ pub fn people(
     let query = query.unwrap_or_default().trim().to_lowercase();
     // A few hex digits would match keys by chance, and crowd out the names.
     let by_key = query.len() >= 4 && query.bytes().all(|byte| byte.is_ascii_hexdigit());
-    let private = channel.filter(|channel| channel.is_private());
     let matches = |listed: &&Listed| {
         let key = listed.member.key;
         (listed.folded.contains(&query) || by_key && key.to_string().starts_with(&query))
-            && private.is_none_or(|channel| now.view.authority().is_member(channel.scope(), key))
+            && within.iter().all(|&scope| {
+                scope == Scope::Community || now.view.authority().is_member(scope, key)
+            })
     };
     let found: Vec<_> = all.iter().filter(matches).collect();
     let groups = found.chunk_by(|a, b| a.role == b.role);

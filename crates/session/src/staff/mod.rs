@@ -1,5 +1,6 @@
 //! Staff work that takes more than one plain [`StaffCommand`].
 
+mod member_roles;
 mod roles;
 
 use std::collections::BTreeSet;
@@ -9,6 +10,7 @@ use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey, Scope};
 use rand::CryptoRng;
 
+pub use self::member_roles::*;
 pub use self::roles::*;
 use crate::{Error, Result, label};
 
@@ -40,15 +42,24 @@ pub fn create_channel(
     extra: impl FnOnce(ChannelId) -> Vec<(Field, Setting)>,
 ) -> Result<(ChannelId, Vec<StaffCommand>)> {
     let channel = ChannelId::random(private, rng);
-    let mut edits = extra(channel);
+    let edits = new_channel_edits(view, channel, name, extra(channel))?;
+    // The name is sealed under the channel's own key, which needs a member first.
+    let join = private.then(|| StaffCommand::AddToChannel { channel, members: vec![view.me()] });
+    Ok((channel, join.into_iter().chain([StaffCommand::Edit(edits)]).collect()))
+}
+
+fn new_channel_edits(
+    view: &View,
+    channel: ChannelId,
+    name: &str,
+    mut edits: Vec<(Field, Setting)>,
+) -> Result<Vec<(Field, Setting)>> {
     edits.push(name_channel(view, channel, name)?);
     if !edits.iter().any(|(field, _)| matches!(field, Field::ChannelPosition(_))) {
         let last = view.channels().iter().map(|other| other.position).max().unwrap_or_default();
         edits.push((Field::ChannelPosition(channel), Setting::Number(last.saturating_add(1))));
     }
-    // The name is sealed under the channel's own key, which needs a member first.
-    let join = private.then(|| StaffCommand::AddToChannel { channel, members: vec![view.me()] });
-    Ok((channel, join.into_iter().chain([StaffCommand::Edit(edits)]).collect()))
+    Ok(edits)
 }
 
 /// Whether an invite is neither revoked nor used up.

@@ -1,4 +1,4 @@
-//! Making, giving and deleting roles. A member shows one role at a time.
+//! Making, giving and deleting staff roles. A member has one at a time.
 
 use folkmoot_client::{Refusal, Role, Setting, StaffCommand, View};
 use folkmoot_protocol::authority::Term;
@@ -16,7 +16,7 @@ const PRESETS: [(RoleId, &str, Rank, Permissions); 2] = [
 ];
 
 /// What lists of members show in the place of a role. A role of such a name would pass its holder off as something else.
-const RESERVED_NAMES: [&str; 5] = ["owner", "member", "members", "banned", "no role"];
+const RESERVED_NAMES: [&str; 6] = ["everyone", "owner", "member", "members", "banned", "no role"];
 
 pub fn is_preset(role: RoleId) -> bool {
     PRESETS.iter().any(|(id, ..)| *id == role)
@@ -129,8 +129,12 @@ pub(crate) fn take_from_holders(view: &View, id: RoleId) -> Result<Vec<(MemberKe
 }
 
 /// Takes a role from its holders, and then deletes it. A term outlives its role, so deleting alone would take no power away.
+/// A member role needs only the deletion, which takes its channels with it.
 pub fn delete_role(view: &View, id: RoleId) -> Result<Vec<StaffCommand>> {
-    let deleted = Field::RoleDeleted(own_role(view, id)?.id);
+    if view.member_role(id).is_none() {
+        own_role(view, id)?;
+    }
+    let deleted = Field::RoleDeleted(id);
     // Checked here, so that nobody is demoted for a deletion that is then refused.
     if !view.may(Permissions::ROLES) {
         return Err(Refusal::NotPermitted.into());
@@ -167,9 +171,7 @@ impl RoleFields {
                 Rank::OWNER.0 - 1
             )));
         }
-        let roles = roles(view);
-        let others = roles.iter().filter(|role| role.id != id).map(|role| role.name.as_str());
-        let name = self.name.map(|name| label::unused("role", &name, others.chain(RESERVED_NAMES)));
+        let name = self.name.map(|name| unused_name(view, id, &name));
         let number = |number: u32| Setting::Number(number.into());
         let edits = [
             (Field::RoleName(id), name.transpose()?.map(Setting::Text)),
@@ -180,4 +182,18 @@ impl RoleFields {
         let given = edits.into_iter().filter_map(|(field, setting)| Some((field, setting?)));
         Ok(StaffCommand::Edit(given.collect()))
     }
+}
+
+/// Staff roles and member roles share their names, so that a name says which is meant.
+pub(super) fn unused_name(view: &View, id: RoleId, name: &str) -> Result<String> {
+    let staff = roles(view).into_iter().map(|role| (role.id, role.name));
+    let all = Vec::from_iter(
+        staff.chain(view.member_roles().into_iter().map(|role| (role.id, role.name))),
+    );
+    let others = all.iter().filter(|(other, _)| *other != id).map(|(_, name)| name.as_str());
+    label::unused(
+        "role",
+        name,
+        others.chain(RESERVED_NAMES).chain(id.is_for_members().then_some("mod")),
+    )
 }

@@ -1,0 +1,245 @@
+//! What the fold says of member roles: who holds them, which channels they open, where they may post and who may mention them.
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Field, Permissions, Rank, Value};
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, RoleId, Scope};
+use folkmoot_protocol::limits::{MAX_MEMBER_ROLES, MAX_POSTERS};
+use folkmoot_protocol::message::Message;
+use folkmoot_protocol::roles::Crowd;
+
+use super::rules;
+use crate::View;
+use crate::limits::{CLOCK_TOLERANCE_MS, RENEWED_RESTRICTIONS};
+
+/// A role that confers no rank and no permission. A member may hold many.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct MemberRole {
+    pub id: RoleId,
+    pub name: String,
+    pub colour: Option<u32>,
+    /// Any member may pick it.
+    pub open: bool,
+    /// Any member may mention it. Otherwise only those who may moderate can.
+    pub mentionable: bool,
+    /// The least rank that may change, give or take it.
+    pub managers: Rank,
+    pub holders: usize,
+}
+
+pub fn exists(authority: &Authority, role: RoleId) -> bool {
+    role.is_for_members()
+        && authority.edition(Field::RoleName(role)).is_some()
+        && !rules::flag(authority, Field::RoleDeleted(role))
+}
+
+pub fn holds(authority: &Authority, key: MemberKey, role: RoleId) -> bool {
+    authority.is_member(role.scope(), key) && exists(authority, role)
+}
+
+/// In the order of their ids.
+pub fn held_by(authority: &Authority, key: MemberKey) -> impl Iterator<Item = RoleId> {
+    authority.scopes_of(key).filter_map(Scope::role).filter(|&role| exists(authority, role))
+}
+
+pub fn is_open(authority: &Authority, role: RoleId) -> bool {
+    rules::flag(authority, Field::RoleOpen(role)) && exists(authority, role)
+}
+
+pub fn is_mentionable(authority: &Authority, crowd: Crowd) -> bool {
+    matches!(crowd, Crowd::Holders(role) if rules::flag(authority, Field::RoleMentionable(role)))
+}
+
+/// The Unix second since which anyone may mention `crowd`, if they may now.
+pub fn mentionable_since(authority: &Authority, crowd: Crowd) -> Option<u64> {
+    let Crowd::Holders(role) = crowd else { return None };
+    let field = Field::RoleMentionable(role);
+    let current = authority.edition(field).filter(|(value, _)| **value == Value::Flag(true))?;
+    let renewed =
+        authority.edits(field, None).take_while(|(value, _)| **value == Value::Flag(true));
+    let since =
+        renewed.chain([current]).filter_map(|(_, edit)| Some(authority.event(edit)?.at())).min()?;
+    Some(since.saturating_sub(CLOCK_TOLERANCE_MS / 1000))
+}
+
+pub fn may_mention(authority: &Authority, author: MemberKey, crowd: Crowd) -> bool {
+    is_mentionable(authority, crowd) || rules::may(authority, author, Permissions::MODERATE)
+}
+
+/// The Unix second since which `key` has been one of `crowd`, if it is now.
+pub fn among_since(authority: &Authority, key: MemberKey, crowd: Crowd) -> Option<u64> {
+    let scope = match crowd {
+        Crowd::Everyone => Scope::Community,
+        Crowd::Holders(role) => exists(authority, role).then(|| role.scope())?,
+    };
+    let removals = authority.is_member(scope, key).then(|| authority.removals(scope, key))?;
+    let mut admissions = authority.admissions(scope, key).into_iter();
+    let is_after_all =
+        |id| removals.iter().all(|removal| authority.in_past(removal.event.id(), id));
+    let since = admissions.find(|each| is_after_all(each.id())).map_or(0, |each| each.at());
+    Some(since.saturating_sub(CLOCK_TOLERANCE_MS / 1000))
+}
+
+/// Whether a mention of `crowd` by `author`, at this Unix second, is one of `key`.
+pub fn reaches(
+    authority: &Authority,
+    author: MemberKey,
+    crowd: Crowd,
+    second: u64,
+    key: MemberKey,
+) -> bool {
+    author != key
+        && among_since(authority, key, crowd).is_some_and(|since| since <= second)
+        && (mentionable_since(authority, crowd).is_some_and(|since| since <= second)
+            || rules::may(authority, author, Permissions::MODERATE))
+}
+
+/// See [`crate::Arrival::mentions_our_crowd`].
+pub fn mentions_crowd_of(authority: &Authority, message: &Message, key: MemberKey) -> bool {
+    let (author, second) = (message.content.author, message.sent_ms / 1000);
+    Crowd::among(message.content.body.mentions())
+        .any(|crowd| reaches(authority, author, crowd, second, key))
+}
+
+/// The channels of a scope other than the community, less any whose making is void.
+pub fn channels_of(authority: &Authority, scope: Scope) -> Vec<ChannelId> {
+    match (scope, scope.role()) {
+        (_, Some(role)) => {
+            let [first, last] = role.channel_bounds().map(Field::ChannelName);
+            authority
+                .editions_in(first..=last)
+                .filter_map(|(field, ..)| rules::named_channel(field))
+                .collect()
+        }
+        (Scope::Channel(channel), None) => vec![channel],
+        (Scope::Community, None) => Vec::new(),
+    }
+}
+
+/// A role has no keys until it has a channel, so most cost nothing at a ban. A channel's name is sealed under those keys, so
+/// its position is set first.
+pub fn has_keys(authority: &Authority, scope: Scope) -> bool {
+    let has_any = |role: RoleId, field: fn(ChannelId) -> Field| {
+        let [first, last] = role.channel_bounds().map(field);
+        authority.editions_in(first..=last).next().is_some()
+    };
+    scope.role().is_none_or(|role| {
+        authority.epoch(scope).is_some()
+            || has_any(role, Field::ChannelPosition)
+            || has_any(role, Field::ChannelName)
+    })
+}
+
+/// A list that breaks the limits names no role.
+pub fn parse_posters(text: &str) -> Option<Vec<RoleId>> {
+    let role = |line: &str| line.parse().ok().filter(|role: &RoleId| role.is_for_members());
+    let roles: Vec<_> =
+        text.split_terminator('\n').take(MAX_POSTERS + 1).map(role).collect::<Option<_>>()?;
+    (roles.len() <= MAX_POSTERS).then_some(roles)
+}
+
+fn posters_in(value: &Value) -> Vec<RoleId> {
+    match value {
+        Value::Plain(text) => parse_posters(text).unwrap_or_default(),
+        _ => Vec::new(),
+    }
+}
+
+/// The roles whose holders may post in a channel though it is announcement-only.
+pub fn posters(authority: &Authority, channel: ChannelId) -> Vec<RoleId> {
+    let listed =
+        authority.edition(Field::ChannelPosters(channel)).map(|(value, _)| posters_in(value));
+    listed.into_iter().flatten().filter(|&role| exists(authority, role)).collect()
+}
+
+pub fn is_poster(authority: &Authority, author: MemberKey, channel: ChannelId) -> bool {
+    posters(authority, channel).into_iter().any(|role| authority.is_member(role.scope(), author))
+}
+
+/// Whether a message may be from a time when a role let its author post. `may_precede` says whether it may be older than an event.
+pub fn may_have_been_poster(
+    authority: &Authority,
+    author: MemberKey,
+    channel: ChannelId,
+    may_precede: impl Fn(EventId) -> bool,
+) -> bool {
+    let edits = authority.edits(Field::ChannelPosters(channel), None).take(RENEWED_RESTRICTIONS);
+    let lists = Vec::from_iter(edits.map(|(value, edit)| (posters_in(value), edit)));
+    let was_listed = |role, by: EventId| {
+        let mut dropping = lists.iter().filter(|(roles, _)| !roles.contains(&role));
+        dropping.all(|&(_, edit)| authority.in_past(edit, by) || may_precede(edit))
+    };
+    let was_held = |role: RoleId| {
+        let deletion = authority
+            .edition(Field::RoleDeleted(role))
+            .filter(|(value, _)| **value == Value::Flag(true));
+        let removals = authority.removals(role.scope(), author);
+        let outlasted = |admission| {
+            let mut removals = removals.iter().map(|removal| removal.event.id());
+            removals.all(|removal| authority.in_past(removal, admission) || may_precede(removal))
+        };
+        deletion.is_none_or(|(_, edit)| may_precede(edit))
+            && authority.admissions(role.scope(), author).iter().any(|each| outlasted(each.id()))
+    };
+    lists
+        .iter()
+        .any(|(roles, edit)| roles.iter().any(|&role| was_listed(role, *edit) && was_held(role)))
+}
+
+impl View {
+    /// By name. If there are too many, those with the most senior managers.
+    pub fn member_roles(&self) -> Vec<MemberRole> {
+        let [first, last] = [0, u8::MAX].map(|byte| Field::RoleName(RoleId([byte; _])));
+        let ids =
+            self.authority().editions_in(first..=last).filter_map(|(field, ..)| match field {
+                Field::RoleName(id) => Some(id),
+                _ => None,
+            });
+        let roles = Vec::from_iter(ids).into_iter().rev().filter_map(|id| self.member_role(id));
+        let mut roles = Vec::from_iter(roles.take(MAX_MEMBER_ROLES));
+        roles.sort_by_cached_key(|role| (role.name.to_lowercase(), role.id));
+        roles
+    }
+
+    pub fn member_role(&self, id: RoleId) -> Option<MemberRole> {
+        let authority = self.authority();
+        exists(authority, id).then(|| MemberRole {
+            id,
+            name: self.words(Field::RoleName(id)),
+            colour: self.colour(id),
+            open: is_open(authority, id),
+            mentionable: is_mentionable(authority, Crowd::Holders(id)),
+            managers: id.scope().managers(),
+            holders: authority.member_count(id.scope()),
+        })
+    }
+
+    /// The member roles that an account holds, in the order of their ids.
+    pub fn roles_of(&self, key: MemberKey) -> Vec<RoleId> {
+        held_by(self.authority(), key).collect()
+    }
+
+    pub fn holds(&self, key: MemberKey, role: RoleId) -> bool {
+        holds(self.authority(), key, role)
+    }
+
+    pub fn may_mention(&self, author: MemberKey, crowd: Crowd) -> bool {
+        may_mention(self.authority(), author, crowd)
+    }
+
+    /// Whether one of this member's terms has all of `needed`, and the rank that `scope` takes.
+    pub fn may_in(&self, scope: Scope, needed: Permissions) -> bool {
+        rules::may_in(self.authority(), self.me(), scope, needed)
+    }
+
+    /// Whether this member may take a role from `holder`.
+    pub fn may_take(&self, role: RoleId, holder: MemberKey) -> bool {
+        may_take(self.authority(), self.me(), role, holder)
+    }
+}
+
+/// A rank shields its holder from losing a role to an equal, as it does from any kick.
+pub fn may_take(authority: &Authority, by: MemberKey, role: RoleId, holder: MemberKey) -> bool {
+    let above =
+        if by == holder { Rank::MEMBER } else { Rank(authority.rank(holder).0.saturating_add(1)) };
+    rules::has_term(authority, by, above.max(role.scope().managers()), Permissions::GIVE_ROLES)
+}

@@ -1,0 +1,103 @@
+//! Asking the stewards for an open member role, or to be rid of one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use folkmoot_protocol::codec_struct;
+use folkmoot_protocol::ids::RoleId;
+use folkmoot_protocol::request::Ask;
+
+use crate::Refusal;
+use crate::core::Core;
+use crate::limits::{PICK_AGAIN, REQUESTS_KEPT};
+use crate::log::{roles, rules};
+use crate::record::Key;
+
+/// Every repeat of its request has this round and date, so an old disk cannot overrule a later wish.
+#[derive(Debug, Clone, Copy)]
+pub struct Wish {
+    on: bool,
+    round: u32,
+    at: u64,
+}
+
+codec_struct!(Wish { on, round, at });
+
+#[derive(Debug)]
+struct Asking {
+    wish: Wish,
+    asks: u32,
+    next: Duration,
+}
+
+#[derive(Debug, Default)]
+pub struct Picks {
+    asking: BTreeMap<RoleId, Asking>,
+    /// The date of the last wish about each role. A steward goes by the latest, so no two may share a second.
+    dated: BTreeMap<RoleId, u64>,
+}
+
+impl Picks {
+    pub fn restore(&mut self, role: RoleId, wish: Wish) {
+        self.dated.insert(role, wish.at);
+        self.asking.insert(role, Asking { wish, asks: 0, next: Duration::ZERO });
+    }
+
+    pub fn ask(&mut self, core: &mut Core, role: RoleId, on: bool) -> Result<(), Refusal> {
+        let (authority, me) = (&core.authority, core.key());
+        if !core.is_member() {
+            return Err(Refusal::NotMember);
+        } else if !roles::exists(authority, role) {
+            return Err(Refusal::Invalid("there is no such member role".into()));
+        } else if on && !roles::is_open(authority, role) && !roles::holds(authority, me, role) {
+            return Err(Refusal::Invalid(
+                "that role is not open, so only staff can give it".into(),
+            ));
+        }
+        let given = authority.admissions(role.scope(), me).last().map_or(0, |last| last.at());
+        let after = self.dated.get(&role).map_or(0, |earlier| earlier.saturating_add(1));
+        let at = core.io.unix_s().max(after).max(if on { 0 } else { given });
+        let wish = Wish { on, round: rules::round_in(authority, role.scope(), me), at };
+        core.io.put(Key::Pick(role), &wish);
+        self.restore(role, wish);
+        Ok(())
+    }
+
+    pub fn list(&self) -> Vec<(RoleId, bool)> {
+        self.asking.iter().map(|(&role, asking)| (role, asking.wish.on)).collect()
+    }
+
+    pub fn count(&self) -> usize {
+        self.asking.len()
+    }
+
+    pub fn is_about_to_ask(&self, core: &Core) -> bool {
+        core.is_settled() && self.asking.values().any(|asking| asking.asks == 0)
+    }
+
+    pub fn drive(&mut self, core: &mut Core) {
+        if !core.is_settled() {
+            return;
+        }
+        self.asking.retain(|&role, Asking { wish: Wish { on, round, at }, asks, next }| {
+            let (authority, me) = (&core.authority, core.key());
+            let is_met = roles::holds(authority, me, role) == *on;
+            let applies = core.is_member()
+                && *round == rules::round_in(authority, role.scope(), me)
+                && core.io.unix_s() <= at.saturating_add(REQUESTS_KEPT.as_secs())
+                && (is_met || !*on || roles::is_open(authority, role));
+            // One that is met already is sent once all the same, since it may take back another.
+            if applies && (!is_met || *asks == 0) && core.io.due(*next) {
+                core.ask_as_of(*at, Ask::Role { role, on: *on });
+                *next = core.io.now + core.io.backoff(PICK_AGAIN, *asks);
+                *asks += 1;
+                core.io.wake_at(*next);
+            }
+            let goes_on = applies && !is_met;
+            if !goes_on {
+                core.io.delete(Key::Pick(role));
+            }
+            goes_on
+        });
+    }
+}
