@@ -51,6 +51,24 @@ Readers could ask every server that was ever listed, with no copying. But then a
 The owner cannot see into other people's private channels, and chat's loans of addresses do not help, since a file's hash is inside the ciphertext. So each client copies its member's own files, including those in a draft or the outbox.
 The first version of the move waited for former relays whose chat had already been copied, and failed an existing test.
 
+## Refills
+
+A wiped relay got its chat back unasked, and its files only from `moot servers copy`. So three wipes, however far apart, lost a file. A server cannot list its files, and a hash is inside its post's ciphertext, so only a reader can know what is missing.
+
+| How to notice | Verdict |
+| --- | --- |
+| Whoever downloads a file repairs it | Not built. It misses the files that nobody opens, and a crowd would repair each thumbnail at once |
+| Ask after every file now and then | Not built. It is three connections for each file, when nearly always nothing is lost |
+| Leave a marker file on each server | Not built. Communities with no files would pay, and a new steward has no marker to miss |
+| Go by the signs that start a refill of chat | Chosen. It needs no stored post, but covers only relays |
+| Ask after a sample | Chosen too. It needs no state, covers any server, and finds what an interrupted refill left |
+
+A refill must not undo what others mean to do. A sample only detects, and copying follows a fetch of history, or a steward would put back a file that its author was deleting. Whoever copies another's file remembers that, and deletes the copy with the post.
+A server's retention would have looked like a loss, and each refill would have started the clock again, so our relay now states it. A takedown by deleting the folder no longer lasts, and an empty file in its place does.
+A sample takes a silent server to have its files, or a restart of one in eight would have three eighths of all files copied.
+
+The tests are `a_steward_refills`, `a_relay_that_lost_its_disk` and `a_server_that_lets_files_expire` in `crates/runtime/tests/files.rs`. The first two gave up after 120 s without the change.
+
 ## Figures
 
 [The times](../docs/performance.md#files) put the static site at four to six times the command line, for 100 MB. About a second of that was cryptography in WebAssembly, which is built for size.
@@ -63,7 +81,8 @@ Seeds 10001 to 10003, 10034 and 10037 broke nothing, but were too busy for some 
 
 ## What is left
 
-- A relay that is wiped gets chat back unasked, and files only from `moot servers copy`.
+- A steward has to fetch all history before it can refill files.
+- A private channel with no staff online has only its authors to notice a loss, within four hours of running.
 - A transfer that breaks starts again from its beginning. Our server takes ranges, but the client does not ask for them.
 - Thumbnails are kept only in the tab's memory, so they are fetched again after a reload and are not there offline.
 - Video and sound can only be saved. HEIC and AVIF get no thumbnail.

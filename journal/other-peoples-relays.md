@@ -50,6 +50,16 @@ It was tested on the simulated relay, with the refusal's words from other projec
 
 Setting the clock by other members' dates was rejected: one moderator could then date an event a year ahead, and have every relay refuse everyone.
 
-**What is left.** On relays that neither show a `Date` nor refuse old ephemeral events, as nostr-rs-relay is to a browser, a clock over 15 minutes slow can still be missed, in a busy channel or just after the follower began. Going further back
-would give a bot old commands as news, since a relay cannot say which arrived late. Telling them apart takes a stored list of all that the
-channel held before. And `read --follow` prints nothing that is dated before the oldest post of a full first page.
+That left relays that take old ephemeral events. But NIP-40 has a relay refuse an event that has expired, which depends on its clock just as well, and is a standard. So the offer now also expires in 61 s.
+nostr-rs-relay answers an ephemeral event only to refuse it, so after one unanswered offer the rest are of the stored kind. The test is `or_by_the_events_that_they_call_expired`, on a simulated relay with that program's words and habits, taken from its source.
+A browser now asks its site's host for the time whenever a relay gives no document. Before, it did so only beside a document that it could read.
+
+### What is left
+
+A native client whose clock is over 15 minutes slow, on relays that send no `Date` and take any age and expiry. A follower who was away can miss its post. No client can prevent that:
+
+- **The sender** gets the same bytes as one with a good clock in a community that has been quiet since. If it has seen later dates, those are the same as from a member or moderator with a fast clock, who must not be able to set everyone's.
+- **The follower** can ask such a relay only by date, and the post may have any. So it would have to list the whole channel at each return, and compare that with a stored list of all that it held before. Catching up must cost what was missed, whatever the community's age.
+  Reporting a gap instead would mean one at every reconnection.
+
+`where_relays_take_any_date` asserts what happens. And `read --follow` prints nothing that is dated before the oldest post of a full first page.

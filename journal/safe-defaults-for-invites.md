@@ -47,14 +47,23 @@ Two of the staff could still pass it together, by approving within a round trip 
 | --- | --- |
 | The fold voids the surplus | Not built. It changes the verdicts on stored logs, and the keys have gone out by then |
 | Any steward kicks the surplus, chosen by id | Not built. The loser may have had all history before anyone saw the winner. It would also throw out those whom release 0.1.0 let in past a limit |
-| Take a lock in the log first | Not built. It adds an event to each admission, and needs a timeout |
-| Save, read a quorum, and only then hand out keys. Whoever sees a rival takes her own back | Chosen. Two quorums meet, so one at least sees the other |
+| Take a lock in the log first | Not built. Every member would download an event more for each admission |
+| Save, read a quorum, and only then hand out keys. Whoever sees a rival takes her own back | Built first, and replaced. See below |
+| Save a claim that only staff read, read a quorum, and only then sign | Chosen. Two quorums meet, so one at least sees the other |
 
-If both simply gave way, nobody would get in. So the one with the lower id first waits 5 s for the other's kick. A newcomer by an invite with a limit now gets the keys two round trips later.
-The test is `hostile::invites::nor_do_two_approvals`.
+Taking an admission back left three holes. The extra newcomer stayed in if his admitter went offline before she had looked, or might not kick. And a rotation in those seconds wrapped its key to him.
+A third steward could have restored the count, but might have thrown out the one who was told that he is in. All three have one cause: the admission counted before anyone knew that there was room.
 
-**What is left.** Only the admitter knows that her newcomer has no keys yet. If she goes offline before she has looked, or may not kick, he stays. A third steward could restore the count, but might throw out the one who was told that he is in.
-A rotation in those seconds wraps its key to the whole roster, and cannot wait for every admission that its signer has not heard of.
+A claim makes nobody a member, so stopping at any step is safe. Among the claims that end in admissions, the one that was saved last has seen all the others, so together they fit.
+The wrong guess had been that a lock needs a timeout. With one, an admission that is signed and then held up for longer passes the limit again. A claim names its applicants instead, and never lapses.
+Whoever comes next may admit the same applicant, since that is one use however many sign it.
+
+If both simply gave way, nobody would get in. So of two approvals the one with the lower name waits for the other's release, and stewards try again after a random wait.
+It costs the same two round trips as before, and one envelope of under 1 KB for each batch. A steward reads the last two minutes' claims for each batch, and all of an invite's once in each run. Invites with no limit pay nothing.
+
+The tests are `hostile::invites::nor_*` and `a_place_that_a_vanished_steward`. They stop either rival or both, or rotate, at ten moments. With admissions taken back, both applicants were admitted.
+
+**What is left.** A place stays taken if its claimant vanishes and its applicant gives up. If two rivals for the last place both vanish, neither applicant can have it. Staff then make a new invite.
 
 ## Other invites that the banned may have
 

@@ -4,8 +4,10 @@
 
 **Cause.** Only the first copy of a post is announced, and one from a page is not new. The stream's copy was then dropped as a repeat. The record does not show which request brought it, but a test of that race gave the same result at its second message.
 
-**Fix.** A message from a page is stored as new if it mentions the member or is in a followed channel, is under 30 s old, and is neither marked nor in slow mode. Announcing the second copy too was rejected, since bots would get the post twice.
+**Fix.** A message from a page is stored as new if a stream owes it: it mentions the member or is in a followed channel, and is dated after where that stream began. Announcing the second copy too was rejected, since bots would get the post twice.
+
+The first fix kept to posts under 30 s old that were neither marked nor in slow mode, because a page seemed unable to tell the others from what fills a gap, or from a rival that must stay quiet. That was wrong on both counts.
+The member has been told of each gap, so its end is known, and only what lies before that end needs the 30 s. And the reader already knows whether a turn is contested, and whether the author was removed, which are the only cases in which it treats a backlog otherwise than a page.
+The first fix also counted a channel as followed only once its backlog was in, which is when the race is over.
 
 **Test.** `cargo test -p folkmoot-runtime --test overtaking`.
-
-**What is left.** A page that overtakes an older message of the backlog, or a post in slow mode. It is stored, shown and counted as unread, but is not `live`. A page cannot tell those from what fills a gap, or from a rival post that must stay quiet.

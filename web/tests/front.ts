@@ -11,6 +11,8 @@ export class Front {
   holds: (frame: Frame) => boolean = () => false;
   /** Whether a page may read the relay's `Date`. */
   exposesDate = true;
+  /** Whether it may read anything of the relay's document. */
+  allowsPages = true;
   private held: (() => void)[] = [];
   private readonly server = createServer();
   private readonly sockets = new WebSocketServer({ server: this.server });
@@ -19,6 +21,7 @@ export class Front {
     this.server.on("request", ({ headers }, reply) => {
       request(relay.replace(/^ws/, "http"), { headers }, (answer) => {
         if (!this.exposesDate) delete answer.headers["access-control-expose-headers"];
+        if (!this.allowsPages) delete answer.headers["access-control-allow-origin"];
         answer.pipe(reply.writeHead(answer.statusCode ?? 502, answer.headers));
       })
         .on("error", () => reply.destroy())

@@ -114,6 +114,7 @@ impl Archive {
             | Payload::Withdrawals(_)
             | Payload::MembersWithdrawals { .. }
             | Payload::Attestation(_)
+            | Payload::Claim { .. }
             | Payload::Loan(_) => {}
         }
     }

@@ -165,6 +165,9 @@ fn information(shared: &Shared) -> String {
     if let Some(retention) = limits.retention {
         document["retention"] = json!([{ "time": retention.as_secs() }]);
     }
+    if let Some(retention) = config.files.retention {
+        document["file_retention"] = json!(retention.as_secs());
+    }
     if let Some(extensions) = document["supported_extensions"].as_array_mut() {
         extensions.extend(config.carried.first().map(|_| json!(folkmoot_feeds::PASSES_EXTENSION)));
     }

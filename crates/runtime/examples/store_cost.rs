@@ -37,7 +37,15 @@ fn message(at_ms: u64) -> Arrival {
     };
     let sealing = Sealing { content, sent_ms: at_ms, head: EventId([0; 32]) };
     let message = Arc::new(sealing.into_message(KeyRef { community: [0; 12], channel: None }));
-    Arrival { message, at_ms, live: true, hidden: None, turn: None, mentions_our_crowd: false }
+    Arrival {
+        message,
+        at_ms,
+        live: true,
+        may_be_news: false,
+        hidden: None,
+        turn: None,
+        mentions_our_crowd: false,
+    }
 }
 
 /// Of every thread but this one, those that have ended too. Linux only.

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use folkmoot_relay::{Config, Relay};
+use folkmoot_runtime::client::{InviteTerms, Outcome, StaffCommand};
 use folkmoot_runtime::files::{Fault, FileError, NewFile, Spool, Transferred};
 use folkmoot_runtime::protocol::file::{Attachment, Blob, Picture};
 use folkmoot_runtime::protocol::ids::MessageId;
@@ -86,8 +87,14 @@ async fn front(
 
 impl Server {
     async fn start() -> Self {
+        Self::keeping(None).await
+    }
+
+    async fn keeping(retention: Option<Duration>) -> Self {
         let (data, mood) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(Mood::Honest)));
-        let relay = Relay::start(Config::new(data.path())).unwrap();
+        let mut config = Config::new(data.path());
+        config.files.retention = retention;
+        let relay = Relay::start(config).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (url, address) =
             (format!("http://{}", listener.local_addr().unwrap()), relay.address());
@@ -337,4 +344,88 @@ async fn a_running_client_copies_its_own_files_after_a_change_and_deletes_them_w
     assert_eq!(world.owner.post(posts[0].id).await.unwrap().unwrap().files, []);
     world.send(Body::Delete { of: posts[1].id }).await;
     until("the files are deleted", || !file.blobs().any(|blob| new.has(blob))).await;
+}
+
+/// Ben posts, and the owner follows no channel.
+async fn posted_by_another(
+    world: &World,
+    count: usize,
+) -> (Community, Vec<(MessageId, Attachment)>) {
+    let invite = world.owner.staff(StaffCommand::Invite(InviteTerms::default())).await;
+    let Ok(Outcome::Invite(invite)) = invite else { panic!("no invite") };
+    let home = Home::create(world.folder.path().join("ben"), "ben", Identity::generate(), None);
+    let ben = home.unwrap().join(*invite, Duty::StandIn).await.unwrap();
+    ben.until(|status| status.hold.is_none()).await.unwrap();
+    let general = names::channel(&ben.view().await.unwrap(), "general").unwrap().id;
+    let (path, mut posts) = (world.folder.path().join("ben's file"), Vec::new());
+    for _ in 0..count {
+        std::fs::write(&path, random(1_000)).unwrap();
+        let files = &[ben.upload(NewFile::open(&path).unwrap(), |_| ()).await.unwrap()];
+        let post = PostParts { text: "", reply_to: None, mentions: &[], thread: None, files };
+        let mut sent = ben.send_tracked(general, post.into()).await.unwrap();
+        sent.saved().await.unwrap();
+        posts.push((sent.id, files[0].clone()));
+    }
+    (ben, posts)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_steward_refills_a_wiped_server_and_deletes_its_copy_with_the_post() {
+    let world = World::new(3).await;
+    let (ben, posts) = posted_by_another(&world, 20).await;
+    let wiped = &world.servers[0];
+    std::fs::remove_dir_all(wiped.data.path().join("files")).unwrap();
+    until("the files are back", || posts.iter().all(|(_, file)| wiped.has(&file.blob))).await;
+
+    let general = names::channel(&ben.view().await.unwrap(), "general").unwrap().id;
+    ben.send_tracked(general, Body::Delete { of: posts[0].0 }).await.unwrap();
+    until("the copy is deleted", || !wiped.has(&posts[0].1.blob)).await;
+    assert!(wiped.has(&posts[1].1.blob));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_lost_its_disk_gets_files_back_that_its_steward_never_saw() {
+    let (folder, relay) = (tempfile::tempdir().unwrap(), Server::start().await);
+    let start =
+        |name, listen| Relay::start(Config { listen, ..Config::new(folder.path().join(name)) });
+    let second = start("before", ([127, 0, 0, 1], 0).into()).unwrap();
+    let home = Home::create(folder.path().join("home"), "olive", Identity::generate(), None);
+    let relays = vec![relay.relay.url(), second.url()];
+    let owner = home.unwrap().found("Commons", relays, Duty::Steward).await.unwrap();
+    let world = World { owner, servers: Vec::new(), relay, folder: tempfile::tempdir().unwrap() };
+    let (_ben, posts) = posted_by_another(&world, 3).await;
+
+    let address = second.address();
+    drop(second);
+    let _empty = start("after", address).unwrap();
+    let has =
+        |blob: &Blob| folder.path().join(format!("after/files/{:.2}/{0}", blob.hash)).exists();
+    until("the files are back", || posts.iter().all(|(_, file)| has(&file.blob))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_lets_files_expire_is_not_given_them_again() {
+    let world = World::new(2).await;
+    let brief = Server::keeping(Some(Duration::from_secs(2))).await;
+    world
+        .owner
+        .set_file_servers([urls(&world.servers), vec![brief.url.clone()]].concat(), false)
+        .await
+        .unwrap();
+    let file = world.upload(b"soon old").await.unwrap();
+    world.post(std::slice::from_ref(&file)).await;
+    // The member's own files are copied once after a change of the list.
+    let has_followed = || {
+        std::fs::read_dir(world.folder.path().join("home/communities")).unwrap().any(|each| {
+            std::fs::read_to_string(each.unwrap().path().join("file-servers"))
+                .is_ok_and(|list| list.contains(&brief.url))
+        })
+    };
+    until("the change is followed", has_followed).await;
+    until("it has expired", || !brief.has(&file.blob)).await;
+    std::fs::remove_dir_all(brief.data.path().join("files")).unwrap();
+    std::fs::remove_dir_all(world.servers[0].folder(&file.blob)).unwrap();
+    until("it is back on the other", || world.servers[0].has(&file.blob)).await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(!brief.data.path().join("files").exists());
 }

@@ -154,17 +154,19 @@ test("a browser that refuses storage is told so before it asks to join", async (
   await bede.inspect("site-refused");
 });
 
-test("a wrong clock is set by the site's host, where relays hide their date", async ({ world, site }) => {
-  const fronts = await world.front();
-  for (const front of fronts) front.exposesDate = false;
-  const [ada, link] = await site.community(fronts.map(({ url }) => url));
-  const bede = await site.visitor(link);
-  await expect(bede.text("Tidewater Commons")).toBeVisible();
-  await bede.page.workers()[0]?.evaluate("{ const now = Date.now; Date.now = () => now() - 3_600_000 }");
-  await bede.join("Bede");
-  const before = Date.now();
-  await bede.say("What time is it?");
-  await ada.hears("What time is it?");
-  const [post] = await ada.bot.call("search", { text: "What time", limit: 1 });
-  expect(post?.at).toBeGreaterThan(before - 60_000);
-});
+for (const hidden of ["date", "document"]) {
+  test(`a wrong clock is set by the site's host, where relays hide their ${hidden}`, async ({ world, site }) => {
+    const fronts = await world.front();
+    for (const front of fronts) front[hidden === "date" ? "exposesDate" : "allowsPages"] = false;
+    const [ada, link] = await site.community(fronts.map(({ url }) => url));
+    const bede = await site.visitor(link);
+    await expect(bede.text("Tidewater Commons")).toBeVisible();
+    await bede.page.workers()[0]?.evaluate("{ const now = Date.now; Date.now = () => now() - 3_600_000 }");
+    await bede.join("Bede");
+    const before = Date.now();
+    await bede.say("What time is it?");
+    await ada.hears("What time is it?");
+    const [post] = await ada.bot.call("search", { text: "What time", limit: 1 });
+    expect(post?.at).toBeGreaterThan(before - 60_000);
+  });
+}

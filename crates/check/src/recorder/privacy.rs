@@ -60,6 +60,18 @@ impl Telltales {
     }
 }
 
+/// Whether it is by no member's key, and holds nothing but its date and an expiry that follows from that.
+pub fn is_clock_probe(stage: &Stage, json: &str) -> bool {
+    let Ok(Value::Object(event)) = serde_json::from_str(json) else { return false };
+    let field = |name: &str| event.get(name).unwrap_or(&Value::Null);
+    let expiry = field("created_at").as_u64().map(|date| (date + 61).to_string());
+    let signer = field("pubkey").as_str().and_then(|key| key.parse().ok());
+    event.len() == 7
+        && field("content") == ""
+        && *field("tags") == serde_json::json!([["expiration", expiry]])
+        && signer.is_some_and(|key| stage.account_of(key).is_none())
+}
+
 fn has_only_opaque_fields(json: &str) -> bool {
     let Ok(Value::Object(event)) = serde_json::from_str(json) else { return false };
     let opaque = |tag: &Value| match tag.as_array().map(Vec::as_slice) {

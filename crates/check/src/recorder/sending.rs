@@ -14,7 +14,7 @@ use memchr::memmem;
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
-use super::privacy::Telltales;
+use super::privacy::{Telltales, is_clock_probe};
 use crate::limits::{CLOCK_ERROR, MAX_EVENT_BYTES, SAVED_ACKS};
 use crate::promise::{Promise, Tally};
 use crate::record::{Record, Witness};
@@ -192,7 +192,10 @@ impl Sending {
 
     /// Returns what the event gives away, if anything.
     fn published(&mut self, context: &Context<'_>, json: &str) -> Option<&'static str> {
-        let Ok(event) = Received::parse(json) else { return Some("an event that is no envelope") };
+        let Ok(event) = Received::parse(json) else {
+            return (!is_clock_probe(context.stage, json))
+                .then_some("an event that is no envelope");
+        };
         let (mut payload_kind, mut anonymous, mut leak) = (PayloadKind::Other, true, None);
         match context.stage.script().address.control.open(&event.content) {
             Ok(Payload::Request(_)) => {}

@@ -39,6 +39,7 @@ pub enum DecodedPayload {
     Withdrawals,
     Attestation,
     Loan,
+    Claim,
 }
 
 impl DecodedPayload {
@@ -63,6 +64,7 @@ impl DecodedPayload {
             Payload::Withdrawals(_) | Payload::MembersWithdrawals { .. } => Self::Withdrawals,
             Payload::Attestation(_) => Self::Attestation,
             Payload::Loan(_) => Self::Loan,
+            Payload::Claim { .. } => Self::Claim,
         })
     }
 

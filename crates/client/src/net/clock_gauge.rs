@@ -1,14 +1,15 @@
 //! Finding the time on a relay that does not tell it, if our clock is so wrong that it matters.
 //!
-//! Followers can ask such a relay only by date, so they miss what is dated far back. strfry sends no `Date`, but it refuses an
-//! ephemeral event that is a minute old. So we offer one, and if that is refused for its date, we search for where the limit lies.
+//! Followers can ask such a relay only by date, so they miss what is dated far back. A relay that sends no `Date` may still
+//! refuse an event that has expired (NIP-40), or an ephemeral one that is a minute old. So we offer an ephemeral event that expires
+//! in a minute, and if that is refused for its date, we search for where the limit lies.
 
 use std::time::Duration;
 
-use folkmoot_feeds::{NostrId, Priority};
-use folkmoot_protocol::crypto::{self, SecretKey};
-use folkmoot_protocol::wire::{EPHEMERAL_KIND, Envelope, Tag};
-use tracing::{debug, warn};
+use folkmoot_feeds::NostrId;
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::wire::{EPHEMERAL_KIND, KIND, clock_probe};
+use tracing::debug;
 
 use super::{Net, RelayId};
 use crate::io::Io;
@@ -62,6 +63,8 @@ pub struct Gauge {
     /// What is on offer, or is to be offered next.
     offset_s: i64,
     offer: Option<NostrId>,
+    /// Some relays answer an ephemeral event only to refuse it. They are offered stored ones, which soon expire.
+    kind: u16,
     /// When the relay last answered, or connected.
     heard: Duration,
     began: Duration,
@@ -69,7 +72,8 @@ pub struct Gauge {
 
 impl Gauge {
     pub fn new(now: Duration) -> Self {
-        Self { bisection: Bisection::default(), offset_s: 0, offer: None, heard: now, began: now }
+        let (bisection, kind) = (Bisection::default(), EPHEMERAL_KIND);
+        Self { bisection, offset_s: 0, offer: None, kind, heard: now, began: now }
     }
 }
 
@@ -105,6 +109,14 @@ impl Net {
     pub(super) fn drive_gauges(&mut self, io: &mut Io) {
         for (&id, relay) in &mut self.relays {
             let Some(gauge) = &mut relay.gauge else { continue };
+            if gauge.kind == EPHEMERAL_KIND
+                && gauge.offset_s != 0
+                && let Some(offer) =
+                    gauge.offer.take_if(|_| io.now >= gauge.heard + GAUGE_ANSWER_WAIT)
+            {
+                self.pool.withdraw(&offer, id.into());
+                (gauge.kind, gauge.heard) = (KIND, io.now);
+            }
             if io.due((gauge.heard + GAUGE_ANSWER_WAIT).min(gauge.began + GAUGE_PATIENCE)) {
                 debug!(relay = ?id, "giving up on finding a relay's time");
                 gauge.offer.inspect(|offer| self.pool.withdraw(offer, id.into()));
@@ -112,15 +124,11 @@ impl Net {
                 io.raise(Change::Relays);
             } else if gauge.offer.is_none() {
                 let date = (io.local_ms() / 1000).saturating_add_signed(gauge.offset_s);
-                let (key, nowhere) =
-                    (SecretKey::random(&mut io.rng), Tag(crypto::random(&mut io.rng)));
-                let envelope = Envelope::new(&key, EPHEMERAL_KIND, date, &[nowhere], &[0]);
-                gauge.offer = Some(envelope.id.into());
-                if let Err(error) =
-                    self.pool.publish(envelope.compact(), Priority::Rotation, id.into())
-                {
-                    warn!(%error, "cannot ask a relay for its time");
-                }
+                let expiry = date.saturating_add_signed(EPHEMERAL_LIFETIME_S + 1);
+                let (probe, json) =
+                    clock_probe(&SecretKey::random(&mut io.rng), gauge.kind, date, expiry);
+                gauge.offer = Some(probe.into());
+                self.pool.publish_event((probe.into(), &json), gauge.kind == EPHEMERAL_KIND, id);
             }
         }
         if self.relays.values().any(|relay| relay.gauged_ms.is_some()) {

@@ -222,6 +222,7 @@ impl Outbox {
                 at_ms: message.sent_ms,
                 message,
                 live: true,
+                may_be_news: false,
                 hidden,
                 turn,
                 mentions_our_crowd: false,

@@ -1,153 +1,305 @@
 //! Keeping an invite to its limit when several of the staff admit at the same moment.
 //!
-//! Each saves an admission, then reads a quorum, and only then hands out keys. So of any two, one at least sees the other's in time.
-//! She cannot tell whether the other has seen hers, so she takes her own back. If hers has the lower id, she first gives the other
-//! time to do the same.
+//! Each saves a *claim* to places for her applicants, then reads a quorum for the claims of others, and signs an admission only if
+//! all of them fit. Of any two, one at least sees the other. A claim makes nobody a member, so whoever stops halfway lets nobody in.
+//! It never lapses, since its admission may be signed and still on its way. But anyone may use it for the same applicant.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{Action, ControlEvent, Field};
-use folkmoot_protocol::ids::{EventId, InviteId, MemberKey, Scope};
-use tracing::{info, warn};
+use folkmoot_feeds::Priority;
+use folkmoot_protocol::control::{Action, ControlEvent, Permissions};
+use folkmoot_protocol::crypto;
+use folkmoot_protocol::ids::{InviteId, MemberKey};
+use folkmoot_protocol::wire::{Envelope, NostrId, Payload, Place, Received};
+use tracing::debug;
 
-use super::key_delivery::KeyDelivery;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::{invites, rules};
-use crate::signing::Signer;
-use crate::signing::actions::actions;
+use crate::net::{Purpose, Search, SearchId};
 use crate::wake::{Change, Part};
-use crate::{Refusal, StaffCommand};
 
-/// An admission of ours by an invite with a limit.
-#[derive(Debug)]
+/// The start of an applicant's key.
+type Applicant = [u8; 8];
+
+/// Tells one signer's claims apart.
+type Name = [u8; 8];
+
+/// Applicants by their invites, the first to ask first.
+pub type Places = BTreeMap<InviteId, Vec<MemberKey>>;
+
+fn short(member: &MemberKey) -> Applicant {
+    std::array::from_fn(|byte| member.0[byte])
+}
+
+#[derive(Debug, Default)]
 struct Claim {
-    admission: EventId,
-    invite: InviteId,
-    /// The first to ask come first.
-    members: Vec<MemberKey>,
-    /// What it left of the invite's uses, as far as we knew.
-    left: u64,
-    saved: Option<Duration>,
+    held: BTreeSet<Applicant>,
+    /// Kept for as long as a search can bring the claim again.
+    released: BTreeSet<Applicant>,
+    date_s: u64,
+}
+
+/// What is known of the claims to one invite.
+#[derive(Debug, Default)]
+struct Book {
+    claims: BTreeMap<(Name, MemberKey), Claim>,
+    /// How many places each signer's claims have named since the last search ended.
+    named: BTreeMap<MemberKey, usize>,
+    /// Every claim that can still count, and is dated before this Unix second, has been read.
+    read_s: u64,
+    /// How often claims have left no room, and when to look again unasked.
+    refusals: u32,
+    retry_at: Duration,
+}
+
+impl Book {
+    fn note(&mut self, by: (Name, MemberKey), date_s: u64, applicants: &[Applicant], held: bool) {
+        let claim = self.claims.entry(by).or_default();
+        claim.date_s = claim.date_s.max(date_s);
+        if held {
+            claim.held.extend(applicants.iter().filter(|&each| !claim.released.contains(each)));
+        } else {
+            claim.released.extend(applicants);
+            applicants.iter().for_each(|each| _ = claim.held.remove(each));
+        }
+    }
+
+    /// An admission by anyone else would be void.
+    fn standing<'a>(&'a self, core: &Core) -> impl Iterator<Item = (Name, &'a Claim)> {
+        let stands = |signer, claim: &Claim| !claim.held.is_empty() && may_admit(core, signer);
+        let all = self.claims.iter();
+        all.filter_map(move |(&(name, by), claim)| stands(by, claim).then_some((name, claim)))
+    }
+}
+
+#[derive(Debug)]
+enum Stage {
+    Saving(Vec<NostrId>),
+    /// Until the relays are to be asked.
+    Waiting(Duration),
+    Reading {
+        search: SearchId,
+        began_s: u64,
+    },
+    Read,
+}
+
+/// A claim of ours. Give it to [`InviteLimits::settle`] in the end.
+#[derive(Debug)]
+pub struct Reservation {
+    wanted: Places,
+    /// A person has asked for it, so nothing tries again if two give way to each other.
+    is_approval: bool,
+    name: Name,
+    began: Duration,
+    stage: Stage,
+}
+
+impl Reservation {
+    pub fn is_read(&self) -> bool {
+        matches!(self.stage, Stage::Read)
+    }
+
+    pub fn covers(&self, places: &Places) -> bool {
+        places.iter().all(|(invite, members)| {
+            let claimed = self.claimed(invite);
+            members.iter().all(|member| claimed.contains(member))
+        })
+    }
+
+    fn claimed(&self, invite: &InviteId) -> BTreeSet<&MemberKey> {
+        self.wanted.get(invite).into_iter().flatten().collect()
+    }
 }
 
 #[derive(Debug, Default)]
 pub struct InviteLimits {
-    claims: Vec<Claim>,
-    /// Our latest admissions that were taken back, each with the reason.
-    taken_back: Vec<(EventId, Refusal)>,
+    books: BTreeMap<InviteId, Book>,
 }
 
 impl InviteLimits {
-    /// Takes an admission that has just been signed. Its members are welcomed once it is known to stand.
-    pub fn claim(
-        &mut self,
-        core: &Core,
-        key_delivery: &mut KeyDelivery,
-        (admission, invite): (EventId, InviteId),
-        members: Vec<MemberKey>,
-    ) {
-        match invites::uses_left(&core.authority, invite) {
-            Some(left) => self.claims.push(Claim { admission, invite, members, left, saved: None }),
-            None => key_delivery.welcome(Scope::Community, members),
+    pub fn reserve(&mut self, core: &mut Core, wanted: Places, is_approval: bool) -> Reservation {
+        let name = crypto::random(&mut core.io.rng);
+        let envelopes = self.seal(core, name, &wanted, true).into_iter();
+        let saving = envelopes.map(|each| core.net.publish(Priority::Admission, each)).collect();
+        core.io.raise(Change::Progress(Part::Steward));
+        let (began, stage) = (core.io.now, Stage::Saving(saving));
+        Reservation { wanted, is_approval, name, began, stage }
+    }
+
+    /// Gives up the places of all but those for whom an admission has been signed.
+    pub fn settle(&mut self, core: &mut Core, ours: Reservation, admitted: &BTreeSet<MemberKey>) {
+        let Reservation { mut wanted, name, stage, .. } = ours;
+        match stage {
+            Stage::Saving(envelopes) => envelopes.iter().for_each(|each| core.net.withdraw(each)),
+            Stage::Reading { search, .. } => core.net.cancel(search),
+            Stage::Waiting(_) | Stage::Read => {}
         }
-    }
-
-    pub fn is_busy(&self) -> bool {
-        !self.claims.is_empty()
-    }
-
-    /// Whether one of our saved events stands. `None` until that is known.
-    pub fn verdict(&self, event: EventId) -> Option<Result<(), Refusal>> {
-        let refusal = self.taken_back.iter().find(|(admission, _)| *admission == event);
-        let is_known = self.claims.iter().all(|claim| claim.admission != event);
-        is_known.then(|| refusal.map_or(Ok(()), |(_, refusal)| Err(refusal.clone())))
-    }
-
-    pub fn drive(&mut self, core: &mut Core, signer: &mut Signer, key_delivery: &mut KeyDelivery) {
-        for mut claim in std::mem::take(&mut self.claims) {
-            let Some(surplus) = claim.surplus(core, signer) else {
-                self.claims.push(claim);
-                continue;
-            };
-            let applicants = claim.members.len();
-            let kept = applicants - surplus;
-            if surplus > 0 && take_back(core, signer, &claim.members[kept..]) {
-                let (invite, left, applicants) = (claim.invite, kept as u64, applicants as u64);
-                self.taken_back.truncate(ADMISSIONS_TAKEN_BACK);
-                let refusal = Refusal::TooFewUses { invite, left, applicants };
-                self.taken_back.insert(0, (claim.admission, refusal));
-                claim.members.truncate(kept);
+        for (&invite, members) in &mut wanted {
+            let is_in = |member| invites::has_admitted(&core.authority, invite, member);
+            members.retain(|member| !admitted.contains(member) && !is_in(*member));
+            let book = self.books.entry(invite).or_default();
+            let has_rival = book.standing(core).any(|(other, _)| other != name);
+            book.refusals = if has_rival && !members.is_empty() { book.refusals + 1 } else { 0 };
+            if book.refusals > 0 {
+                book.retry_at = core.io.now + core.io.backoff(CLAIM_AGAIN, book.refusals - 1);
             }
-            key_delivery.welcome(Scope::Community, claim.members);
-            core.io.raise(Change::Progress(Part::Steward));
+        }
+        for release in self.seal(core, name, &wanted, false) {
+            core.post(Priority::Admission, release);
         }
     }
-}
 
-impl Claim {
-    /// How many of its members there is no room for, once that is known.
-    fn surplus(&mut self, core: &mut Core, signer: &Signer) -> Option<usize> {
-        signer.is_saved(self.admission).then_some(())?;
-        core.net.attend(&core.io);
-        let saved = *self.saved.get_or_insert_with(|| {
-            core.net.sync(&core.io);
-            core.io.now
-        });
-        (core.net.read_since(saved).len() >= core.net.quorum()).then_some(())?;
-        let authority = &*core.authority;
-        let rivals = Vec::from_iter(self.rivals(authority));
-        let mut others = BTreeSet::from_iter(rivals.iter().flat_map(|&rival| admitted(rival)));
-        others.retain(|member| {
-            authority.is_member(Scope::Community, *member) && !self.members.contains(member)
-        });
-        let surplus = (others.len() as u64).saturating_sub(self.left) as usize;
-        let may_win = surplus > 0 && rivals.iter().all(|rival| self.admission < rival.id());
-        // The past of a waiting event may hold a rival.
-        let may_lose = authority.waiting().any(|event| rules::is_staff(authority, event.signer()));
-        (!(may_win || may_lose) || core.io.due(saved + RIVAL_ADMISSION_WAIT))
-            .then_some(surplus.min(self.members.len()))
+    fn seal(&mut self, core: &mut Core, name: Name, places: &Places, held: bool) -> Vec<Envelope> {
+        let mut envelopes = Vec::new();
+        for (&invite, members) in places {
+            for some in members.chunks(PLACES_IN_A_CLAIM) {
+                let applicants = Vec::from_iter(some.iter().map(short));
+                let book = self.books.entry(invite).or_default();
+                book.note((name, core.key()), core.io.unix_s(), &applicants, held);
+                let claim = Payload::Claim { invite, name, applicants, held };
+                let (publisher, rng) = core.as_staff();
+                envelopes.push(publisher.payload(&claim, &[Place::Claims(invite)], rng));
+            }
+        }
+        envelopes
     }
 
-    /// The admissions by the same invite whose signers did not know of ours.
-    fn rivals<'a>(&self, authority: &'a Authority) -> impl Iterator<Item = &'a ControlEvent> {
-        let later = authority.events().rev().take_while(|event| event.id() != self.admission);
-        later.map(|event| &**event).filter(|event| {
-            matches!(*event.action(), Action::Admit { invite: Some(by), .. } if by == self.invite)
-                && authority.event_rank(event.id()).is_some()
-                && !authority.in_past(self.admission, event.id())
-        })
+    /// The pool has checked the envelope's signature.
+    pub fn receive(&mut self, core: &Core, event: &Received) {
+        let payload = core.address.control.open(&event.content);
+        if let Ok(Payload::Claim { invite, name, applicants, held }) = payload
+            && may_admit(core, event.pubkey)
+            && let Some(book) = self.books.get_mut(&invite)
+            && let named @ ..CLAIMED_BY_ONE = book.named.entry(event.pubkey).or_default()
+        {
+            *named += applicants.len().max(1);
+            book.note((name, event.pubkey), event.created_at, &applicants, held);
+        } else {
+            debug!(envelope = %event.id, "dropping a claim to an invite");
+        }
+    }
+
+    /// Whether someone holds a place for this applicant, which no other can then have.
+    pub fn is_claimed(&self, core: &Core, invite: InviteId, member: &MemberKey) -> bool {
+        let mut claims = self.books.get(&invite).into_iter().flat_map(|book| book.standing(core));
+        claims.any(|(_, claim)| claim.held.contains(&short(member)))
+    }
+
+    /// Whether claims have lately left no room.
+    pub fn is_resting(&self, core: &Core, invite: InviteId) -> bool {
+        self.books.get(&invite).is_some_and(|book| core.io.now < book.retry_at)
+    }
+
+    /// Those of `wanted` for whom we have claimed no place, or the log and the other claims leave none.
+    pub fn surplus(&mut self, core: &Core, ours: &Reservation, wanted: &Places) -> Places {
+        let mut surplus = Places::new();
+        for (&invite, members) in wanted {
+            let Some(left) = invites::uses_left(&core.authority, invite) else { continue };
+            let book = self.books.entry(invite).or_default();
+            if book.claims.keys().any(|&(name, _)| name != ours.name) {
+                let counted = admitted_by(core, invite);
+                for claim in book.claims.values_mut() {
+                    claim.held.retain(|each| !counted.contains(each));
+                }
+            }
+            book.claims.retain(|_, claim| !claim.held.is_empty() || claim.date_s >= book.read_s);
+            let others = book.standing(core).filter(|&(name, _)| name != ours.name);
+            let mut taken = BTreeSet::from_iter(others.flat_map(|(_, it)| &it.held).copied());
+            let claimed = ours.claimed(&invite);
+            for member in members {
+                let with_them = taken.len() + usize::from(!taken.contains(&short(member)));
+                if claimed.contains(member) && with_them as u64 <= left {
+                    taken.insert(short(member));
+                } else {
+                    surplus.entry(invite).or_default().push(*member);
+                }
+            }
+        }
+        surplus
+    }
+
+    /// Ends a reservation that has taken too long, since others read back only so far.
+    pub fn drive(&mut self, core: &mut Core, ours: &mut Option<Reservation>) {
+        if let Some(expired) = ours.take_if(|ours| core.io.due(ours.began + CONTROL_LIFETIME)) {
+            self.settle(core, expired, &BTreeSet::new());
+        }
+        while let Some(ours) = ours
+            && let Some(next) = self.step(core, ours)
+        {
+            ours.stage = next;
+        }
+    }
+
+    fn step(&mut self, core: &mut Core, ours: &Reservation) -> Option<Stage> {
+        let quorum = core.net.quorum();
+        match ours.stage {
+            Stage::Saving(ref envelopes) => {
+                envelopes.iter().all(|each| core.net.acks(each) >= quorum).then_some(())?;
+                let expires = ours.began + CONTROL_LIFETIME;
+                envelopes.iter().for_each(|&each| core.net.release(each, expires));
+                Some(Stage::Waiting(core.io.now))
+            }
+            Stage::Waiting(until) => core.io.due(until).then(|| {
+                let search = self.search(core, &ours.wanted).enough(quorum);
+                let search = core.net.search(search, &core.io);
+                Stage::Reading { search, began_s: core.io.unix_s() }
+            }),
+            Stage::Reading { search, began_s } => {
+                let is_read = core.net.finished(search)?.answered.len() >= quorum;
+                for &invite in ours.wanted.keys() {
+                    let book = self.books.entry(invite).or_default();
+                    book.named.clear();
+                    if is_read && core.net.tells_time() {
+                        book.read_s = began_s.saturating_sub(STALE_S);
+                    }
+                }
+                Some(match is_read && !self.awaits_rivals(core, ours) {
+                    true => Stage::Read,
+                    false => Stage::Waiting(core.io.now + SEARCH_AGAIN.first),
+                })
+            }
+            Stage::Read => None,
+        }
+    }
+
+    /// Of approvals that do not fit together, the one with the lowest name gives the others time to give way.
+    fn awaits_rivals(&mut self, core: &Core, ours: &Reservation) -> bool {
+        if !ours.is_approval || core.io.now >= ours.began + RIVAL_CLAIM_WAIT {
+            return false;
+        }
+        let surplus = self.surplus(core, ours, &ours.wanted);
+        let may_win = |invite: &InviteId| {
+            invites::uses_left(&core.authority, *invite) >= Some(ours.wanted[invite].len() as u64)
+                && self.books[invite].standing(core).all(|(name, _)| ours.name <= name)
+        };
+        !surplus.is_empty() && surplus.keys().all(may_win)
+    }
+
+    fn search(&self, core: &Core, wanted: &Places) -> Search {
+        let addresses = wanted.keys().map(|&invite| core.at(Place::Claims(invite))).collect();
+        let read_s = wanted.keys().map(|invite| self.books.get(invite).map_or(0, |it| it.read_s));
+        let staff = core.authority.staff().into_iter().map(|(key, _)| key);
+        Search::new(Purpose::Claims, addresses)
+            .by(staff.filter(|&key| may_admit(core, key)).collect())
+            .since(read_s.min().unwrap_or(0))
     }
 }
 
-fn admitted(event: &ControlEvent) -> impl Iterator<Item = MemberKey> {
-    let members = match event.action() {
-        Action::Admit { members, .. } => &members[..],
+fn may_admit(core: &Core, key: MemberKey) -> bool {
+    rules::may(&core.authority, key, Permissions::ADMIT)
+}
+
+/// Those whom the log counts among the invite's uses.
+fn admitted_by(core: &Core, invite: InviteId) -> BTreeSet<Applicant> {
+    let counts = |event: &ControlEvent| core.authority.event_rank(event.id()).is_some();
+    let admissions = core.authority.events().flat_map(|event| match event.action() {
+        Action::Admit { invite: Some(by), members, .. } if *by == invite && counts(event) => {
+            &members[..]
+        }
         _ => &[],
-    };
-    members.iter().map(|admission| admission.member)
-}
-
-/// Says whether it could. That takes the permission to kick.
-fn take_back(core: &mut Core, signer: &mut Signer, members: &[MemberKey]) -> bool {
-    info!(count = members.len(), "taking back admissions for which an invite had no room");
-    let (targets, reason) = (members.to_vec(), "The invite was used up.".into());
-    let kick = StaffCommand::Kick { scope: Scope::Community, targets, reason };
-    let signed = actions(core, &kick)
-        .map_err(|error| Refusal::Invalid(error.to_string()))
-        .and_then(|kicks| kicks.into_iter().try_for_each(|kick| signer.sign(core, kick).map(drop)));
-    signed.inspect_err(|refusal| warn!(%refusal, "cannot take an admission back")).is_ok()
-}
-
-/// Whether a member's admission is so new that its signer may yet take it back, because the invite has passed its limit.
-pub fn is_contested(core: &Core, member: MemberKey) -> bool {
-    let authority = &*core.authority;
-    authority.admissions(Scope::Community, member).iter().any(|admission| {
-        let Action::Admit { invite: Some(invite), .. } = *admission.action() else { return false };
-        (1..authority.invite_uses(invite))
-            .contains(&rules::number(authority, Field::InviteMaxUses(invite)))
-            && admission.at().abs_diff(core.io.unix_s()) <= CONTESTED_ADMISSION_S
-    })
+    });
+    admissions.map(|admission| short(&admission.member)).collect()
 }

@@ -93,6 +93,8 @@ pub struct Relay {
     created_at: Duration,
     /// How old an ephemeral event can be, if it has such a limit as strfry has.
     pub ephemeral_lifetime_s: Option<u64>,
+    /// It refuses expired events (NIP-40), and takes ephemeral ones without an `OK`, as nostr-rs-relay does.
+    pub heeds_expiry: bool,
 }
 
 impl Relay {
@@ -108,6 +110,7 @@ impl Relay {
             last_published: Duration::ZERO,
             created_at: Duration::ZERO,
             ephemeral_lifetime_s: None,
+            heeds_expiry: false,
         }
     }
 
@@ -231,7 +234,11 @@ impl Relay {
         self.last_published = now;
         let (id, key) = (event.id, (Reverse(event.created_at), event.id));
         let answer = |verdict| Outgoing { link, frame: format!(r#"["OK","{id}",{verdict}]"#) };
-        if event.created_at > now.as_secs() + FUTURE_S {
+        let has_passed = |time: &String| time.parse().is_ok_and(|time: u64| time <= now.as_secs());
+        let has_expired = |tag: &Vec<String>| matches!(&tag[..], [name, time] if name == "expiration" && has_passed(time));
+        if self.heeds_expiry && event.tags.iter().any(has_expired) {
+            return vec![answer(r#"false,"invalid: The event has already expired""#)];
+        } else if event.created_at > now.as_secs() + FUTURE_S {
             return vec![answer(r#"false,"invalid: created_at is too far in the future""#)];
         } else if event.kind == EPHEMERAL_KIND
             && self.ephemeral_lifetime_s.is_some_and(|most| event.created_at + most < now.as_secs())
@@ -246,7 +253,8 @@ impl Relay {
         {
             return vec![answer(r#"false,"invalid: the write proof is wrong""#)];
         }
-        let mut frames = vec![answer(r#"true,"""#)];
+        let is_answered = !self.heeds_expiry || event.kind != EPHEMERAL_KIND;
+        let mut frames = Vec::from_iter(is_answered.then(|| answer(r#"true,"""#)));
         for ((link, name), filters) in &self.subscriptions {
             if filters.iter().any(|filter| filter.matches(&event)) {
                 frames.push(Outgoing { link: *link, frame: event.frame(name) });

@@ -271,6 +271,73 @@ fn nor_do_two_approvals_at_the_same_moment() {
     }
 }
 
+/// Ann and Meg each approve another applicant for an invite's only place. `meanwhile` happens so many ticks later.
+/// Gives how many of the two have ever been members or held a key.
+fn let_in_by_rivals(ticks: u32, meanwhile: impl Fn(&mut Moot)) -> (Moot, [usize; 2], usize) {
+    let mut moot = Moot::on(3, true);
+    let terms = InviteTerms { max_uses: Some(1), needs_approval: true, ..Default::default() };
+    let invite = invite_by(&mut moot, OWNER, terms);
+    let applicants = [(); 2].map(|()| moot.arrive(&invite));
+    for staff in [ANN, MEG] {
+        moot.members[staff].lag = Duration::from_millis(100);
+        moot.command(staff, Command::Typing);
+    }
+    moot.wait(10);
+    for (staff, applicant) in [ANN, MEG].into_iter().zip(applicants) {
+        moot.command(staff, Command::Staff(StaffCommand::Approve(vec![moot.key(applicant)])));
+    }
+    (0..ticks).for_each(|_| moot.tick());
+    meanwhile(&mut moot);
+    moot.wait(90);
+    let got_in = |&&each: &&usize| {
+        !moot.fold(OWNER).admissions(Scope::Community, moot.key(each)).is_empty()
+            || moot.members[each].client.view().keyring().known_epochs() > 0
+    };
+    let count = applicants.iter().filter(got_in).count();
+    (moot, applicants, count)
+}
+
+#[test]
+fn nor_if_the_rivals_go_offline_at_any_step() {
+    for ticks in (0..60).step_by(6) {
+        for gone in [&[ANN][..], &[MEG], &[ANN, MEG]] {
+            let vanish =
+                |moot: &mut Moot| gone.iter().for_each(|&it| moot.members[it].running = false);
+            assert!(let_in_by_rivals(ticks, vanish).2 <= 1, "{gone:?} after {ticks} ticks");
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_rotation_beside_them_give_the_loser_a_key() {
+    for ticks in (0..60).step_by(6) {
+        let rotation = Command::Staff(StaffCommand::Rotate(Scope::Community));
+        let rotate = |moot: &mut Moot| moot.command(OWNER, rotation.clone());
+        assert_eq!(let_in_by_rivals(ticks, rotate).2, 1, "after {ticks} ticks");
+    }
+}
+
+#[test]
+fn a_place_that_a_vanished_steward_has_claimed_still_goes_to_someone() {
+    for ticks in (0..90).step_by(5) {
+        let mut moot = Moot::on(3, true);
+        let invite =
+            invite_by(&mut moot, OWNER, InviteTerms { max_uses: Some(1), ..Default::default() });
+        moot.members[OWNER].lag = Duration::from_millis(100);
+        let now = moot.unix_s();
+        let mut applicants = vec![ask_to_join(&mut moot, &invite, now)];
+        (0..ticks).for_each(|_| moot.tick());
+        moot.members[OWNER].running = false;
+        moot.wait(5);
+        applicants.extend([(); 3].map(|()| ask_to_join(&mut moot, &invite, now + 5)));
+        moot.members[ANN].is_steward = true;
+        moot.restart_with_records(ANN);
+        moot.wait(60);
+        applicants.retain(|&each| moot.fold(ANN).is_member(Scope::Community, each));
+        assert_eq!(applicants.len(), 1, "after {ticks} ticks");
+    }
+}
+
 #[test]
 fn staff_can_open_it_again_until_the_next_ban() {
     let mut moot = Moot::on(3, true);

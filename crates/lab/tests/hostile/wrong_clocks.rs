@@ -5,6 +5,7 @@ use std::time::Duration;
 use folkmoot_client::Command;
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::publish::Publisher;
+use moot_lab::simulate::Relay;
 
 use crate::moot::*;
 
@@ -82,9 +83,9 @@ fn a_mention_from_a_slow_clock_reaches_a_member_who_was_away() {
 }
 
 /// Xan's own client posts by a clock that is so many minutes slow or fast, while Yul is away.
-fn is_shown_after_an_absence(slow_min: u64, fast_min: u64) -> bool {
+fn is_shown_after_an_absence(slow_min: u64, fast_min: u64, habit: fn(&mut Relay)) -> bool {
     let mut moot = following();
-    moot.relays.iter_mut().flatten().for_each(|relay| relay.ephemeral_lifetime_s = Some(60));
+    moot.relays.iter_mut().flatten().for_each(habit);
     let since_ms = moot.members[YUL].client.followed_until_ms();
     moot.members[YUL].running = false;
     let xan = &mut moot.members[XAN];
@@ -104,8 +105,39 @@ fn is_shown_after_an_absence(slow_min: u64, fast_min: u64) -> bool {
 #[test]
 fn a_clock_that_is_hours_wrong_is_set_by_the_dates_that_the_relays_refuse() {
     for (slow_min, fast_min) in [(60, 0), (0, 0), (20, 0), (14 * 60, 0), (0, 60)] {
-        assert!(is_shown_after_an_absence(slow_min, fast_min), "{slow_min}, {fast_min}");
+        let like_strfry = |relay: &mut Relay| relay.ephemeral_lifetime_s = Some(60);
+        assert!(
+            is_shown_after_an_absence(slow_min, fast_min, like_strfry),
+            "{slow_min}, {fast_min}"
+        );
     }
+}
+
+#[test]
+fn or_by_the_events_that_they_call_expired() {
+    for (slow_min, fast_min) in [(60, 0), (0, 0), (20, 0), (14 * 60, 0), (0, 60)] {
+        let habit = |relay: &mut Relay| relay.heeds_expiry = true;
+        assert!(is_shown_after_an_absence(slow_min, fast_min, habit), "{slow_min}, {fast_min}");
+    }
+}
+
+/// No client can do better: see the threat model.
+#[test]
+fn where_relays_take_any_date_a_post_from_a_very_slow_clock_is_only_in_history() {
+    let mut moot = following();
+    moot.wait(1_800);
+    moot.post(XAN, "second", moot.now().unix_ms);
+    moot.wait(40);
+    let since_ms = moot.members[YUL].client.followed_until_ms();
+    moot.sever(YUL);
+    post_with_clock(&mut moot, "late", -1_200);
+    moot.restart_with_records(YUL);
+    moot.command(YUL, Command::Follow { channel: moot.general(), since_ms });
+    moot.wait(20);
+    assert!(!moot.shown(YUL).contains(&"late"));
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 10 });
+    moot.wait(20);
+    assert!(moot.shown(YUL).contains(&"late"));
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! Blossom's tokens (BUD-11): a Nostr event that lets its bearer do one thing to one file on one server.
 
 use serde_json::json;
-use sha2::{Digest, Sha256};
 
 use super::FileHash;
 use crate::crypto::SecretKey;
+use crate::wire::signed_event;
 
 const KIND: u16 = 24_242;
 /// A token is dated this long ago and expires this far ahead, so that clocks need not agree.
@@ -40,11 +40,6 @@ pub fn authorization(
         tags.push(json!(["w", text(&write_key.public().0)]));
         tags.push(json!(["proof", text(write_key.write_proof(author).signature.as_bytes())]));
     }
-    let id: [u8; 32] =
-        Sha256::digest(json!([0, author, date, KIND, tags, content]).to_string()).into();
-    let event = json!({
-        "id": hex::encode(id), "pubkey": author, "created_at": date, "kind": KIND, "tags": tags,
-        "content": content, "sig": hex::encode(key.sign(&id)),
-    });
-    format!("Nostr {}", base64_simd::URL_SAFE_NO_PAD.encode_to_string(event.to_string()))
+    let (_, event) = signed_event(key, (KIND, date), &tags, content);
+    format!("Nostr {}", base64_simd::URL_SAFE_NO_PAD.encode_to_string(event))
 }

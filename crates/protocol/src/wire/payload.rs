@@ -8,7 +8,7 @@ use crate::codec::Codec;
 use crate::codec_enum;
 use crate::control::Unverified;
 use crate::crypto::{Secret, SecretKey};
-use crate::ids::{ChannelId, EventId, MemberKey, PublicKey, Scope};
+use crate::ids::{ChannelId, EventId, InviteId, MemberKey, PublicKey, Scope};
 
 /// How much of the log shares an address. A returner downloads again up to this much that it already holds.
 pub const OFFSET_BUCKET_BYTES: u64 = 16 * 1024;
@@ -62,6 +62,8 @@ pub enum Place<'a> {
     Traces(ChannelId),
     /// A private channel's text keys for the owner, by which she copies from the former relays that this edit of the list names.
     Loans(EventId, Scope),
+    /// The claims to the places on an invite with a limit.
+    Claims(InviteId),
 }
 
 /// What an envelope under the control key holds.
@@ -110,6 +112,13 @@ pub enum Payload {
     Attestation(Box<Attestation>),
     /// Text keys of a private channel, sealed to the owner.
     Loan(Box<[u8]>),
+    /// Whoever signed the envelope may admit the applicants whose keys begin so. Unless `held`, she gives those places up again.
+    Claim {
+        invite: InviteId,
+        name: [u8; 8],
+        applicants: Vec<[u8; 8]>,
+        held: bool,
+    },
 }
 
 codec_enum!(Payload {
@@ -126,6 +135,7 @@ codec_enum!(Payload {
     21 => MembersWithdrawals { member, names },
     9 => Attestation(attestation),
     10 => Loan(sealed),
+    25 => Claim { invite, name, applicants, held },
 });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -162,6 +172,7 @@ impl ControlKey {
             Place::Loans(edit, scope) => (15, &(*edit, *scope).to_bytes()),
             Place::Removals => (24, &[]),
             Place::Successions => (35, &[]),
+            Place::Claims(invite) => (25, &invite.0),
         };
         Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
     }

@@ -4,25 +4,27 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::sync::{Arc, Weak};
 
-use folkmoot_client::{Cause, Gap, Refusal, Setting, StaffCommand, View, parse_urls};
+use folkmoot_client::{Cause, Gap, Gaps, Refusal, Setting, StaffCommand, View, parse_urls};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::file::Blob;
+use folkmoot_protocol::ids::ChannelId;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 
 use super::{Community, Inner};
 use crate::files::{
-    COPIES, COPIES_AT_ONCE, Copied, FileError, Keep, Server, TENDING_INTERVAL, TENDING_RETRY,
+    COPIES, COPIES_AT_ONCE, COPIES_PER_NOTE, Copied, FileError, Keep, Server, TENDING_INTERVAL,
+    TENDING_RETRY,
 };
 use crate::host::sleep;
-use crate::store::{Reader, read_file, write_file};
+use crate::store::{Job, PostedBlob, Reader, read_file, write_file};
 use crate::{Error, Result, blocking, lock};
 
 /// The file that lists the servers to which this home has last copied the member's own files.
 const TENDED_SERVERS: &str = "file-servers";
 
 /// Where a copying takes files to, and where it may find them.
-struct Route {
+pub(super) struct Route {
     to: Vec<Server>,
     /// A file is not given up while one of these is out of reach.
     present: Vec<Server>,
@@ -38,9 +40,28 @@ impl Route {
         from.extend(Vec::from_iter(to.iter().filter(|one| !from.contains(one)).cloned()));
         Self { to, present, from, drained: Vec::new() }
     }
+
+    /// One that asks no former server.
+    pub fn among(view: &View, to: Vec<Server>) -> Self {
+        Self { to, present: Server::read(view), from: Server::read(view), drained: Vec::new() }
+    }
+
+    /// Fails if posts may yet turn up in these gaps.
+    pub fn check_read(&self, left: &BTreeMap<ChannelId, Gaps>) -> Result<()> {
+        let may_yet_come = |gap: &Gap| match &gap.cause {
+            Cause::Unread { relays, .. } => relays.iter().any(|url| !self.drained.contains(url)),
+            cause => matches!(cause, Cause::Unfetched | Cause::Skipped),
+        };
+        match left.values().any(|gaps| gaps.iter().any(may_yet_come)) {
+            true => {
+                Err(FileError::NotCopied("part of the history could not be read".into()).into())
+            }
+            false => Ok(()),
+        }
+    }
 }
 
-enum Fate {
+pub(super) enum Fate {
     InPlace,
     Copied,
     Lost,
@@ -115,17 +136,30 @@ impl Community {
     async fn copy_all(&self, route: &Route, seen: &mut BTreeMap<[u8; 32], Fate>) -> Result<()> {
         let _copying = Arc::clone(&self.0.copying_files);
         let left = self.fetch_unsearched(None, pending::<()>()).await?;
-        self.copy(self.read_stored(|reader| reader.blobs(false)).await?, route, seen).await?;
-        let may_yet_come = |gap: &Gap| match &gap.cause {
-            Cause::Unread { relays, .. } => relays.iter().any(|url| !route.drained.contains(url)),
-            cause => matches!(cause, Cause::Unfetched | Cause::Skipped),
-        };
-        match left.values().any(|gaps| gaps.iter().any(may_yet_come)) {
-            true => {
-                Err(FileError::NotCopied("part of the history could not be read".into()).into())
+        let all = self.read_stored(|reader| reader.blobs(false)).await?;
+        self.copy_posted(all, route, seen).await?;
+        route.check_read(&left)
+    }
+
+    /// Remembers whose files it has copied, so as to delete the copies when their posts are.
+    pub(super) async fn copy_posted(
+        &self,
+        all: Vec<PostedBlob>,
+        route: &Route,
+        seen: &mut BTreeMap<[u8; 32], Fate>,
+    ) -> Result<()> {
+        let mut outcome = Ok(());
+        for some in all.chunks(COPIES_PER_NOTE) {
+            let blobs = some.iter().map(|posted| posted.blob.clone()).collect();
+            outcome = outcome.and(self.copy(blobs, route, seen).await);
+            for PostedBlob { blob, post, .. } in some {
+                // One that failed may have reached some server.
+                if matches!(seen.get(&blob.id()), None | Some(Fate::Copied)) {
+                    self.0.dispatch.store.message_writer.send(Job::FilesCopied(*post));
+                }
             }
-            false => Ok(()),
         }
+        outcome
     }
 
     /// One file's failure does not stop the others.
@@ -187,7 +221,8 @@ impl Community {
         if blocking(move || Ok(read_file(file).unwrap_or_default())).await? != list {
             let mut own = Vec::from(lock(&self.0.blossom.uploaded).clone());
             own.extend(self.queued_blobs().await?);
-            own.extend(self.read_stored(|reader| reader.blobs(true)).await?);
+            let posted = self.read_stored(|reader| reader.blobs(true)).await?;
+            own.extend(posted.into_iter().map(|posted| posted.blob));
             self.copy(own, &Route::new(view, to), &mut BTreeMap::new()).await?;
             blocking(move || write_file(&path, &list, true).map_err(Error::at(path))).await?;
         }

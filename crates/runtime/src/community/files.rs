@@ -99,7 +99,7 @@ impl Community {
         Ok(join_all(Vec::from_iter(all)).await.into_iter().all(|answered| answered))
     }
 
-    /// The same for the files of the posts that this member has deleted. A client that stays online does it unasked.
+    /// The same for what this member uploaded or copied for posts that are now deleted. A client that stays online does it unasked.
     pub async fn discard_deleted_files(&self) -> Result<bool> {
         let mut is_done = true;
         for (post, files) in self.read_stored(Reader::own_deleted_files).await? {

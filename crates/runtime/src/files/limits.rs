@@ -31,6 +31,12 @@ pub const LEAST_HEAD_START: Duration = Duration::from_secs(1);
 /// For an answer that carries no file.
 pub const SERVER_PATIENCE: Duration = Duration::from_secs(15);
 
+/// A server that took longer is not asked after files for this long, or a refill would wait for it at every file.
+pub const HUNG_SERVER_REST: Duration = Duration::from_secs(60);
+
+/// Servers count a file's age from its upload, which may have been this long before its post.
+pub const DRAFT_LIFETIME_S: u64 = 86_400;
+
 /// For the servers that took a file to delete it, when too few did.
 pub const TIDYING_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -64,3 +70,18 @@ pub const COPIES_AT_ONCE: usize = 4;
 /// How often a client that stays online looks for files to delete or to copy, and how long it leaves that after a failure.
 pub const TENDING_INTERVAL: Duration = Duration::from_secs(3);
 pub const TENDING_RETRY: Duration = Duration::from_secs(600);
+
+/// Files that are copied between two notes of whose they were. After a crash, the copies of so many may outlive their posts.
+pub const COPIES_PER_NOTE: usize = 64;
+
+/// The posts whose files are asked after, to see whether a server has lost any. A wiped server among eight goes unnoticed by one
+/// sample in 280.
+pub const FILE_SAMPLE: usize = 12;
+/// How often the first steward does that. The second takes four times as long, and so on.
+pub const STEWARD_SAMPLES_EVERY: Duration = Duration::from_secs(30);
+/// The same for a member's own files. Ten thousand authors then make some 25 requests a second.
+pub const MEMBER_SAMPLES_EVERY: Duration = Duration::from_secs(4 * 3_600);
+/// How long a steward who knows too few files for a sample looks for more in history.
+pub const SAMPLE_FETCH_TIME: Duration = Duration::from_secs(2);
+/// After a refill a client rests so many times as long as it took, since a lying server can ask for one after another.
+pub const REFILL_REST: u32 = 4;

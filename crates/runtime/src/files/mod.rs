@@ -30,7 +30,7 @@ pub(crate) use self::picture::{Format, sniff};
 pub(crate) use self::platform::clear_scratch;
 pub use self::platform::{Spool, SpoolWriter};
 pub(crate) use self::prepare::{Prepared, prepare};
-pub(crate) use self::servers::{Blossom, Server, Signer};
+pub(crate) use self::servers::{Blossom, Server, Signer, Silence};
 
 /// A file to upload.
 #[derive(Debug, Clone)]

@@ -11,7 +11,10 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::file::{Blob, Verb, authorization};
 use http::Method;
 
-use super::limits::{ASK_FIRST_BYTES, MAX_DESCRIPTOR_BYTES, RELAY_OFFER_LIFETIME, SERVER_PATIENCE};
+use super::limits::{
+    ASK_FIRST_BYTES, COPIES, DRAFT_LIFETIME_S, HUNG_SERVER_REST, MAX_DESCRIPTOR_BYTES,
+    RELAY_OFFER_LIFETIME, SERVER_PATIENCE,
+};
 use super::platform::{Reply, exchange};
 use super::race::Meter;
 use super::{Fault, Spool};
@@ -147,20 +150,45 @@ impl Signer {
     }
 }
 
+/// What to make of a server that should have a file, and does not answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Silence {
+    /// It has the file. Otherwise each restart of a server would have a large share of all files copied.
+    IsOutage,
+    IsLoss,
+}
+
+/// What a server's NIP-11 document says of files, and when it said so.
+#[derive(Debug, Clone, Copy)]
+struct Offer {
+    takes_files: bool,
+    retention_s: Option<u64>,
+    at: Instant,
+}
+
+impl Offer {
+    /// Whether it still has what was uploaded for a post of this age.
+    fn keeps(&self, age_s: u64) -> bool {
+        self.retention_s.is_none_or(|kept| age_s + DRAFT_LIFETIME_S.min(kept / 2) < kept)
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Blossom {
     sockets: WebSockets,
     /// Where files wait on this device's disk.
     pub folder: PathBuf,
-    /// Whether each relay takes files, and when it said so.
-    offers: Mutex<HashMap<String, (bool, Instant)>>,
+    offers: Mutex<HashMap<String, Offer>>,
+    /// When each server last failed to say in time whether it has a file.
+    hung: Mutex<HashMap<String, Instant>>,
     /// What this process has uploaded lately. A post may yet name it, so a change of servers must copy it.
     pub uploaded: Mutex<VecDeque<Blob>>,
 }
 
 impl Blossom {
     pub fn new(sockets: WebSockets, folder: PathBuf) -> Self {
-        Self { sockets, folder, offers: Mutex::default(), uploaded: Mutex::default() }
+        let (offers, hung, uploaded) = Default::default();
+        Self { sockets, folder, offers, hung, uploaded }
     }
 
     async fn ask(
@@ -176,30 +204,87 @@ impl Blossom {
     /// Fails with [`Fault::NotAServer`] for a relay that takes no files.
     async fn check_offer(&self, server: &Server) -> Result<(), Fault> {
         let Some(relay) = &server.relay else { return Ok(()) };
-        let known = lock(&self.offers).get(&server.url).copied();
-        let offers = match known.filter(|(_, at)| at.elapsed() < RELAY_OFFER_LIFETIME) {
-            Some((offers, _)) => offers,
-            None => {
-                let (url, accept) =
-                    (format!("{}{}", server.url, server.query), "application/nostr+json");
-                let reply = match self.ask(Method::GET, url, &[("accept", accept.into())]).await {
-                    // Some relays speak only WebSocket, or do not let a browser read their answer.
-                    Err(Fault::Unreachable(_)) if self.sockets.lacks_document(relay) => {
-                        return Err(Fault::NotAServer);
-                    }
-                    reply => reply?,
-                };
-                if reply.status >= 500 || reply.status == 429 {
-                    return Err(refusal(&reply));
-                }
-                let extensions = json(reply).await?["supported_extensions"].take();
-                let offers =
-                    extensions.as_array().is_some_and(|all| all.contains(&"blossom".into()));
-                lock(&self.offers).insert(server.url.clone(), (offers, Instant::now()));
-                offers
+        match self.offer(server).await {
+            // Some relays speak only WebSocket, or do not let a browser read their answer.
+            Err(Fault::Unreachable(_)) if self.sockets.lacks_document(relay) => {
+                Err(Fault::NotAServer)
             }
+            offer => offer?.takes_files.then_some(()).ok_or(Fault::NotAServer),
+        }
+    }
+
+    async fn offer(&self, server: &Server) -> Result<Offer, Fault> {
+        let known = lock(&self.offers).get(&server.url).copied();
+        if let Some(offer) = known.filter(|offer| offer.at.elapsed() < RELAY_OFFER_LIFETIME) {
+            return Ok(offer);
+        }
+        let (url, accept) = (format!("{}{}", server.url, server.query), "application/nostr+json");
+        let reply = self.ask(Method::GET, url, &[("accept", accept.into())]).await?;
+        if reply.status >= 500 || reply.status == 429 {
+            return Err(refusal(&reply));
+        }
+        let document = json(reply).await?;
+        let extensions = document["supported_extensions"].as_array();
+        let offer = Offer {
+            takes_files: extensions.is_some_and(|all| all.contains(&"blossom".into())),
+            retention_s: document["file_retention"].as_u64(),
+            at: Instant::now(),
         };
-        offers.then_some(()).ok_or(Fault::NotAServer)
+        lock(&self.offers).insert(server.url.clone(), offer);
+        Ok(offer)
+    }
+
+    /// Those that have not said that they delete a file of this age.
+    pub fn keepers(&self, servers: &[Server], age_s: u64) -> Vec<Server> {
+        let offers = lock(&self.offers);
+        let keeps = |server: &&Server| offers.get(&server.url).is_none_or(|it| it.keeps(age_s));
+        servers.iter().filter(keeps).cloned().collect()
+    }
+
+    /// Whether a server may have the file, another lacks it, and too few say that they have it.
+    pub async fn lacks_copies(
+        &self,
+        (blob, age_s): (&Blob, u64),
+        servers: &[Server],
+        silence: Silence,
+    ) -> bool {
+        let (mut holding, mut silent, mut lacking) = (0, 0, 0);
+        for server in in_order(blob, servers) {
+            let is_among_first = holding + silent + lacking < COPIES;
+            match self.ask_after(server, blob, age_s).await {
+                Ok(()) => holding += 1,
+                Err(Fault::NotAServer) => {}
+                Err(Fault::Missing) => lacking += 1,
+                Err(_) => silent += usize::from(is_among_first || silence == Silence::IsLoss),
+            }
+            if holding + silent * usize::from(silence == Silence::IsOutage) >= COPIES {
+                return false;
+            }
+        }
+        lacking > 0 && (holding > 0 || silent > 0 && silence == Silence::IsLoss)
+    }
+
+    /// A server that has let the file expire is [`Fault::NotAServer`] for it. One that has hung is left alone for a while.
+    async fn ask_after(&self, server: &Server, blob: &Blob, age_s: u64) -> Result<(), Fault> {
+        let hung = lock(&self.hung).get(&server.url).copied();
+        if hung.is_some_and(|at| at.elapsed() < HUNG_SERVER_REST) {
+            return Err(Fault::Slow);
+        }
+        let answer = async {
+            self.check_offer(server).await?;
+            match self.ask(Method::HEAD, server.at(blob.hash), &[]).await? {
+                Reply { status: 200, .. } => return Ok(()),
+                Reply { status: 404 | 410, .. } => {}
+                reply => return Err(refusal(&reply)),
+            }
+            let has_expired = self.offer(server).await.is_ok_and(|offer| !offer.keeps(age_s));
+            Err(if has_expired { Fault::NotAServer } else { Fault::Missing })
+        };
+        let answer = answer.await;
+        if answer == Err(Fault::Slow) {
+            lock(&self.hung).insert(server.url.clone(), Instant::now());
+        }
+        answer
     }
 
     pub(super) async fn upload_to(

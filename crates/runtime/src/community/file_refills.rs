@@ -1,0 +1,181 @@
+//! Noticing that a server has lost files, and giving them their copies back.
+//!
+//! Servers cannot list files, so a client asks after a few. If one is short of copies, or a relay has lost its disk, it goes through
+//! all of them. Stewards do that for every file that they can read, and other members for their own.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::sync::Weak;
+use std::time::Duration;
+
+use folkmoot_client::{Client, View};
+use futures_util::{StreamExt, stream};
+use rand::Rng;
+
+use super::file_servers::Route;
+use super::{Community, Inner};
+use crate::files::{
+    COPIES_AT_ONCE, FILE_SAMPLE, MEMBER_SAMPLES_EVERY, REFILL_REST, SAMPLE_FETCH_TIME,
+    STEWARD_SAMPLES_EVERY, Server, Silence, TENDING_INTERVAL,
+};
+use crate::host::{Instant, sleep};
+use crate::store::{PostedBlob, Reader, read_file, write_file};
+use crate::{Error, Result, blocking};
+
+/// The file that is not empty from the start of a refill until one has succeeded.
+const REFILL_OWED: &str = "file-refill";
+
+/// What the client knows that bears on a refill.
+struct Standing {
+    view: View,
+    /// Our place among the stewards, if we are one.
+    place: Option<u32>,
+    relay_losses: u64,
+}
+
+impl Standing {
+    /// Nothing while it is behind, or while a change of relays copies the files anyway.
+    fn of(client: &Client) -> Option<Self> {
+        let view = client.view();
+        let (place, relay_losses) = (client.place_among_stewards(), client.relay_losses());
+        let is_moving = view.file_servers().is_empty() && !view.former_relays().is_empty();
+        (client.status().caught_up && !is_moving).then_some(Self { view, place, relay_losses })
+    }
+
+    fn sample_interval(&self) -> Duration {
+        let as_steward = self.place.map(|place| STEWARD_SAMPLES_EVERY * (1 + place).pow(2));
+        as_steward.unwrap_or(Duration::MAX).min(MEMBER_SAMPLES_EVERY)
+    }
+}
+
+struct Watch {
+    /// When to begin a refill, if one is needed.
+    owed: Option<Instant>,
+    relay_losses: u64,
+    sampled: Instant,
+    /// The part of the interval that the next sample waits, so that members who start together do not ask together.
+    share: f32,
+    failures: u32,
+}
+
+impl Watch {
+    /// Gives how long to rest.
+    async fn turn(&mut self, community: &Community) -> Result<Duration> {
+        let Some(standing) = community.0.handle.call(|client, _| Standing::of(client)).await?
+        else {
+            return Ok(Duration::ZERO);
+        };
+        if self.finds_loss(community, &standing).await? {
+            (self.owed, self.failures) = (Some(Instant::now()), 0);
+            community.note_refill(true).await?;
+        }
+        let began = Instant::now();
+        if self.owed.is_none_or(|due| began < due) {
+            return Ok(Duration::ZERO);
+        }
+        self.relay_losses = standing.relay_losses;
+        if let Err(error) = community.refill_files(&standing).await {
+            tracing::debug!("cannot give every file its copies back: {error}");
+            self.failures += 1;
+            let wait = TENDING_INTERVAL.saturating_mul(2_u32.saturating_pow(self.failures));
+            self.owed = Some(Instant::now() + wait.min(MEMBER_SAMPLES_EVERY));
+        } else {
+            self.owed = None;
+            community.note_refill(false).await?;
+        }
+        Ok(began.elapsed() * REFILL_REST)
+    }
+
+    async fn finds_loss(&mut self, community: &Community, standing: &Standing) -> Result<bool> {
+        let is_on_relays = standing.view.file_servers().is_empty();
+        if standing.place == Some(0) && is_on_relays && self.relay_losses != standing.relay_losses {
+            return Ok(true);
+        } else if self.sampled.elapsed() < standing.sample_interval().mul_f32(self.share) {
+            return Ok(false);
+        }
+        (self.sampled, self.share) = (Instant::now(), 1.0);
+        // Nobody else can delete our copies, and we may not follow their posts' channels.
+        if community.read(Reader::has_copied_for_others).await? {
+            community.check_stored_channels(None).await?;
+        }
+        let only_own = standing.place.is_none();
+        let sample = || community.read(move |reader| reader.sample_of_blobs(only_own));
+        // A steward may follow no channel, and nothing but a file shows that such a server has lost its disk.
+        if standing.place == Some(0) && !is_on_relays && sample().await?.len() < FILE_SAMPLE {
+            community.fetch_unsearched(None, sleep(SAMPLE_FETCH_TIME)).await?;
+        }
+        let short = community.short_of_copies(sample().await?, &standing.view, Silence::IsOutage);
+        Ok(!short.await?.is_empty())
+    }
+}
+
+/// Runs until the community is closed.
+pub(super) async fn watch(community: Weak<Inner>) -> Option<()> {
+    let path = community.upgrade()?.folder.join(REFILL_OWED);
+    let is_owed = blocking(move || Ok(read_file(path).is_ok_and(|note| !note.is_empty())));
+    let owed = is_owed.await.ok()?.then(Instant::now);
+    let (sampled, share) = (Instant::now(), rand::rng().random());
+    let mut watch = Watch { owed, relay_losses: 0, sampled, share, failures: 0 };
+    let mut rest = Duration::ZERO;
+    loop {
+        sleep(rest.max(TENDING_INTERVAL)).await;
+        let community = Community(community.upgrade()?);
+        let mut closed = community.0.closed.clone();
+        let outcome = tokio::select! {
+            outcome = watch.turn(&community) => outcome,
+            _ = closed.wait_for(Option::is_some) => return None,
+        };
+        let outcome = outcome.inspect_err(|error| tracing::debug!("cannot watch files: {error}"));
+        rest = outcome.unwrap_or(STEWARD_SAMPLES_EVERY);
+    }
+}
+
+impl Community {
+    async fn note_refill(&self, is_owed: bool) -> Result<()> {
+        let (path, note) = (self.0.folder.join(REFILL_OWED), if is_owed { "owed" } else { "" });
+        blocking(move || write_file(&path, note.as_bytes(), true).map_err(Error::at(path))).await
+    }
+
+    /// Those that some server still has, and that too few have.
+    async fn short_of_copies(
+        &self,
+        all: Vec<PostedBlob>,
+        view: &View,
+        silence: Silence,
+    ) -> Result<Vec<PostedBlob>> {
+        let (servers, now_s) = (&Server::listed(view), self.signer().await?.now_s);
+        let each = all.into_iter().map(|posted| async move {
+            let age_s = now_s.saturating_sub(posted.at_ms / 1000);
+            let is_short = self.0.blossom.lacks_copies((&posted.blob, age_s), servers, silence);
+            is_short.await.then_some(posted)
+        });
+        let answers = stream::iter(Vec::from_iter(each)).buffer_unordered(COPIES_AT_ONCE);
+        Ok(answers.collect::<Vec<_>>().await.into_iter().flatten().collect())
+    }
+
+    async fn refill_files(&self, Standing { view, place, .. }: &Standing) -> Result<()> {
+        let only_own = place.is_none();
+        // That brings the deletions too, so that no file is put back which its author is taking away.
+        let left = match only_own {
+            true => BTreeMap::new(),
+            false => self.fetch_unsearched(None, pending::<()>()).await?,
+        };
+        let all = self.read_stored(move |reader| reader.blobs(only_own)).await?;
+        let (servers, now_s) = (Server::listed(view), self.signer().await?.now_s);
+        let mut groups = Vec::<(Vec<Server>, Vec<PostedBlob>)>::new();
+        for posted in self.short_of_copies(all, view, Silence::IsLoss).await? {
+            let age_s = now_s.saturating_sub(posted.at_ms / 1000);
+            let to = self.0.blossom.keepers(&servers, age_s);
+            match groups.iter_mut().find(|(servers, _)| *servers == to) {
+                Some((_, group)) => group.push(posted),
+                None => groups.push((to, vec![posted])),
+            }
+        }
+        let mut outcome = Route::among(view, servers).check_read(&left);
+        for (to, group) in groups {
+            let route = Route::among(view, to);
+            outcome = outcome.and(self.copy_posted(group, &route, &mut BTreeMap::new()).await);
+        }
+        outcome
+    }
+}
