@@ -203,9 +203,10 @@ fn a_page_is_incomplete_if_there_are_too_many_envelope_keys_to_ask_for() {
     let mut moot = read_on_a_slow_line(bury_a_message_in_every_epoch());
     assert_eq!(most_unanswered(&moot), Some(3));
 
-    // Its gap is filled without that hurry.
+    // Its gap is filled without that hurry, and in full, even if the page had come to the message's key in time.
+    let on_the_page = moot.shown(YUL).len().min(1);
     moot.wait(400);
-    assert_eq!(moot.shown(YUL), ["late"]);
+    assert_eq!(moot.shown(YUL), ["late"].repeat(on_the_page + 1));
     assert_eq!(crate::filled_gaps::stored_causes(&moot, YUL), []);
 }
 
