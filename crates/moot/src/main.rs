@@ -3,6 +3,8 @@
 mod app;
 mod cli;
 mod demo;
+#[cfg(test)]
+mod manual;
 mod relay;
 mod web_app;
 

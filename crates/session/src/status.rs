@@ -143,7 +143,7 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
         ));
     }
     lines.push(
-        "Until then they are still read. The owner finishes with `moot relays retire`, or gives this up with --anyway."
+        "Until then they are still read. The owner retires them on the Trust page or with `moot relays retire`, where --anyway gives this up."
             .to_owned(),
     );
     lines.join("\n")
