@@ -42,7 +42,12 @@ impl RelaySet {
     }
 
     pub fn iter(self) -> impl Iterator<Item = RelayId> {
-        (0..RelayId::COUNT as u8).map(RelayId).filter(move |&relay| self.contains(relay))
+        let mut rest = self.0;
+        std::iter::from_fn(move || {
+            let lowest = rest.trailing_zeros() as u8;
+            rest &= rest.checked_sub(1)?;
+            Some(RelayId(lowest))
+        })
     }
 }
 

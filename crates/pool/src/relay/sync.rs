@@ -3,7 +3,6 @@
 //! The answer to a sync is not enough, because most relays send only ids. The relay counts as synced once everything that
 //! it named before that answer has arrived, from anyone. Syncs also keep the connection alive and measure the round trip.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_feeds::{Priority, Request};
@@ -15,9 +14,9 @@ use crate::context::{Context, Timer};
 use crate::patience::Patience;
 use crate::stock::Checked;
 use crate::stream::Subscription;
-use crate::{Class, Stream, StreamId};
+use crate::{Class, SmallMap, Stream, StreamId};
 
-type Subscriptions = BTreeMap<StreamId, Subscription>;
+type Subscriptions = SmallMap<StreamId, Subscription>;
 
 /// A first answer that is slower than this may have met a stall. Every wait for a fetch goes by it, so it is measured again.
 const DOUBTED_ROUND_TRIP: Duration = Duration::from_secs(4);
