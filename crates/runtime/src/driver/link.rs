@@ -68,9 +68,9 @@ impl<T: Transport> Link<T> {
         Self { connection, url, state: State::Dialling(dial), waker }
     }
 
-    /// Gives the client whatever has arrived. False once the link has ended.
-    pub fn feed(&mut self, client: &mut Client, clock: &impl Clock) -> bool {
-        let (now, cx) = (clock.now(), &mut Context::from_waker(&self.waker));
+    /// Gives the client whatever has arrived, and says how many bytes that was. `None` once the link has ended.
+    pub fn feed(&mut self, client: &mut Client, clock: &impl Clock) -> Option<usize> {
+        let (now, cx, mut fed) = (clock.now(), &mut Context::from_waker(&self.waker), 0);
         if let State::Dialling(dial) = &mut self.state
             && let Poll::Ready(result) = dial.as_mut().poll(cx)
         {
@@ -81,7 +81,7 @@ impl<T: Transport> Link<T> {
         }
         for taken in 1..=TURN {
             let State::Open(transport) = &mut self.state else { break };
-            match transport.poll_frame(cx) {
+            match transport.poll_frame(cx).map(|frame| frame.inspect(|frame| fed += frame.size())) {
                 Poll::Ready(Ok(Inbound::Text(text))) => {
                     client.handle_text(now, self.connection, &text)
                 }
@@ -98,10 +98,10 @@ impl<T: Transport> Link<T> {
                 self.waker.wake_by_ref();
             }
         }
-        let State::Failed(error) = &self.state else { return true };
+        let State::Failed(error) = &self.state else { return Some(fed) };
         tracing::debug!("no connection to {}: {error}", self.url);
         client.handle_disconnected(now, self.connection);
-        false
+        None
     }
 
     pub fn send(&mut self, frame: Frame) {
