@@ -73,14 +73,22 @@ impl IdLog {
 
     /// Notes that a relay has named an id, if that has arrived. Says whether it is the first time that this relay has.
     pub fn name(&mut self, id: &ShortId, relay: RelayId) -> Option<bool> {
-        let cursor = &mut self.cursors[relay.index()];
+        let near = self.new.find_near(id, self.cursors[relay.index()] as usize);
+        self.name_at(near, id, relay)
+    }
+
+    /// The same for the id of an envelope that has come whole. That is nearly always new, and so beside nothing.
+    pub fn name_sent(&mut self, id: &ShortId, relay: RelayId) -> Option<bool> {
+        self.name_at(None, id, relay)
+    }
+
+    fn name_at(&mut self, place: Option<usize>, id: &ShortId, relay: RelayId) -> Option<bool> {
         let hash = || self.hasher.hash_one(id);
-        let near = self.new.find_near(id, *cursor as usize);
-        let Some(place) = near.or_else(|| self.new.find(id, hash())) else {
+        let Some(place) = place.or_else(|| self.new.find(id, hash())) else {
             let place = self.old.find(id, hash())?;
             return Some(self.old.entries[place].1.insert(relay));
         };
-        *cursor = place as u32 + 1;
+        self.cursors[relay.index()] = place as u32 + 1;
         Some(self.new.entries[place].1.insert(relay))
     }
 
