@@ -61,7 +61,7 @@ impl Envelope {
 
     /// The id as NIP-01 defines it. It is the true one only if the write key has not been left out.
     pub fn id(&self) -> NostrId {
-        NostrId(Sha256::digest(self.preimage()).into())
+        NostrId(self.hash())
     }
 
     /// Makes `keys` the author, and signs.

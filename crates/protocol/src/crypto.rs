@@ -31,23 +31,39 @@ pub fn random<const N: usize>(rng: &mut impl CryptoRng) -> [u8; N] {
     bytes
 }
 
+/// So much is hashed in one call. Setting up a hasher's 2 KB of state would cost more than the hash.
+const SHORT_INPUT_BYTES: usize = 512;
+
 /// Each part is preceded by its length, so that no two lists of parts hash alike.
-fn digest<const N: usize>(mut hasher: blake3::Hasher, label: &str, parts: &[&[u8]]) -> [u8; N] {
-    for part in [label.as_bytes()].iter().chain(parts) {
-        hasher.update(&(part.len() as u32).to_le_bytes()).update(part);
-    }
+fn digest<const N: usize>(key: Option<&[u8; 32]>, label: &str, parts: &[&[u8]]) -> [u8; N] {
+    let all = || [label.as_bytes()].into_iter().chain(parts.iter().copied());
+    let length = |part: &[u8]| (part.len() as u32).to_le_bytes();
+    let size: usize = all().map(|part| length(part).len() + part.len()).sum();
     let mut out = [0; N];
-    // The same bytes either way, but the extendable output takes a slower path.
-    match N {
-        ..=blake3::OUT_LEN => out.copy_from_slice(&hasher.finalize().as_bytes()[..N]),
-        _ => hasher.finalize_xof().fill(&mut out),
+    if size > SHORT_INPUT_BYTES || N > blake3::OUT_LEN {
+        let mut hasher = key.map_or_else(blake3::Hasher::new, blake3::Hasher::new_keyed);
+        all().for_each(|part| _ = hasher.update(&length(part)).update(part));
+        hasher.finalize_xof().fill(&mut out);
+        return out;
     }
+    let (mut input, mut end) = ([0; SHORT_INPUT_BYTES], 0);
+    for part in all() {
+        for piece in [&length(part)[..], part] {
+            input[end..end + piece.len()].copy_from_slice(piece);
+            end += piece.len();
+        }
+    }
+    let hash = match key {
+        Some(key) => blake3::keyed_hash(key, &input[..end]),
+        None => blake3::hash(&input[..end]),
+    };
+    out.copy_from_slice(&hash.as_bytes()[..N]);
     out
 }
 
 /// Hashes `parts` for the purpose that `label` names.
 pub fn hash<const N: usize>(label: &str, parts: &[&[u8]]) -> [u8; N] {
-    digest(blake3::Hasher::new(), label, parts)
+    digest(None, label, parts)
 }
 
 /// A symmetric secret.
@@ -63,7 +79,7 @@ impl Secret {
 
     /// A keyed hash, safe to publish.
     pub fn tag<const N: usize>(&self, label: &str, parts: &[&[u8]]) -> [u8; N] {
-        digest(blake3::Hasher::new_keyed(&self.0), label, parts)
+        digest(Some(&self.0), label, parts)
     }
 
     /// A further secret. `label` must differ from every label given to `tag`.
@@ -274,5 +290,20 @@ impl PublicKey {
         let sender = SecretKey::random(rng);
         let key = sender.agree(self)?.derive(label, &[&community.0, &sender.public.0, &self.0]);
         Ok([&sender.public.0[..], &key.seal_once(plaintext)].concat())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_hash_is_the_start_of_a_long_one_for_input_of_any_size() {
+        let (secret, input) = (Secret([7; 32]), [9; 2 * SHORT_INPUT_BYTES]);
+        for size in 0..input.len() {
+            let parts: &[&[u8]] = &[b"first", &input[..size]];
+            assert_eq!(hash::<32>("label", parts), hash::<33>("label", parts)[..32]);
+            assert_eq!(secret.tag::<24>("label", parts), secret.tag::<33>("label", parts)[..24]);
+        }
     }
 }
