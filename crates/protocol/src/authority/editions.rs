@@ -1,6 +1,8 @@
 //! Channels, roles, invites and settings, field by field.
 
 use std::cmp::Reverse;
+use std::mem::{Discriminant, discriminant};
+use std::sync::Arc;
 
 use imbl::OrdMap;
 
@@ -20,6 +22,8 @@ pub(super) struct Editions {
     /// Every traced event that sets the field.
     candidates: OrdMap<Field, Slots>,
     winners: OrdMap<Field, Slot>,
+    /// The kinds of field among the candidates. Every message is checked against five, and most communities have set few of those.
+    kinds: Arc<[Discriminant<Field>]>,
     /// A hash of each field with its value.
     pub facts: Trie,
 }
@@ -41,6 +45,9 @@ impl Editions {
         let only = Slots::from([slot]);
         for Edit { field, .. } in edits(&graph[slot]) {
             self.candidates.insert(*field, extended(self.candidates.get(field), &only));
+            if !self.kinds.contains(&discriminant(field)) {
+                self.kinds = self.kinds.iter().copied().chain([discriminant(field)]).collect();
+            }
         }
     }
 
@@ -76,6 +83,9 @@ impl Editions {
 impl Authority {
     /// A field's value, and the event that set it.
     pub fn edition(&self, field: Field) -> Option<(&Value, EventId)> {
+        if !self.editions.kinds.contains(&discriminant(&field)) {
+            return None;
+        }
         let node = &self.graph[*self.editions.winners.get(&field)?];
         Some((&edit_of(node, field).value, node.event.id()))
     }
