@@ -18,6 +18,8 @@ use folkmoot_runtime::protocol::wire::ControlKey;
 use folkmoot_runtime::{Identity, Sqlite};
 
 const RATE: u32 = 600;
+/// As many as a relay sends together at that rate.
+const BATCH: usize = 12;
 const MEASURED: u32 = 10 * RATE;
 
 /// 200 bytes of long-tailed words, from one of 1,000 authors in one of 10 channels.
@@ -77,17 +79,17 @@ fn main() -> Result<()> {
     })?;
     for thousand in 0..100 {
         (0..1_000).for_each(|number| _ = store.keep(message(thousand * 1_000 + number)));
+        store.commit();
         shown.iter().take(1_000).count();
     }
 
     let (before, began, mut kept) = (cpu_of_the_store()?, Instant::now(), Vec::new());
-    for number in 0..MEASURED {
-        let arrival = message(100_000 + u64::from(number));
-        std::thread::sleep(
-            (Duration::from_secs(1) / RATE * number).saturating_sub(began.elapsed()),
-        );
-        kept.push(Instant::now());
-        store.keep(arrival);
+    for first in (0..MEASURED).step_by(BATCH) {
+        let arrivals = Vec::from_iter((100_000 + u64::from(first)..).take(BATCH).map(message));
+        std::thread::sleep((Duration::from_secs(1) / RATE * first).saturating_sub(began.elapsed()));
+        kept.extend([Instant::now(); BATCH]);
+        arrivals.into_iter().for_each(|arrival| _ = store.keep(arrival));
+        store.commit();
     }
     let mut waits = Vec::from_iter(kept.into_iter().zip(&shown).map(|(kept, shown)| shown - kept));
     waits.sort();

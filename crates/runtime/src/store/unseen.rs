@@ -41,7 +41,7 @@ impl Archive {
         joined_as: impl FnOnce() -> String,
     ) -> Result<()> {
         let content = &arrival.message.content;
-        if arrival.hidden.is_some() || content.author == self.me {
+        if arrival.hidden.is_some() || content.author == self.me || self.is_ordinary(arrival)? {
             return Ok(());
         }
         let (author, channel) = (content.author.0, content.channel.0);
@@ -73,6 +73,17 @@ impl Archive {
             Body::Edit { .. } | Body::React { .. } | Body::Unknown(_) => {}
         }
         Ok(())
+    }
+
+    /// Whether it is a post after its channel's mark that does not mention the member, as nearly all are.
+    fn is_ordinary(&self, arrival: &Arrival) -> Result<bool> {
+        let content = &arrival.message.content;
+        let passed = "SELECT 1 FROM marks WHERE channel = ? AND read_ms >= ?";
+        let values = params![content.channel.0, time(arrival.at_ms)];
+        Ok(content.body.is_post()
+            && arrival.at_ms > 0
+            && !arrival.mentions(self.me)
+            && !self.database.prepare_cached(passed)?.exists(values)?)
     }
 
     /// An edit carries no list of mentions, so its text is read by the rule that its author followed.
