@@ -27,9 +27,18 @@ pub struct Cost {
     syncs: usize,
     /// Of signatures. They are right only for a member with some lag, whose frames are all handled in its own turn.
     pub checks: u64,
+    /// Counted only once this is set, and like `checks`.
+    pub allocations: Option<u64>,
 }
 
 impl Cost {
+    pub fn count<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let Some(allocations) = &mut self.allocations else { return work() };
+        let mut result = None;
+        *allocations += allocation_counter::measure(|| result = Some(work())).count_total;
+        result.unwrap()
+    }
+
     pub fn note_received(&mut self, frame: &Frame) {
         (self.frames_in, self.bytes_in) = (self.frames_in + 1, self.bytes_in + frame.size());
     }

@@ -774,10 +774,10 @@ impl Moot {
         {
             self.connect(member, connection, relay);
         }
-        let Member { client, on_the_way, .. } = &mut self.members[member];
+        let Member { client, on_the_way, cost, .. } = &mut self.members[member];
         let arrived = on_the_way.partition_point(|(due, ..)| *due <= now.elapsed);
         for (_, connection, frame) in on_the_way.drain(..arrived) {
-            hand_over(client, now, connection, &frame);
+            cost.count(|| hand_over(client, now, connection, &frame));
         }
         // A client that was last told the time a tick ago may ask for a moment that has passed since, but only once.
         for _ in 0..2 {
@@ -814,7 +814,8 @@ impl Moot {
     }
 
     fn carry_out(&mut self, member: usize) {
-        while let Some(output) = self.members[member].client.poll_output() {
+        let next = |Member { client, cost, .. }: &mut Member| cost.count(|| client.poll_output());
+        while let Some(output) = next(&mut self.members[member]) {
             match output {
                 Output::Connect { connection, url } => {
                     let relay: usize = url["ws://".len()..].parse().unwrap();
