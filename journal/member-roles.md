@@ -36,8 +36,14 @@ Dealt rotations covered removals. But only staff who are in a scope hand its key
 
 His keys link to no earlier epoch, so he cannot read the channel's name. Holders can see that in the header, so one of them deals once more. That is two rotations for each batch of newcomers, and none while the role's own staff are online.
 
-A deal must fit one request. A role that was given to 2,000 and never rotated needed a whole tree at its first removal, and stopped. So its own staff now rotate once its newcomers would take 300 wraps.
-`a_role_too_large_for_a_member_to_key_afresh_goes_on_if_its_staff_have_seen_it_grow` plays both cases. Deals in many parts would lift the limit, but every steward would download megabytes on any holder's word.
+A deal had to fit one request. A role that was given to 2,000 and never rotated needed a whole tree at its first removal, and stopped. 
+
+| Option | Verdict |
+| --- | --- |
+| Its own staff rotate once newcomers would take 300 wraps | Kept, since the next removal is then quick. By itself it left the stall after a raid, or after the demotion of whoever made the tree |
+| A deal in many requests | Every one of the staff would download megabytes on any holder's word |
+| The dealer publishes the pieces, and the steward only signs | They would be a stranger's envelopes, which their signer can delete, and history would go with them |
+| **The dealer publishes them, and one steward fetches them and publishes them as its own** | Chosen |
 
 ## Found on the way
 

@@ -6,7 +6,7 @@ use crate::codec::{Codec, DecodeError};
 use crate::control::KeyHeader;
 use crate::crypto::{self, CryptoError, SecretKey, Signature};
 use crate::ids::{CommunityId, EventId, IdentityTag, MemberKey, PublicKey, RoleId, Scope};
-use crate::keys::Prefix;
+use crate::keys::{PieceName, Prefix};
 use crate::limits::{MAX_EPOCHS_ASKED, MAX_NAME_BYTES, MAX_PARENTS};
 use crate::wire::EnvelopeError;
 use crate::{codec_enum, codec_struct};
@@ -54,6 +54,11 @@ pub enum Ask {
     Retract,
     /// The asker has made new keys for a private channel, and needs a steward to sign the rotation.
     Deal(Box<Deal>),
+    /// The same, with pieces that would not fit a request. The asker has published them under their names.
+    LargeDeal {
+        deal: Box<Deal>,
+        pieces: Vec<(Prefix, PieceName)>,
+    },
     /// The asker wants an open member role, or wants to be rid of any. The request's round counts removals from that role.
     Role {
         role: RoleId,
@@ -78,7 +83,7 @@ pub fn hint(key: PublicKey) -> [u8; 4] {
     std::array::from_fn(|i| key.0[i])
 }
 
-codec_enum!(Ask { 0 => Join { invite, identity, name }, 1 => Leave, 2 => Keys { epochs, rubbish }, 3 => Stuck { events }, 4 => Retract, 5 => Deal(deal), 7 => Role { role, on } });
+codec_enum!(Ask { 0 => Join { invite, identity, name }, 1 => Leave, 2 => Keys { epochs, rubbish }, 3 => Stuck { events }, 4 => Retract, 5 => Deal(deal), 7 => Role { role, on }, 8 => LargeDeal { deal, pieces } });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Request {

@@ -8,8 +8,6 @@ use crate::names;
 
 /// How many of a channel's staff are named as those who can help.
 const STAFF_NAMED: usize = 3;
-/// With more members than this, a wholly new key is too large for one of them to make.
-const LARGE: usize = 500;
 
 pub fn notice(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> Option<KeyNotice> {
     let (need, name) = (keys.need(channel.id)?, &channel.name);
@@ -23,12 +21,8 @@ pub fn notice(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> Option<
              and who is mentioned there, but not what is said."
         ),
     };
-    let by_a_member = "The app of the next member who writes there makes one, as soon as any moderator's app is online to sign it.";
     let remedy = match need.stops_messages() {
-        true if view.authority().member_count(channel.id.scope()) > LARGE => {
-            format!("{by_a_member} After a large change it cannot. {}", remedy(view, keys, channel))
-        }
-        true => by_a_member.into(),
+        true => "The app of the next member who writes there makes one, as soon as any moderator's app is online to sign it.".into(),
         false => remedy(view, keys, channel),
     };
     Some(KeyNotice { stopped: need.stops_messages(), reason, remedy })

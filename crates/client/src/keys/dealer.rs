@@ -8,20 +8,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::codec::Codec;
-use folkmoot_protocol::control::Action;
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{EventId, Scope};
-use folkmoot_protocol::keys::{Forest, Repairs, ScopeRoster};
+use folkmoot_protocol::keys::{Forest, Piece, Prefix, Repairs, ScopeRoster};
 use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::request::{Ask, Deal};
-use tracing::warn;
+use folkmoot_protocol::wire::{NostrId, Payload, Place};
 
 use super::epochs::{Attempt, Epochs};
 use super::pieces::PieceStore;
 use crate::core::Core;
 use crate::limits::*;
-use crate::log::private_channels::{is_newcomer, may_deal_again, needs_key};
+use crate::log::private_channels::{
+    is_newcomer, may_deal_again, may_deal_in_bulk, needs_key, newcomers,
+};
 
 #[derive(Debug, Default)]
 pub struct Dealer {
@@ -41,6 +43,9 @@ struct Wait {
     due: Duration,
     deals: u32,
     forest: Forest,
+    /// We have waited once more, since the deal is large.
+    has_given_way: bool,
+    upload: Option<Upload>,
 }
 
 impl Dealer {
@@ -66,18 +71,21 @@ impl Dealer {
             self.opened = opened;
             self.unlinked = private().filter(|&scope| can_mend_links(core, scope)).collect();
         }
-        self.waits.retain(|scope, wait| {
-            (wanted.contains(scope) || self.unlinked.contains(scope))
-                && (wait.epoch, wait.is_urgent)
-                    == (core.authority.epoch(*scope), wanted.contains(scope))
+        let over = self.waits.extract_if(.., |scope, wait| {
+            !(wanted.contains(scope) || self.unlinked.contains(scope))
+                || (wait.epoch, wait.is_urgent)
+                    != (core.authority.epoch(*scope), wanted.contains(scope))
         });
+        for upload in Vec::from_iter(over.filter_map(|(_, wait)| wait.upload)) {
+            upload.end(core);
+        }
         for &scope in wanted.union(&self.unlinked) {
             let wait = self.waits.entry(scope).or_insert_with(|| {
                 let (members, is_urgent) =
                     (core.authority.member_count(scope) as u32, wanted.contains(&scope));
                 let spread = match is_urgent {
                     true if is_left_without_key(core, epochs, scope) => {
-                        DEAL_SPREAD_PER_NEWCOMER * newcomers(core, scope)
+                        DEAL_SPREAD_PER_NEWCOMER * newcomers(&core.authority, scope)
                     }
                     true => DEAL_SPREAD_PER_MEMBER * members.min(1_000),
                     false => MENDING_SPREAD_PER_MEMBER * members,
@@ -89,12 +97,30 @@ impl Dealer {
                     due,
                     deals: 0,
                     forest: Forest::default(),
+                    has_given_way: false,
+                    upload: None,
                 }
             });
-            if core.io.due(wait.due) && is_ready && wait.has_loaded(core, pieces, scope) {
-                wait.deal(core, scope);
-                wait.due = core.io.now + core.io.backoff(DEAL_AGAIN, wait.deals);
-                wait.deals += 1;
+            if let Some(upload) = wait.upload.take_if(|upload| upload.is_saved(core)) {
+                let ask = upload.end(core);
+                core.ask(ask);
+                wait.due = core.io.now + core.io.backoff(LARGE_DEAL_AGAIN, wait.deals - 1);
+            }
+            // A slow line gets as long as it needs.
+            if wait
+                .upload
+                .as_ref()
+                .is_some_and(|upload| core.net.may_reach(&upload.envelopes, core.net.quorum()))
+            {
+                continue;
+            }
+            if !core.io.due(wait.due) {
+                continue;
+            }
+            core.net.attend(&core.io);
+            if is_ready && wait.has_loaded(core, pieces, scope) {
+                wait.upload.take().map(|failed| failed.end(core));
+                wait.due = core.io.now + wait.try_to_deal(core, scope);
                 core.io.wake_at(wait.due);
             }
         }
@@ -105,7 +131,7 @@ impl Wait {
     /// Whatever cohorts do not come in time are made anew.
     fn has_loaded(&mut self, core: &mut Core, pieces: &mut PieceStore, scope: Scope) -> bool {
         let authority = core.authority.clone();
-        // The cohorts of a member's rubbish are no use, and a whole new tree may not fit a request.
+        // The cohorts of a member's rubbish are no use, and a whole new tree may be large.
         let is_rubbish = |epoch| {
             core.keyring.secret(epoch).is_none() && authority.in_audience(epoch, core.key())
         };
@@ -124,27 +150,48 @@ impl Wait {
             || core.io.due(self.due + FOREST_PATIENCE)
     }
 
-    fn deal(&self, core: &mut Core, scope: Scope) {
+    fn repairs(&self, core: &Core) -> Repairs {
+        let authority = &core.authority;
+        let is_rubbish = |&epoch: &EventId| {
+            core.keyring.secret(epoch).is_none() && authority.in_audience(epoch, core.key())
+        };
+        let rubbish = self.epoch.filter(is_rubbish).and_then(|epoch| authority.event(epoch));
+        Repairs {
+            distrusted: rubbish.map(|rotation| rotation.key_maker()).into_iter().collect(),
+            ..Repairs::default()
+        }
+    }
+
+    /// Returns how long to wait before the next try.
+    fn try_to_deal(&mut self, core: &mut Core, scope: Scope) -> Duration {
+        let repairs = self.repairs(core);
+        let wraps = self.forest.estimate(&ScopeRoster(&core.authority, scope), &repairs).wraps;
+        if wraps > NEWCOMERS_WRAPS && !std::mem::replace(&mut self.has_given_way, true) {
+            return core.io.up_to(DEAL_SPREAD_PER_WRAP * wraps as u32);
+        }
+        let may_be_large = may_deal_in_bulk(&core.authority, scope);
+        if may_be_large || wraps * size_of::<Secret>() <= DEAL_BYTES {
+            self.deal(core, scope, &repairs, may_be_large);
+        }
+        self.deals += 1;
+        core.io.backoff(
+            if self.upload.is_some() { LARGE_DEAL_AGAIN } else { DEAL_AGAIN },
+            self.deals - 1,
+        )
+    }
+
+    fn deal(&mut self, core: &mut Core, scope: Scope, repairs: &Repairs, may_be_large: bool) {
         let authority = core.authority.clone();
         // With more, a steward merges them before long.
         let parents = Vec::from_iter(authority.heads());
         if parents.len() > MAX_PARENTS {
             return;
         }
-        let unopened = self.epoch.filter(|&epoch| core.keyring.secret(epoch).is_none());
-        let distrusted =
-            unopened.and_then(|epoch| authority.event(epoch)).map(|rotation| rotation.key_maker());
-        let repairs =
-            Repairs { distrusted: distrusted.into_iter().collect(), ..Repairs::default() };
         // Whoever knows the old address sees when the channel is used.
         let inheritance = core.keyring.inheritance(&authority, scope, true);
         let roster = ScopeRoster(&authority, scope);
-        let wraps = self.forest.estimate(&roster, &repairs).wraps;
-        if wraps * size_of::<Secret>() > DEAL_BYTES {
-            return warn!(wraps, "a private channel's keys are too large for a member to deal");
-        }
         let Ok(new) =
-            self.forest.rotate(&roster, &core.me, &repairs, &inheritance, &mut core.io.rng)
+            self.forest.rotate(&roster, &core.me, repairs, &inheritance, &mut core.io.rng)
         else {
             return;
         };
@@ -153,10 +200,43 @@ impl Wait {
         let pieces =
             new.pieces.iter().map(|(route, piece)| (*route, piece.bytes().into())).collect();
         let deal = Deal { scope, parents, keys, pieces };
-        match deal.to_bytes().len() {
-            ..=DEAL_BYTES => core.ask(Ask::Deal(Box::new(deal))),
-            bytes => warn!(bytes, "a private channel's keys are too large for a member to deal"),
+        if deal.to_bytes().len() <= DEAL_BYTES {
+            core.ask(Ask::Deal(Box::new(deal)));
+        } else if may_be_large {
+            self.upload =
+                Some(Upload::begin(core, Deal { pieces: Vec::new(), ..deal }, &new.pieces));
         }
+    }
+}
+
+/// The pieces of a large deal, on their way to the relays, and the request that follows them.
+#[derive(Debug)]
+struct Upload {
+    envelopes: Vec<NostrId>,
+    ask: Ask,
+}
+
+impl Upload {
+    fn begin(core: &mut Core, deal: Deal, pieces: &[(Prefix, Piece)]) -> Self {
+        let publish = |(_, piece): &(Prefix, Piece)| {
+            let (payload, name) = (Payload::Piece(piece.bytes().into()), piece.name());
+            let envelope = core.anonymously(|publisher, rng| {
+                publisher.payload(&payload, &[Place::Piece(&name.0)], rng)
+            });
+            core.net.publish(Priority::Admission, envelope)
+        };
+        let envelopes = pieces.iter().map(publish).collect();
+        let pieces = pieces.iter().map(|(route, piece)| (*route, piece.name())).collect();
+        Self { envelopes, ask: Ask::LargeDeal { deal: Box::new(deal), pieces } }
+    }
+
+    fn is_saved(&self, core: &Core) -> bool {
+        self.envelopes.iter().all(|envelope| core.net.acks(envelope) >= core.net.quorum())
+    }
+
+    fn end(self, core: &mut Core) -> Ask {
+        self.envelopes.iter().for_each(|envelope| core.net.withdraw(envelope));
+        self.ask
     }
 }
 
@@ -167,17 +247,6 @@ fn is_left_without_key(core: &Core, epochs: &Epochs, scope: Scope) -> bool {
             && !epochs.is_coming(core, epoch)
             && is_newcomer(&core.authority, scope, core.key())
     })
-}
-
-/// About how many have been let in since the present key was made.
-fn newcomers(core: &Core, scope: Scope) -> u32 {
-    let epoch = core.authority.epoch(scope).and_then(|epoch| core.authority.event(epoch));
-    let later = core.authority.events_since(epoch.map_or(0, |epoch| epoch.at()));
-    let admitted = later.map(|event| match event.action() {
-        Action::Admit { scope: to, members, .. } if *to == scope => members.len() as u32,
-        _ => 0,
-    });
-    admitted.sum()
 }
 
 fn can_mend_links(core: &Core, scope: Scope) -> bool {

@@ -6,6 +6,7 @@ use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::Keyring;
 
 use super::rules;
+use crate::limits::MANY_NEWCOMERS;
 use crate::{RelayList, Setting, View};
 
 /// Why a private channel needs a new key.
@@ -109,6 +110,24 @@ pub fn needs_key(authority: &Authority, scope: Scope) -> bool {
 pub fn is_newcomer(authority: &Authority, scope: Scope, member: MemberKey) -> bool {
     authority.is_member(scope, member)
         && authority.epoch(scope).is_some_and(|epoch| !authority.in_audience(epoch, member))
+}
+
+/// About how many have been let in since the present key was made.
+pub fn newcomers(authority: &Authority, scope: Scope) -> u32 {
+    let epoch = authority.epoch(scope).and_then(|epoch| authority.event(epoch));
+    let later = authority.events_since(epoch.map_or(0, |epoch| epoch.at()));
+    let admitted = later.map(|event| match event.action() {
+        Action::Admit { scope: to, members, .. } if *to == scope => members.len() as u32,
+        _ => 0,
+    });
+    admitted.sum()
+}
+
+/// Whether enough has changed to explain a deal that does not fit a request. A steward stores such a deal as its own.
+pub fn may_deal_in_bulk(authority: &Authority, scope: Scope) -> bool {
+    needs_key(authority, scope)
+        || !authority.pending_removals(scope).is_empty()
+        || newcomers(authority, scope) >= MANY_NEWCOMERS
 }
 
 /// Nobody outside can tell whether one member dealt the others rubbish, or keys that do not lead back to the channel's name. So each

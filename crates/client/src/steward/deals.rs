@@ -8,15 +8,16 @@ use folkmoot_feeds::Priority;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, Draft, Permissions};
 use folkmoot_protocol::ids::{MemberKey, Scope};
-use folkmoot_protocol::keys::Piece;
+use folkmoot_protocol::keys::{Piece, PieceName, Pieces, Prefix};
 use folkmoot_protocol::request::Deal;
 use folkmoot_protocol::wire::NostrId;
 
 use super::Tools;
 use super::presence::Presence;
 use crate::core::Core;
+use crate::keys::pieces::PieceStore;
 use crate::limits::*;
-use crate::log::private_channels::{is_newcomer, may_deal_again, needs_key};
+use crate::log::private_channels::{is_newcomer, may_deal_again, may_deal_in_bulk, needs_key};
 
 #[derive(Debug, Default)]
 pub struct Deals {
@@ -29,8 +30,37 @@ pub struct Deals {
 #[derive(Debug)]
 struct Asked {
     deal: Deal,
+    /// The pieces of a large deal that we have yet to fetch and add to it.
+    missing: Vec<(Prefix, PieceName)>,
+    is_fetching: bool,
     at: u64,
     seen: Duration,
+}
+
+impl Asked {
+    /// Returns false if the deal is no use, or its pieces cannot be had or are more than its channel can need.
+    fn fetch(&mut self, core: &mut Core, store: &mut PieceStore) -> bool {
+        let (scope, members) = (self.deal.scope, core.authority.member_count(self.deal.scope));
+        let is_worth_it = |deal| {
+            self.missing.len() <= members / 8
+                && may_deal_in_bulk(&core.authority, scope)
+                && would_mend(core, deal)
+        };
+        self.is_fetching = self.is_fetching || is_worth_it(&self.deal);
+        self.missing.retain(|(route, name)| {
+            let piece = store.cache.piece(name);
+            self.deal.pieces.extend(piece.as_ref().map(|piece| (*route, piece.bytes().into())));
+            piece.is_none()
+        });
+        let bytes: usize = self.deal.pieces.iter().map(|(_, bytes)| bytes.len()).sum();
+        self.is_fetching
+            && bytes <= DEAL_BYTES + DEAL_BYTES_PER_MEMBER * members
+            && !self
+                .missing
+                .iter()
+                .take(DEAL_PIECES_AT_ONCE)
+                .any(|&(_, name)| store.need(core, name))
+    }
 }
 
 #[derive(Debug)]
@@ -42,7 +72,14 @@ struct Saving {
 
 impl Deals {
     /// Returns whether an honest client may have sent it just now.
-    pub fn receive(&mut self, core: &Core, member: MemberKey, at: u64, deal: Deal) -> bool {
+    pub fn receive(
+        &mut self,
+        core: &Core,
+        member: MemberKey,
+        at: u64,
+        deal: Deal,
+        missing: Vec<(Prefix, PieceName)>,
+    ) -> bool {
         let (scope, seen) = (deal.scope, core.io.now);
         let is_outsider = core.is_settled() && !core.authority.is_member(scope, member);
         if is_outsider || action(&deal).dealer() != Some(member) {
@@ -50,7 +87,8 @@ impl Deals {
         }
         let is_useful = !is_placed(core, &deal) || is_called_for(&core.authority, scope, member);
         if self.asked.get(&(scope, member)).is_none_or(|known| known.at <= at) {
-            self.asked.insert((scope, member), Asked { deal, at, seen });
+            self.asked
+                .insert((scope, member), Asked { deal, missing, is_fetching: false, at, seen });
         }
         // Whoever is dropped asks again.
         if self.asked.len() > KEPT_DEALS
@@ -62,7 +100,7 @@ impl Deals {
     }
 
     pub fn is_busy(&self) -> bool {
-        !self.saving.is_empty()
+        !self.saving.is_empty() || self.asked.values().any(|asked| asked.is_fetching)
     }
 
     pub fn abandon(&mut self, core: &mut Core) {
@@ -93,13 +131,30 @@ impl Deals {
                 && is_placed(core, &asked.deal)
                 && core.io.due(asked.seen + TURN * turn)
         });
-        let due = Vec::from_iter(due.map(|(key, _)| *key));
+        let mut due = Vec::from_iter(due.map(|(key, _)| *key));
+        self.fetch(core, tools.pieces, &due);
+        due.retain(|key| self.asked.get(key).is_some_and(|asked| asked.missing.is_empty()));
         if !due.is_empty() || self.is_busy() {
             core.net.attend(&core.io);
         }
         if tools.ready {
             self.sign_saved(core, tools);
             due.into_iter().for_each(|key| self.begin(core, key));
+        }
+    }
+
+    /// One large deal of a channel at a time, the first to come first. Small ones do not wait for it.
+    fn fetch(&mut self, core: &mut Core, store: &mut PieceStore, due: &[(Scope, MemberKey)]) {
+        for of_a_scope in due.chunk_by(|a, b| a.0 == b.0) {
+            let mut large =
+                Vec::from_iter(of_a_scope.iter().filter(|key| !self.asked[key].missing.is_empty()));
+            large.sort_by_key(|key| self.asked[key].seen);
+            for key in large {
+                if self.asked.get_mut(key).is_some_and(|asked| asked.fetch(core, store)) {
+                    break;
+                }
+                self.asked.remove(key);
+            }
         }
     }
 

@@ -10,7 +10,9 @@ use folkmoot_protocol::crypto::{self, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, PublicKey, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::pack::pack;
+use folkmoot_protocol::roles::Crowd;
 use folkmoot_protocol::wire::{Payload, Place};
+use folkmoot_session::staff::MemberRoleFields;
 use rand::Rng;
 
 use crate::hidden_pasts::only_run;
@@ -153,6 +155,48 @@ fn a_rotation_and_a_demotion_for_an_idle_member() {
     let rotation = order("rotation", StaffCommand::Rotate(Scope::Community));
     let demotion = order("demotion", StaffCommand::Demote(demoted));
     assert!(rotation.requests() <= 32 && demotion.requests() <= 48);
+}
+
+#[test]
+fn twenty_roles_and_a_mention_of_everyone_for_an_idle_member() {
+    let mut moot = in_a_wave();
+    let (channel, members) = (moot.general(), vec![moot.key(YUL)]);
+    for number in 0..20 {
+        let fields = MemberRoleFields {
+            name: Some(format!("Guild {number}")),
+            mentionable: Some(true),
+            ..Default::default()
+        };
+        let (role, create) =
+            fields.create(&moot.members[OWNER].client.view(), None, &mut moot.rng).unwrap();
+        moot.command(OWNER, Command::Staff(create));
+        moot.command(
+            OWNER,
+            Command::Staff(StaffCommand::GiveRole { role, members: members.clone() }),
+        );
+    }
+    moot.command(YUL, Command::Unfollow(channel));
+    moot.wait(60);
+    assert_eq!(moot.members[YUL].client.view().roles_of(members[0]).len(), 20);
+    let mut play = |name, command| {
+        cost_of(name, &mut moot, YUL, |moot| {
+            moot.command(OWNER, command);
+            moot.wait(5);
+            assert_caught_up(moot, YUL);
+        })
+    };
+    let rotation =
+        play("rotation with roles", Command::Staff(StaffCommand::Rotate(Scope::Community)));
+    let body = Body::Post {
+        text: "hear ye".into(),
+        reply_to: None,
+        mentions: vec![Crowd::Everyone.key()],
+    };
+    let call = play("everyone", Command::Send { channel, body });
+    assert_eq!(moot.shown(YUL), ["hear ye"]);
+    let idle = cost_of("idle with roles", &mut moot, YUL, |moot| wave(moot, 60));
+    assert!(rotation.requests() <= 32 && call.requests() <= 32 && call.bytes_in < 8_000);
+    assert!(idle.requests() <= 80 && idle.bytes_in < 420_000 && idle.checks < 640);
 }
 
 #[test]

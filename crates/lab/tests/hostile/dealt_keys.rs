@@ -4,6 +4,7 @@ use folkmoot_client::{Command, StaffCommand};
 use folkmoot_protocol::authority::{Verdict, Void};
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Draft};
+use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::keys::{Forest, Header, Repairs, ScopeRoster};
 use folkmoot_protocol::request::{Ask, Deal};
 
@@ -14,7 +15,11 @@ use crate::traffic::BOTH_KINDS;
 
 /// What a member's client would deal now.
 fn deal(moot: &mut Moot, member: usize) -> Deal {
-    let (fold, scope, me) = (moot.fold(OWNER), VAULT.scope(), moot.secret_key(member));
+    deal_in(moot, member, VAULT.scope())
+}
+
+pub fn deal_in(moot: &mut Moot, member: usize, scope: Scope) -> Deal {
+    let (fold, me) = (moot.fold(OWNER), moot.secret_key(member));
     let (roster, parents) = (ScopeRoster(&fold, scope), Vec::from_iter(fold.heads()));
     let new = Forest::default()
         .rotate(&roster, &me, &Repairs::default(), &Default::default(), &mut moot.rng)

@@ -4,6 +4,7 @@ use folkmoot_client::{Command, Event, Hidden, Refusal, Setting, StaffCommand, Vi
 use folkmoot_protocol::control::{Action, Admission, Field, Permissions, Rank};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{ChannelId, RoleId, Scope};
+use folkmoot_protocol::keys::Piece;
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::request::Ask;
 use folkmoot_session::audit;
@@ -187,9 +188,9 @@ fn with_its_staff_online_a_new_holder_costs_no_rotation() {
 }
 
 #[test]
-fn a_role_too_large_for_a_member_to_key_afresh_goes_on_if_its_staff_have_seen_it_grow() {
-    for has_seen in [true, false] {
-        let mut moot = audited(3, true);
+fn a_role_of_thousands_goes_on_without_its_staff_whether_or_not_they_have_seen_it_grow() {
+    for (feeds, has_seen) in [(true, true), (true, false), (false, false)] {
+        let mut moot = audited(3, feeds);
         let crew = role(&mut moot, "Crew", false);
         let deck = channel(&mut moot, "deck", crew);
         let mut members =
@@ -207,15 +208,24 @@ fn a_role_too_large_for_a_member_to_key_afresh_goes_on_if_its_staff_have_seen_it
         }
         moot.members[ANN].is_steward = has_seen;
         moot.restart_with_records(ANN);
-        give(&mut moot, ANN, crew, &[XAN, YUL]);
+        give(&mut moot, ANN, crew, &[MEG, XAN, YUL]);
         moot.order(ANN, StaffCommand::GiveRole { role: crew, members });
         moot.wait(60);
         assert_eq!(moot.fold(OWNER).rotations(crew.scope()).count(), 1 + usize::from(has_seen));
         stop(&mut moot, [ANN]);
         take(&mut moot, OWNER, crew, XAN);
+        // Meg's deal is first, and names pieces that no relay has.
+        let mut deal = Box::new(crate::dealt_keys::deal_in(&mut moot, MEG, crew.scope()));
+        let pieces = deal
+            .pieces
+            .drain(..)
+            .map(|(route, bytes)| (route, Piece::new(&bytes).name()))
+            .collect();
+        moot.ask(MEG, Ask::LargeDeal { deal, pieces });
         say(&mut moot, YUL, deck, "on we go");
         moot.wait(10);
-        assert_eq!(moot.shown(YUL) == ["on we go"], has_seen);
+        assert_eq!(readable_by(&moot, MEG, crew), ["on we go"], "{feeds} {has_seen}");
+        assert_eq!(moot.fold(OWNER).rotations(crew.scope()).count(), 2 + usize::from(has_seen));
         assert_eq!(readable_by(&moot, XAN, crew), [""; 0]);
     }
 }
