@@ -19,7 +19,7 @@ QUICK_SUITES := wire pool fold keys home hostile replay
 export no_proxy := localhost,127.0.0.0/8,$(or $(no_proxy),$(NO_PROXY))
 
 .PHONY: bench plots bench-relay bench-relay-link build demo faults overload test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
-.PHONY: relay-stalls blackbox under-load test-blackbox web test-web bench-web bench-files browser screenshots fuzz
+.PHONY: relay-stalls blackbox under-load test-blackbox web test-web bench-web bench-files bench-direct browser screenshots fuzz
 .PHONY: demo-cluster test-cluster bench-cluster kafka-moot lint-kafka
 .PHONY: install dist check-install page test-site test-wasm lint-wasm
 .PHONY: test-programs test-simulated test-checker debug-moot check lint-rust lint-web lint-python
@@ -265,6 +265,9 @@ bench-web: browser build web
 # The time to send and to fetch a file, small and of 100 MB, by each way in. It takes 4 GB of disk while it runs.
 bench-files: browser build web
 	cd web && MOOT=$(TARGET)/release/moot npx playwright test --project measure-files
+
+bench-direct: browser build
+	cd web && MOOT=$(TARGET)/release/moot npx playwright test --project measure-direct
 
 # Retakes the pictures in docs/screenshots.
 screenshots: browser

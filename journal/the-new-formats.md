@@ -122,29 +122,10 @@ author goes in the log. A client shows the 50 pins of a channel with the greates
 
 ## Direct messages
 
-A conversation has no control event, trace or attestation. `lo` and `hi` are the two member keys in order.
+They are built, and [the protocol](../docs/reference/protocol.md#direct-messages) has the format. [Direct messages](direct-messages.md) says where it departs from what was settled here.
 
-    S         = derive(ecdh(own member secret, the other's key), "direct", community, lo, hi)
-    channel   = S.tag_16("direct-id"), with its highest bit set
-    chat key  = derive(S, "direct-chat", the community's chat key)
-    A         = derive(S, "direct-address")                       it never changes
-
-A message is an ordinary one with that `channel`. Its `key` is the community's epoch and 12 zeros, its write key is that epoch's, and its only address is `A.tag_16("address/channel", channel)`. A reader tells the
-conversation by the address, and drops a message whose `channel` is another or whose author is neither of the two. `mentions` and `thread` must be empty. The set bit makes any code that mistakes the id for a
-channel find an empty roster. A report reveals the id, and staff could then make a channel with it, so a known conversation always wins over a channel.
-
-The duties of a sender apply as in a public channel. Both ends also require the other to be on the roster, so a removal ends the conversation. Timeouts, lockdowns and slow mode do not apply inside one.
-
-    note     = from[32], sent_ms: varint, signature[64]           of hash_32("direct-note", community, to, E, sent_ms)
-    envelope = (the community's epoch[12], 12 bytes of ff) XOR the key mask, seal_to(to, "direct-note", pad(note))
-
-The **opening note** goes to the recipient's mentions address under the epoch's write key, signed by a throwaway key E. The mask's nonce is the first 24 bytes after it. A note holds no text. It is dropped, and counts as junk,
-unless `from` is on the roster. It is dropped silently if `from` is blocked, or is timed out or locked down. The sender repeats it with a message, unless either has written in the last day. A client keeps 100 requests, and listens to the 100 conversations that were last used, since relays are tried with 128 values in a filter. A note wakes any other.
-
-A member's own devices learn of conversations and blocks from records, `seal(M.derive("direct-list"), pad(peer[32], state: byte, at_ms: varint))`, at `M.tag_16("address/direct-list")`, under a throwaway key and the epoch's write key. M is the
-member's secret, and `state` is 0 for closed, 1 for open and 2 for blocked. The latest wins, and at one time the greatest. A second note, to oneself, would have shown the other members who talks to whom by its timing.
-
-Each end keeps its conversation's envelopes and records, and publishes them again after a wipe or a move. Members can see that someone has been sent a note, and not by whom. Relays see which connections share an address. There is no forward secrecy.
+The id's set bit makes any code that mistakes it for a channel find an empty roster. A report reveals the id, and staff could then make a channel with it, so a known conversation always wins over a channel.
+A member's devices share a list of their own, since a second note, to oneself, would have shown the other members who talks to whom by its timing.
 
 ## Roles
 

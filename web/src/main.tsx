@@ -10,6 +10,7 @@ import "./styles/shell.css";
 import "./styles/timeline.css";
 import "./styles/composer.css";
 import "./styles/files.css";
+import "./styles/direct.css";
 import "./styles/manage.css";
 import "./styles/phone.css";
 import { StrictMode } from "react";

@@ -3,30 +3,11 @@
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import type { Backup } from "../src/api/types.ts";
+import { lastCode, link, passes } from "./devices.ts";
 import { expect, invite, type Member, NATIVE, test, type World } from "./world.ts";
 
 const SECRET = "ebb and flow and ebb";
 const ready = ({ bot: { account } }: Member) => (account?.state === "ready" ? account : undefined);
-const lastCode = ({ app }: Member) => [...app.terminal.matchAll(/new device: (\S+)\n/g)].at(-1)?.[1] ?? "";
-
-async function link(world: World, member: Member): Promise<Member> {
-  const other = await world.newcomer();
-  const shown = await member.bot.call("offerLink", {});
-  const code = () => shown ?? lastCode(member);
-  await expect.poll(code).toContain("@");
-  await member.bot.call("confirmLink", { digits: await other.bot.call("requestLink", { code: code() }) });
-  await other.bot.call("awaitLink", {});
-  await expect(other.box).toBeVisible();
-  return other;
-}
-
-/** As when a member puts one device down and picks the other up. */
-async function passes(from: Member, to: Member, check: () => Promise<void>) {
-  await expect(async () => {
-    for (const { page } of [from, to]) await page.evaluate(() => dispatchEvent(new Event("focus")));
-    await check();
-  }).toPass();
-}
 const SOON = { timeout: 1000 };
 
 async function restore(world: World, file: string): Promise<Member> {

@@ -86,6 +86,10 @@ impl Client {
                     );
                     self.core.io.raise(Change::Progress(Part::Staff));
                 }
+                Notice::Said(said) => self.direct.note_said(&mut self.core, said),
+                Notice::Announced(channel, sent_ms) => {
+                    self.direct.note_announced(&mut self.core, channel, sent_ms)
+                }
                 Notice::Withdrawn(name) => _ = self.withdrawals.withdrawn.note(name),
             }
         }
@@ -109,6 +113,7 @@ impl Client {
                     self.standing.assess(core);
                 }
             }
+            Part::Direct => self.direct.drive(core),
             Part::Following => self.following.drive(core, &self.epochs),
             Part::Reader => {
                 self.reader.drive(core, &self.epochs);
@@ -213,10 +218,12 @@ impl Client {
         }
         if self.following.has_heard_mentions(&mut self.core)
             && self.marks.covers_mentions()
+            && self.direct.knows_all()
             && let Some(until) = self.passed_on_until()
         {
             let confirmed = marks::confirmed_time(&self.core, &self.reader, 0);
-            let until = until.min(self.core.io.unix_s()).min(confirmed);
+            let until =
+                until.min(self.core.io.unix_s()).min(confirmed).min(self.direct.mark_limit());
             self.following.record_mentions(&mut self.core, until);
         }
     }
@@ -241,7 +248,7 @@ impl Client {
         let ((readiness, _), in_doubt) = (self.readiness(pass), self.withdrawals.is_in_doubt());
         let outside = self.standing.refusal().filter(|_| readiness.has_heard_all());
         self.outbox.drive(&mut self.core, &self.epochs, readiness, in_doubt, outside);
-        if self.outbox.queued_scopes().any(|scope| scope != Scope::Community) {
+        if self.outbox.queued_scopes(&self.core).any(|scope| scope != Scope::Community) {
             self.core.io.raise(Change::Progress(Part::Dealer));
         }
     }
@@ -276,8 +283,11 @@ impl Client {
     }
 
     fn drive_dealer(&mut self, pass: &mut Pass) {
-        let wanted =
-            self.outbox.queued_scopes().chain(self.staff.awaited_keys(&self.core)).collect();
+        let wanted = self
+            .outbox
+            .queued_scopes(&self.core)
+            .chain(self.staff.awaited_keys(&self.core))
+            .collect();
         let is_ready = self.readiness(pass).0.may_sign_unasked();
         self.dealer.drive(&mut self.core, &self.epochs, &mut self.pieces, wanted, is_ready);
     }

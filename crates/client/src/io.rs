@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use folkmoot_pool::Backoff;
 use folkmoot_protocol::codec::Codec;
-use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::ids::{ChannelId, EventId};
+use folkmoot_protocol::wire::ShortId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -17,11 +18,29 @@ use crate::{Event, Now, Output, Write};
 /// For tables that are only looked into. Whatever is iterated is ordered, so that a seed replays a run exactly.
 pub type Map<K, V> = foldhash::HashMap<K, V>;
 
+/// A message in a direct conversation has been read, or saved.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Said {
+    pub channel: ChannelId,
+    pub envelope: ShortId,
+    /// The envelope's.
+    pub date: u64,
+    /// When it was sent, if it is a post.
+    pub post_ms: Option<u64>,
+    pub is_own: bool,
+    /// The envelope is on our disk.
+    pub is_kept: bool,
+    pub is_history: bool,
+}
+
 /// What a part has found out for another, whose state it may not touch. It is handed over before any other part runs.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Notice {
     /// A message or a request has named a control event, which we may lack.
     HeadNamed(EventId),
+    Said(Said),
+    /// A majority of the relays has our note of this Unix millisecond, which opens this conversation.
+    Announced(ChannelId, u64),
     /// The queued work of this name must never be done.
     Withdrawn([u8; 16]),
     /// A post that mentions us as one of many has been passed on, so its call needs no fetch.

@@ -16,6 +16,7 @@ pub enum Part {
     Net,
     Sync,
     Epochs,
+    Direct,
     Following,
     Reader,
     VoidSearch,
@@ -38,13 +39,14 @@ pub enum Part {
 }
 
 impl Part {
-    pub const ALL: [Self; 23] = {
+    pub const ALL: [Self; 24] = {
         use Part::*;
         [
             Intake,
             Net,
             Sync,
             Epochs,
+            Direct,
             Following,
             Reader,
             VoidSearch,
@@ -72,6 +74,7 @@ impl Part {
         use Part::*;
         let readers: &[Self] = match self {
             Net | Unread | Amendments | Outbox | Marks | Pieces | Status => &[],
+            Direct => &[Marks],
             Dealer => &[Pieces],
             Calls => &[Marks],
             VoidSearch => &[History, Marks, Pieces, Moving],

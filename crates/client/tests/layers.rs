@@ -18,6 +18,7 @@ const LAYERS: &[&[&str]] = &[
     &["replication"],
     &["chat"],
     &["history"],
+    &["direct"],
     &["outbox"],
     &["membership"],
     &["signing"],

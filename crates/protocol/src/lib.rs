@@ -7,6 +7,7 @@ pub mod authority;
 pub mod codec;
 pub mod control;
 pub mod crypto;
+pub mod direct;
 pub mod file;
 pub mod ids;
 pub mod invite;

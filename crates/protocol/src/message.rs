@@ -201,7 +201,7 @@ pub struct KeyRef {
 }
 
 impl KeyRef {
-    const BYTES: usize = 24;
+    pub(crate) const BYTES: usize = 24;
 
     /// Reads which key an envelope's content is under. Relays cannot: it is masked by the control key.
     pub fn of(content: &[u8], control: &ControlKey) -> Result<Self, EnvelopeError> {
@@ -210,6 +210,11 @@ impl KeyRef {
         let mut input = Reader::new(&bytes);
         let (community, channel): (EpochRef, EpochRef) = input.read()?;
         Ok(Self { community, channel: (channel != EpochRef::default()).then_some(channel) })
+    }
+
+    /// The content of an envelope in which `sealed` is under this key.
+    pub(crate) fn before(&self, sealed: &[u8], control: &ControlKey) -> Vec<u8> {
+        [&mask(self.bytes(), sealed, control)[..], sealed].concat()
     }
 
     fn bytes(&self) -> [u8; Self::BYTES] {
@@ -269,8 +274,7 @@ impl Sealing {
     ) -> Vec<u8> {
         let mut plaintext = self.to_bytes();
         author.sign(&self.digest(community, key, publisher)).encode(&mut plaintext);
-        let sealed = secret.seal(&pad(plaintext), &[], rng);
-        [&mask(key.bytes(), &sealed, control)[..], &sealed].concat()
+        key.before(&secret.seal(&pad(plaintext), &[], rng), control)
     }
 }
 

@@ -226,6 +226,9 @@ pub fn pin(
     post: MessageId,
     second: Option<u64>,
 ) -> Result<StaffCommand> {
+    if view.conversation(channel).is_some() {
+        return Err(Error::invalid("a direct message cannot be pinned"));
+    }
     let last = view.pins(channel).get(MAX_PINS - 1).copied();
     if last.zip(second).is_some_and(|((_, oldest), second)| second < oldest) {
         return Err(Error::invalid(format!(

@@ -205,6 +205,8 @@ pub enum Update {
     GapsChanged(ChannelId),
     /// There is news in a channel given to `Command::WatchUnread`.
     Unread(ChannelId),
+    /// The direct conversations in the view may have changed.
+    Conversations,
     /// Why the disk is refusing writes, or nothing once it takes them again.
     Disk(Option<String>),
     /// This subscriber fell behind and missed updates. The store has all that they said.

@@ -36,7 +36,7 @@ thread: string | null,
 /**
  * The `record` of each uploaded file.
  */
-files: Array<string> | null, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "cancelWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, };
+files: Array<string> | null, } | { "method": "converse", member: string, stance: Stance | null, } | { "method": "takeRequests", on: boolean, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "cancelWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, };
 
 export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, 
 /**
@@ -104,7 +104,7 @@ includeLate: boolean | null, } | { "method": "undoEntry", action: string, };
 
 export type Failure = { message: string, };
 
-export type Push = { "event": "account", account: Account, } | { "event": "community", community: Community, } | { "event": "layout", community: string, layout: Layout, } | { "event": "unread", community: string, channels: Array<Unread>, } | { "event": "posts", community: string, channel: string, new: Array<Post>, changed: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "transfer", transfer: string, done: number, total: number, } | { "event": "stale", community: string, } | { "event": "gap", community: string, } | { "event": "gapsChanged", community: string, channel: string, };
+export type Push = { "event": "account", account: Account, } | { "event": "community", community: Community, } | { "event": "layout", community: string, layout: Layout, } | { "event": "conversations", community: string, conversations: Conversations, } | { "event": "unread", community: string, channels: Array<Unread>, } | { "event": "posts", community: string, channel: string, new: Array<Post>, changed: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "direct", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "transfer", transfer: string, done: number, total: number, } | { "event": "stale", community: string, } | { "event": "gap", community: string, } | { "event": "gapsChanged", community: string, channel: string, };
 
 export type Account = { "state": "absent" } | { "state": "locked" } | { "state": "ready", name: string, npub: string, protected: boolean, communities: Array<string>, 
 /**
@@ -521,7 +521,11 @@ listed: boolean, };
 
 export type Progress = { "state": "queued", reason: string, } | { "state": "sending" } | { "state": "saved", acks: number, relays: number, } | { "state": "refused", reason: string, } | { "state": "unconfirmed", reason: string, } | { "state": "cancelled" };
 
-export type Unread = { channel: string, mentions: number, 
+export type Unread = { channel: string, 
+/**
+ * In an open direct conversation, every unread post counts.
+ */
+mentions: number, 
 /**
  * The oldest of those.
  */
@@ -574,6 +578,30 @@ invitePredatesBan: boolean,
  * How many more their invite may let in, if that limits them.
  */
 usesLeft: number | null, };
+
+export type Conversations = { 
+/**
+ * The last used first.
+ */
+all: Array<Conversation>, takesRequests: boolean, };
+
+export type Conversation = { 
+/**
+ * Use it wherever a call takes a channel.
+ */
+channel: string, with: Person, state: ConversationState, 
+/**
+ * The other is no longer a member, so nothing can be sent.
+ */
+ended: boolean, 
+/**
+ * The time of its last post or decision, or 0.
+ */
+usedAt: number, };
+
+export type ConversationState = "request" | "open" | "closed" | "blocked";
+
+export type Stance = "open" | "closed" | "blocked";
 
 export type AuditEntry = { id: string, 
 /**

@@ -64,7 +64,7 @@ function useFeed(channel: string, thread?: string): Feed {
   return feed;
 }
 
-function Conversation({ channel, thread }: { channel: Channel; thread?: string }) {
+export function Conversation({ channel, thread }: { channel: Channel; thread?: string }) {
   const feed = useFeed(channel.id, thread);
   const setIntent = useCallback((intent?: Intent) => amend(feed.draft, { intent }), [feed]);
   return (

@@ -1,6 +1,7 @@
 import { Lock, Pencil, Reply, SendHorizontal, Timer, X } from "lucide-react";
 import { type KeyboardEvent, useCallback, useEffect, useId, useLayoutEffect, useRef, useState } from "react";
-import type { Channel, Community, Delivery, Person } from "../api/types";
+import type { Channel, Community, Conversation, Delivery, Person } from "../api/types";
+import { useConversation } from "../direct/conversations";
 import { useAsk, useCommunity } from "../state/community";
 import { complain } from "../state/overlays";
 import { useStore } from "../state/store";
@@ -22,8 +23,12 @@ function barrier(
   { me, membership, permissions, timedOutUntil, lockedDown }: Community,
   channel: Channel,
   now: number,
+  direct?: Conversation,
 ): string | undefined {
   if (membership !== "member") return "Only members can post.";
+  if (direct?.ended) return `${channel.name} is no longer a member, so this conversation has ended.`;
+  if (direct?.state === "blocked") return `Unblock ${channel.name} to write to them.`;
+  if (direct && direct.state !== "closed") return;
   if (timedOutUntil !== null && timedOutUntil > now)
     return `A moderator timed you out. You can post again from ${moment(timedOutUntil)}.`;
   if (permissions.length === 0 && lockedDown) return "Only staff can post during a lockdown.";
@@ -38,7 +43,7 @@ interface Props {
 }
 
 export function Composer(props: Props) {
-  const reason = barrier(useCommunity(), props.channel, useNow(1000));
+  const reason = barrier(useCommunity(), props.channel, useNow(1000), useConversation(props.channel.id));
   return (
     <div className="composer">
       <Outgoing draft={props.feed.draft} />
@@ -65,7 +70,7 @@ function Editor({ channel, feed, onIntent }: Props) {
   const text = editing?.text ?? unsent;
   const staged = useStaged(feed.draft);
   const isEmpty = text.trim() === "" && (editing !== undefined || staged.length === 0);
-  const place = `#${channel.name}${feed.thread ? ", in this thread" : ""}`;
+  const place = `${useConversation(channel.id) ? "@" : "#"}${channel.name}${feed.thread ? ", in this thread" : ""}`;
   const purpose = intent && intent.kind + intent.post.id;
   const [caret, setCaret] = useState(0);
   const [highlighted, setHighlighted] = useState(0);

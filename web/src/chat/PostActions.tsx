@@ -13,6 +13,7 @@ import {
 } from "lucide-react";
 import { Toolbar } from "react-aria-components";
 import type { Post } from "../api/types";
+import { useConversation } from "../direct/conversations";
 import { showProfile } from "../people/Profile";
 import { may, report, useAsk, useCommunity } from "../state/community";
 import { complain, openDialog } from "../state/overlays";
@@ -34,6 +35,7 @@ export function PostActions({ post, inThread, onIntent }: Props) {
   const community = useCommunity();
   const ask = useAsk();
   const mine = post.author.key === community.me.key;
+  const isDirect = useConversation(post.channel) !== undefined;
   const about = { channel: post.channel, post: post.id };
   const excerpt = <blockquote className="excerpt">{gist(post)}</blockquote>;
   const remove = () => ask("removePost", { author: post.author.key, post: post.id }).then(report("Message removed."));
@@ -59,7 +61,7 @@ export function PostActions({ post, inThread, onIntent }: Props) {
     <Toolbar className="post-actions" aria-label="Message actions">
       <EmojiButton label="React" onPick={(emoji) => ask("react", { ...about, emoji, on: true }).catch(complain)} />
       <IconButton icon={Reply} label="Reply" onPress={() => onIntent({ kind: "reply", post })} />
-      {!inThread && (
+      {!inThread && !isDirect && (
         <IconButton
           icon={MessagesSquare}
           label="Reply in a thread"
@@ -77,7 +79,7 @@ export function PostActions({ post, inThread, onIntent }: Props) {
         >
           Copy link
         </MenuItem>
-        {may(community, "moderate") && (
+        {!isDirect && may(community, "moderate") && (
           <MenuItem icon={post.pinned ? PinOff : Pin} onAction={pin}>
             {post.pinned ? "Unpin" : "Pin"}
           </MenuItem>
@@ -90,7 +92,7 @@ export function PostActions({ post, inThread, onIntent }: Props) {
             Delete
           </MenuItem>
         )}
-        {may(community, "moderate", post.author) && (
+        {!isDirect && may(community, "moderate", post.author) && (
           <MenuItem icon={ShieldX} danger onAction={() => openDialog(removing)}>
             Remove for everyone
           </MenuItem>

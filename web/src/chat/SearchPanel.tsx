@@ -3,7 +3,8 @@ import { use, useEffect, useEffectEvent, useState } from "react";
 import { create } from "zustand";
 import { onPush } from "../api/connection";
 import type { Channel, Gap, Post, Push } from "../api/types";
-import { CommunityId, useAsk, useChannels, useQuery } from "../state/community";
+import { placeName, useConversation } from "../direct/conversations";
+import { CommunityId, useAsk, useQuery, useSeat } from "../state/community";
 import { roomForPanel, setPanel } from "../state/overlays";
 import { go } from "../state/route";
 import { useSettled } from "../state/time";
@@ -28,7 +29,7 @@ export function SearchPanel({ channel }: { channel: Channel }) {
   const only = scope === "here" ? channel.id : null;
   const scopes = [
     ["everywhere", "All channels"],
-    ["here", "This channel"],
+    ["here", useConversation(channel.id) ? "This conversation" : "This channel"],
   ] as const;
   return (
     <aside className="panel wide" aria-label="Search">
@@ -54,7 +55,7 @@ export function SearchPanel({ channel }: { channel: Channel }) {
 
 function Results({ text, channel }: { text: string; channel: string | null }) {
   const community = use(CommunityId);
-  const channels = useChannels();
+  const seat = useSeat((seat) => seat);
   const [limit, setLimit] = useState(PAGE);
   const results = useQuery("search", { text, channel, limit });
   const unsearched = useQuery("unsearched", { channel, fetch: false });
@@ -99,7 +100,7 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
                 }}
               >
                 <span className="help">
-                  #{channels.find(({ id }) => id === post.channel)?.name} · {moment(post.at)}
+                  {placeName(seat, post.channel)} · {moment(post.at)}
                   {post.unchecked && " · may have been edited or deleted since"}
                 </span>
                 <PersonLine person={post.author} />

@@ -1,8 +1,9 @@
-import { ArrowDown, KeyRound } from "lucide-react";
+import { ArrowDown, AtSign, KeyRound } from "lucide-react";
 import { Fragment, useRef, useState } from "react";
 import { useStore as useFeed } from "zustand";
 import { useShallow } from "zustand/shallow";
 import type { Channel, Post } from "../api/types";
+import { useConversation } from "../direct/conversations";
 import { InviteDialog } from "../manage/InviteDialog";
 import { channelIcon } from "../shell/ChannelList";
 import { may, useCommunity, useSeat } from "../state/community";
@@ -124,11 +125,12 @@ function Jump({ feed }: { feed: Feed }) {
 function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; state: Omit<FeedState, "missed"> }) {
   const { posts, hasOlder, locked, partial, gaps, error } = state;
   const hasExpired = gaps.some(({ cause }) => cause === "expired");
-  const start = hasExpired
-    ? `The kept history of #${channel.name} begins here`
-    : `This is where #${channel.name} begins`;
+  const isDirect = useConversation(channel.id) !== undefined;
+  const place = isDirect ? `your conversation with ${channel.name}` : `#${channel.name}`;
+  const readers = isDirect ? "the two of you" : "the people added to it";
+  const start = hasExpired ? `The kept history of ${place} begins here` : `This is where ${place} begins`;
   const community = useCommunity();
-  const Icon = channelIcon(channel);
+  const Icon = isDirect ? AtSign : channelIcon(channel);
   if (error) return <Failed error={error} retry={() => feed.retry()} />;
   return (
     <>
@@ -141,14 +143,12 @@ function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; sta
       ) : (
         <div className="beginning">
           <Icon />
-          <h2>{partial ? `That’s all of #${channel.name} for now` : start}</h2>
+          <h2>{partial ? `That’s all of ${place} for now` : start}</h2>
           <p>
             {partial
               ? "Not everything has arrived, so there may be earlier messages that this device has not seen."
               : channel.topic ||
-                (channel.private
-                  ? "Only the people added to it hold its key."
-                  : "Only members hold the key to what is said here.")}
+                (channel.private ? `Only ${readers} hold its key.` : "Only members hold the key to what is said here.")}
           </p>
           {community.members === 1 && may(community, "invites") && (
             <Button tone="primary" onPress={() => openDialog(<InviteDialog />)}>

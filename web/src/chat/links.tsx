@@ -3,6 +3,7 @@
 import { Link2 } from "lucide-react";
 import { createElement, Fragment, type ReactNode } from "react";
 import type { Post } from "../api/types";
+import { placeName } from "../direct/conversations";
 import { go } from "../state/route";
 import { useStore } from "../state/store";
 
@@ -20,13 +21,12 @@ export function withMessageLinks(text: string, draw: (text: string) => ReactNode
 
 function MessageLink({ link }: { link: string }) {
   const [community = "", channel, at, id = ""] = link.slice(PREFIX.length).split("/");
-  const name = useStore(
-    ({ seats }) => seats[community]?.layout.channels.find((one) => one.id === channel && one.readable)?.name,
-  );
+  const name = useStore(({ seats }) => placeName(seats[community], channel));
   if (name === undefined) return <i className="help">A link to a message that you cannot read</i>;
   return (
     <button type="button" className="mention" onClick={() => go(community, channel, { at: Number(at), id })}>
-      <Link2 /> Message in #<bdi>{name}</bdi>
+      <Link2 /> Message in {name[0]}
+      <bdi>{name.slice(1)}</bdi>
     </button>
   );
 }

@@ -1,5 +1,6 @@
-import { Ban, Clock, DoorOpen, EyeOff, Shield, Tags, Undo2 } from "lucide-react";
+import { Ban, Clock, DoorOpen, EyeOff, MessageCircle, Shield, Tags, Undo2 } from "lucide-react";
 import type { Channel, Member, Person } from "../api/types";
+import { writeTo } from "../direct/conversations";
 import { UndoDialog } from "../manage/UndoDialog";
 import { HeldRolesDialog } from "../roles/Holders";
 import { mayGive, useMemberRoles } from "../roles/hooks";
@@ -89,6 +90,11 @@ function Actions({ member, within }: { member: Member; within?: Channel }) {
   const opens = (dialog: React.ReactNode) => ({ onPress: () => openDialog(dialog) });
   return (
     <div className="row">
+      {present && key !== community.me.key && community.membership === "member" && (
+        <Button icon={MessageCircle} action={() => writeTo(ask, community.id, member)}>
+          Message
+        </Button>
+      )}
       {present && (can("grant") || (can("demote") && member.rank > 0)) && (
         <Button icon={Shield} {...opens(<RoleDialog member={member} />)}>
           Change role

@@ -1,6 +1,7 @@
 import { ArrowLeft, Bell, CheckCheck, ChevronDown, DoorOpen, Plus, Search, UserCog, UserPlus, X } from "lucide-react";
 import { useState } from "react";
 import { Button, Separator } from "react-aria-components";
+import { DirectList } from "../direct/DirectList";
 import { ChannelDialog } from "../manage/ChannelDialog";
 import { InviteDialog } from "../manage/InviteDialog";
 import { type ManagePage, pagesFor } from "../manage/pages";
@@ -63,6 +64,7 @@ export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: st
             </a>
           )}
           <ChannelList current={current} />
+          <DirectList current={current} />
         </>
       )}
       <BackupOffer />

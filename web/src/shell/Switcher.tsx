@@ -1,4 +1,4 @@
-import type { LucideIcon } from "lucide-react";
+import { AtSign, type LucideIcon } from "lucide-react";
 import { use, useMemo, useRef, useState } from "react";
 import { Autocomplete, Dialog, Menu, MenuItem } from "react-aria-components";
 import { pagesFor } from "../manage/pages";
@@ -53,7 +53,15 @@ function destinations(current: string): Destination[] {
       mentions: 0,
       interest: 4,
     }));
-    return [...channels, ...pages];
+    const conversations = seat.conversations.all
+      .filter(({ state }) => state === "open")
+      .map(({ channel, with: { name } }) => {
+        const mentions = seat.unread.get(channel)?.mentions ?? 0;
+        const where = here ? "Direct messages" : seat.community.name;
+        const interest = (mentions ? 10 : 1) + (here ? 4 : 0);
+        return { community: id, place: channel, name, where, icon: AtSign, mentions, interest };
+      });
+    return [...channels, ...conversations, ...pages];
   });
 }
 

@@ -7,7 +7,7 @@ import { IconButton } from "../ui/Button";
 
 interface Props {
   icon?: LucideIcon;
-  title: string;
+  title: ReactNode;
   about?: string;
   children?: ReactNode;
 }

@@ -1,6 +1,7 @@
 import { call } from "../api/connection";
 import type { Post, Push } from "../api/types";
 import { plain } from "../chat/markup";
+import { conversationIn } from "../direct/conversations";
 import { isSite } from "../site/mode";
 import { usePreferences } from "./preferences";
 import { goTo, href, useRoute } from "./route";
@@ -25,19 +26,28 @@ async function closeOutdated(stale: string) {
   }
 }
 
-/** Shows a notification for a mention, unless the member is looking at it. Closes it if the text is taken back. */
+/** Shows a notification for a mention or a direct message, unless the member is looking at it. Closes it if the text is taken back. */
 export function notify(push: Push) {
   if (push.event === "stale") closeOutdated(push.community).catch(console.warn);
-  if (push.event !== "mention" || !usePreferences.getState().notify || notificationPermission() !== "granted") return;
+  if (push.event !== "mention" && push.event !== "direct") return;
+  if (!usePreferences.getState().notify || notificationPermission() !== "granted") return;
   const { community, post } = push;
   if (document.hasFocus() && useRoute.getState().place === post.channel) return;
   if (isMuted(settingsOf(useStore.getState()), post.channel)) return;
   const seat = useStore.getState().seats[community];
   const channel = seat?.layout.channels.find(({ id }) => id === post.channel);
+  const direct = conversationIn(seat, post.channel);
+  const isRequest = direct !== undefined && direct.state !== "open";
+  const title = isRequest
+    ? "A request for a conversation"
+    : direct
+      ? post.author.name
+      : `${post.author.name} in #${channel?.name}`;
   // One tag for each channel, so that a flood of mentions replaces one notification.
-  show(`${post.author.name} in #${channel?.name} · ${seat?.community.name}`, {
+  show(`${title} · ${seat?.community.name}`, {
     data: href(community, post.channel, post),
-    body: plain(post.text).slice(0, 200),
+    // A stranger must not be able to put words on a lock screen.
+    body: isRequest ? undefined : plain(post.text).slice(0, 200),
     tag: post.channel,
     icon: document.querySelector<HTMLLinkElement>("link[rel=icon]")?.href,
   }).then((notification) => shown.set(post.channel, { community, post, notification }), console.warn);

@@ -2,12 +2,13 @@
 
 import { create } from "zustand";
 import type { Link } from "../api/connection";
-import type { Account, Community, Delivery, Layout, Push, Unread } from "../api/types";
+import type { Account, Community, Conversations, Delivery, Layout, Push, Unread } from "../api/types";
 import type { Breakdown } from "../site/messages";
 
 export interface Seat {
   community: Community;
   layout: Layout;
+  conversations: Conversations;
   unread: ReadonlyMap<string, Unread>;
   /** The member's recent messages, oldest first. */
   deliveries: ReadonlyMap<string, Delivery>;
@@ -80,13 +81,21 @@ export function applyPush(push: Push) {
       return useStore.setState({ account: push.account });
     case "community": {
       const { community } = push;
-      const empty = { layout: { channels: [], roles: [], memberRoles: [] }, unread: new Map(), deliveries: new Map() };
+      const conversations = { all: [], takesRequests: true };
+      const empty = {
+        layout: { channels: [], roles: [], memberRoles: [] },
+        conversations,
+        unread: new Map(),
+        deliveries: new Map(),
+      };
       return useStore.setState(({ seats }) => ({
         seats: { ...seats, [community.id]: { ...(seats[community.id] ?? empty), community } },
       }));
     }
     case "layout":
       return change(push.community, () => ({ layout: push.layout }));
+    case "conversations":
+      return change(push.community, () => ({ conversations: push.conversations }));
     case "unread":
       return change(push.community, () => ({ unread: new Map(push.channels.map((each) => [each.channel, each])) }));
     case "delivery":

@@ -29,7 +29,7 @@ pub fn ended() -> Ending {
 
 /// Returns once the client has the call, so that the next one can follow it without waiting for the disk.
 pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
-    let command = async |command| {
+    let command = async |command| -> Result<Ending> {
         Ok(seat.community.begin_command(command).await?.map_ok(|_| Value::Null).err_into().boxed())
     };
     let (channel, body) = match call {
@@ -46,6 +46,17 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
             let file = Uploaded::parse(&record)?;
             return Ok(async move { Ok(json!(seat.community.discard(&file).await?)) }.boxed());
         }
+        ChatCall::Converse { member, stance } => {
+            let stance = stance.map(Into::into);
+            let stored = command(Command::Converse { peer: member.0, stance }).await?;
+            return Ok(async move {
+                stored.await?;
+                seat.push_stored_state().await?;
+                Ok(json!(seat.community.conversation(member.0).await?))
+            }
+            .boxed());
+        }
+        ChatCall::TakeRequests { on } => return command(Command::TakeRequests(on)).await,
         ChatCall::Typing => return command(Command::Typing).await,
         ChatCall::Cancel { post } => return command(Command::Cancel(post.0)).await,
         ChatCall::Dismiss { post } => return command(Command::Dismiss(post.0)).await,

@@ -53,6 +53,10 @@ pub enum Event {
         until: u64,
     },
     Unread(ChannelId),
+    /// [`crate::View::conversations`] may have changed.
+    Conversations,
+    /// Answer with [`crate::Client::handle_kept`].
+    WantsKept,
     Finished {
         task: Task,
         result: Result<Outcome, Refusal>,

@@ -14,6 +14,8 @@ pub struct Status {
     pub caught_up: bool,
     /// The relays in reach may hold missed mentions, or messages of a followed channel, that have yet to be passed on.
     pub has_backlog: bool,
+    /// The relays have told of every direct conversation that this member has, and of every block.
+    pub knows_conversations: bool,
     /// The key is on its way that opens the name of one of the member's private channels.
     pub awaits_names: bool,
     /// Some relay has been reached since the start.

@@ -21,6 +21,9 @@ pub enum Target {
     Mentions(Scope),
     /// Those that mention a role of theirs which anyone may mention.
     Role(Scope, Crowd),
+    Conversation(ChannelId),
+    /// What the member has decided about direct conversations.
+    Choices,
 }
 
 impl Target {
@@ -28,13 +31,19 @@ impl Target {
         match self {
             Self::Channel(channel) => channel.scope(),
             Self::Mentions(scope) | Self::Role(scope, _) => scope,
+            Self::Conversation(_) | Self::Choices => Scope::Community,
         }
+    }
+
+    /// Whether a rotation can give it another address.
+    pub fn moves(self) -> bool {
+        !matches!(self, Self::Conversation(_) | Self::Choices)
     }
 
     pub fn topic(self) -> Topic {
         match self {
-            Self::Channel(_) => Topic::Chat,
-            Self::Mentions(_) | Self::Role(..) => Topic::Mentions,
+            Self::Channel(_) | Self::Conversation(_) => Topic::Chat,
+            Self::Mentions(_) | Self::Role(..) | Self::Choices => Topic::Mentions,
         }
     }
 }
@@ -101,7 +110,8 @@ impl Addresses {
 
     /// A rotation has moved `scope` to other addresses.
     pub fn leave(&mut self, scope: Scope, now: Duration) {
-        for address in self.0.values_mut().filter(|each| each.debt.target.scope() == scope) {
+        let has_moved = |target: Target| target.scope() == scope && target.moves();
+        for address in self.0.values_mut().filter(|each| has_moved(each.debt.target)) {
             address.former.get_or_insert(Former::waiting(now, RelaySet::default()));
         }
     }

@@ -1,9 +1,10 @@
 //! Opening one envelope of chat, for the parts that judge it without showing it.
 
 use folkmoot_protocol::crypto::Secret;
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::direct::Pair;
+use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
 use folkmoot_protocol::message::{Decrypted, EpochRef, KeyRef, Message};
-use folkmoot_protocol::wire::Received;
+use folkmoot_protocol::wire::{Received, Tag};
 
 use crate::core::Core;
 
@@ -20,9 +21,10 @@ pub fn open(core: &Core, event: &Received) -> Option<Opened> {
     let (authority, key) =
         (&core.authority, KeyRef::of(&event.content, &core.address.control).ok()?);
     let decrypt = |secret: &Secret, scope: Scope| {
-        let decrypted = Decrypted::open(&event.content, (key, secret)).ok()?;
-        let message = decrypted.verify(core.address.community, event.pubkey).ok()?;
-        (message.content.channel.scope() == scope).then(|| Opened::Message(Box::new(message)))
+        let sealed = Sealed { content: &event.content, publisher: event.pubkey, key };
+        let conversation = conversation_at(core, event.addresses.first());
+        let message = sealed.open(core, secret, scope, conversation)?;
+        Some(Opened::Message(Box::new(message)))
     };
     if let Some(ChatKey { secret, scope, .. }) = under_unplaced(core, key) {
         return decrypt(&secret, scope);
@@ -38,6 +40,41 @@ pub fn open(core: &Core, event: &Received) -> Option<Opened> {
     match core.keyring.chat_key(community, key.channel.map(|_| own)) {
         Some(secret) => decrypt(&secret, scope),
         None => Some(Opened::Locked { community, own }),
+    }
+}
+
+/// The conversation that an envelope with this first address is in, if it is in one of ours.
+pub fn conversation_at<'a>(core: &'a Core, address: Option<&Tag>) -> Option<&'a Pair> {
+    Some(&core.conversations.at(address?)?.pair)
+}
+
+/// What an envelope of chat has to be opened by.
+#[derive(Debug, Clone, Copy)]
+pub struct Sealed<'a> {
+    pub content: &'a [u8],
+    pub publisher: PublicKey,
+    pub key: KeyRef,
+}
+
+impl Sealed<'_> {
+    /// `secret` is the chat key that it names, which is one of `scope`.
+    pub fn open(
+        self,
+        core: &Core,
+        secret: &Secret,
+        scope: Scope,
+        conversation: Option<&Pair>,
+    ) -> Option<Message> {
+        let direct = conversation.map(|pair| pair.chat_key(secret));
+        let decrypted =
+            Decrypted::open(self.content, (self.key, direct.as_ref().unwrap_or(secret)));
+        let message = decrypted.ok()?.verify(core.address.community, self.publisher).ok()?;
+        let belongs = match conversation {
+            Some(pair) => scope == Scope::Community && pair.admits(&message.content),
+            // Under any other key, those outside a private channel could post in it.
+            None => message.content.channel.scope() == scope,
+        };
+        belongs.then_some(message)
     }
 }
 

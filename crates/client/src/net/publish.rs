@@ -56,10 +56,11 @@ pub enum Copier {
     Comparison,
     /// A comparison of the log that the member asked for. Its copies go first, since sends may wait until a new relay has them.
     RequestedLog,
+    Direct,
 }
 
 impl Copier {
-    const ALL: [Self; 3] = [Self::Refill, Self::Comparison, Self::RequestedLog];
+    const ALL: [Self; 4] = [Self::Refill, Self::Comparison, Self::RequestedLog, Self::Direct];
     pub const COMPARING: [Self; 2] = [Self::Comparison, Self::RequestedLog];
 }
 
@@ -104,7 +105,7 @@ fn owners(priority: Priority) -> Parts {
     use Part::*;
     Parts::of(match priority {
         Priority::Chat => &[Outbox],
-        Priority::Refill => &[Net, Steward, Signer, Replication, Moving],
+        Priority::Refill => &[Net, Direct, Steward, Signer, Replication, Moving],
         _ => &Part::ALL,
     })
 }

@@ -11,6 +11,7 @@ use folkmoot_protocol::message::{EpochRef, Message, epoch_ref};
 use folkmoot_protocol::roles::Call;
 use folkmoot_protocol::wire::NostrId;
 
+use super::direct::DirectFlight;
 use super::intent::{Exposure, Intent, Stage, Stored};
 use super::{Outbox, current_key};
 use crate::chat::restrictions::turn_of;
@@ -32,6 +33,7 @@ pub struct Flight {
     /// The epochs of its key for which our attestations were not yet saved. It is no better saved than they are.
     pub attested: Vec<EventId>,
     pub call: Option<Box<Call>>,
+    pub direct: Option<DirectFlight>,
     pub sealed: Duration,
     pub expires: Duration,
     /// How many relays acknowledged it while its date still said when it arrived, and before its write key can have closed.
@@ -73,7 +75,7 @@ impl Flight {
 
     /// A relay can have had the next rotation since the sync that we sealed on, and readers may not take late writes.
     fn count_prompt_acks(&mut self, core: &Core) {
-        let scope = self.intent.content.channel.scope();
+        let scope = core.scope_of(self.intent.content.channel);
         let is_replaced = || current_key(core, scope) != Some(self.message.key);
         let age = core.io.now - self.sealed;
         let dated = self.intent.date.map_or(self.sealed, |date| date.given);
@@ -86,7 +88,7 @@ impl Flight {
 
     /// Whether the fold has just changed so that no more copies may go out under its key.
     fn is_stale(&self, core: &mut Core, epochs: &Epochs) -> bool {
-        let scope = self.intent.content.channel.scope();
+        let scope = core.scope_of(self.intent.content.channel);
         core.news.in_fold()
             && (current_key(core, scope) != Some(self.message.key)
                 || [Scope::Community, scope]
@@ -132,7 +134,7 @@ impl Outbox {
             self.saved.drain(..).partition(|SavedLately { at, message, .. }| {
                 (core.io.now <= *at + FRESH && has_rival(message.key.community))
                     || is_void(Scope::Community, Some(message.key.community))
-                    || is_void(message.content.channel.scope(), message.key.channel)
+                    || is_void(core.scope_of(message.content.channel), message.key.channel)
             });
         self.saved = sound;
         for SavedLately { message, mentioned, .. } in void.into_iter().rev() {
@@ -149,6 +151,8 @@ impl Outbox {
         let (mut again, saving) = (Vec::new(), relay_list::saving_relays(core));
         for mut flight in std::mem::take(&mut self.flights) {
             let attested = self.attester.acks(core, &flight.attested).unwrap_or(usize::MAX);
+            let noted = flight.direct.as_ref().and_then(|direct| direct.note_acks(core));
+            let attested = attested.min(noted.unwrap_or(usize::MAX));
             if core.net.confirm_acks(&flight.envelope, saving).min(attested) >= core.saved_acks() {
                 self.note_saved(core, &mut flight);
             }
@@ -170,6 +174,9 @@ impl Outbox {
             if !over && !expired {
                 self.flights.push(flight);
                 continue;
+            }
+            if let Some(direct) = flight.direct.take() {
+                direct.end(core, &flight.message);
             }
             let holders = flight.prompt_acks.min(attested);
             flight.intent.is_at_risk = saved && holders <= core.net.most_liars();
@@ -202,7 +209,9 @@ impl Outbox {
         let (acks, relays) = (core.net.acks(&flight.envelope), core.net.count());
         if flight.intent.acks().is_none() {
             let acknowledged = *flight.acknowledged.get_or_insert(core.io.now);
-            if !self.slow_mode.is_confirmed(core, &flight.message, acknowledged) {
+            if flight.direct.is_none()
+                && !self.slow_mode.is_confirmed(core, &flight.message, acknowledged)
+            {
                 return;
             }
             let stage = Stage::Saved { acks: acks as u32, relays: relays as u32 };
@@ -214,10 +223,13 @@ impl Outbox {
                     .map(|window| window + 1)
                     .filter(|&window| window < OUTBOX_IN_FLIGHT);
             }
+            if let Some(direct) = &flight.direct {
+                direct.note_saved(core, &flight.message);
+            }
             let message = flight.message.clone();
-            let inside = core.scopes.contains(&message.content.channel.scope());
+            let inside = core.scopes.contains(&core.scope_of(message.content.channel));
             let hidden = (!inside).then_some(crate::Hidden::AuthorRemoved);
-            let turn = turn_of(&core.authority, &message);
+            let turn = turn_of(&core.authority, &message).filter(|_| flight.direct.is_none());
             let arrival = Arrival {
                 at_ms: message.sent_ms,
                 message,
@@ -250,7 +262,7 @@ impl Outbox {
             message: flight.message.clone(),
             mentioned: flight.intent.mentioned.clone(),
         });
-        let scope = flight.intent.content.channel.scope();
+        let scope = core.scope_of(flight.intent.content.channel);
         self.recall |= current_key(core, scope) != Some(flight.message.key)
             || epochs.hold(core, Scope::Community).is_some();
         if self.recall {

@@ -85,6 +85,7 @@ pub struct Intent {
     pub id: MessageId,
     pub content: Content,
     /// Who is sent it even if they do not follow its channel: those whom it mentions, or whom the post that it changes does.
+    /// For a direct message it is the other member.
     pub mentioned: Vec<MemberKey>,
     /// It is to be listed after the posts of this Unix millisecond.
     pub after_ms: u64,

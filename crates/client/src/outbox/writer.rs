@@ -6,10 +6,11 @@ use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::message::{KeyRef, Sealing, envelope_tweak};
 use folkmoot_protocol::publish::{Destination, Publisher};
 use folkmoot_protocol::roles::Call;
-use folkmoot_protocol::wire::{Envelope, Tag};
+use folkmoot_protocol::wire::{Envelope, KIND, Tag};
 
 use crate::chat::calls;
 use crate::core::Core;
+use crate::log::conversations::Entry;
 use crate::sync::SendPermit;
 
 #[derive(Debug)]
@@ -19,19 +20,27 @@ pub struct Writer {
     envelope_key: SecretKey,
     address_secret: Secret,
     proof: WriteProof,
+    /// The address of the direct conversation that it is for.
+    direct: Option<Tag>,
 }
 
 impl Writer {
     /// For the current epochs of `scope`, which `key` names. `None` while we lack one of their secrets.
-    pub fn new(core: &Core, scope: Scope, key: KeyRef) -> Option<Self> {
+    pub fn new(core: &Core, scope: Scope, key: KeyRef, direct: Option<&Entry>) -> Option<Self> {
         let (community, own) =
             (core.authority.epoch(Scope::Community)?, core.authority.epoch(scope)?);
         let chat_key = core.keyring.chat_key(community, key.channel.map(|_| own))?;
+        let chat_key = direct.map(|entry| entry.pair.chat_key(&chat_key)).unwrap_or(chat_key);
         let envelope_key = core.me.tweaked(&envelope_tweak(&chat_key, core.key())).ok()?;
         let Destination { address_secret, write_key } =
             core.keyring.destination(&core.authority, own)?;
         let proof = write_key.write_proof(envelope_key.public());
-        Some(Self { key, chat_key, envelope_key, address_secret, proof })
+        let direct = direct.map(|entry| entry.address);
+        Some(Self { key, chat_key, envelope_key, address_secret, proof, direct })
+    }
+
+    pub fn is_for(&self, direct: Option<&Entry>) -> bool {
+        self.direct == direct.map(|entry| entry.address)
     }
 
     /// What to put in the log once the message is saved, if it mentions any whom only that reaches.
@@ -54,7 +63,8 @@ impl Writer {
         sealing: &Sealing,
         mentioned: &[MemberKey],
     ) -> Envelope {
-        assert_eq!(permit.scope(), sealing.content.channel.scope(), "a permit for another channel");
+        let scope = core.scope_of(sealing.content.channel);
+        assert_eq!(permit.scope(), scope, "a permit for another channel");
         let (control, key) = (&core.address.control, &self.envelope_key);
         let sealed = sealing.seal(
             &core.me,
@@ -65,6 +75,16 @@ impl Writer {
             &mut core.io.rng,
         );
         let publisher = Publisher { control, key, date: sealing.sent_ms / 1000 };
+        if let Some(address) = self.direct {
+            return Envelope::with_proof(
+                Some(self.proof),
+                key,
+                KIND,
+                publisher.date,
+                &[address],
+                &sealed,
+            );
+        }
         publisher.message_for(
             &sealing.content,
             mentioned,

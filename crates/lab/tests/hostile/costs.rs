@@ -7,6 +7,7 @@ use folkmoot_client::{Command, Frame, Setting, StaffCommand};
 use folkmoot_feeds::{Request, decode};
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank, Unverified};
 use folkmoot_protocol::crypto::{self, SecretKey};
+use folkmoot_protocol::direct::Stance;
 use folkmoot_protocol::ids::{ChannelId, PublicKey, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::pack::pack;
@@ -15,6 +16,7 @@ use folkmoot_protocol::wire::{Payload, Place};
 use folkmoot_session::staff::MemberRoleFields;
 use rand::Rng;
 
+use crate::direct::{decide, dm};
 use crate::hidden_pasts::only_run;
 use crate::moot::*;
 
@@ -155,6 +157,47 @@ fn a_rotation_and_a_demotion_for_an_idle_member() {
     let rotation = order("rotation", StaffCommand::Rotate(Scope::Community));
     let demotion = order("demotion", StaffCommand::Demote(demoted));
     assert!(rotation.requests() <= 32 && demotion.requests() <= 48);
+}
+
+/// The bounds of a wave and a rotation are those of a member without any.
+#[test]
+fn thirty_direct_conversations_for_an_idle_member() {
+    let mut moot = in_a_wave();
+    ADMINS.chain([OWNER]).for_each(|peer| dm(&mut moot, YUL, peer, "hello"));
+    wave(&mut moot, 60);
+    let idle = cost_of("idle with conversations", &mut moot, YUL, |moot| wave(moot, 60));
+    assert!(idle.requests() <= 80 && idle.bytes_in < 420_000 && idle.checks < 640);
+    moot.wait(5);
+    assert_caught_up(&mut moot, YUL);
+    let rotation = cost_of("rotation with conversations", &mut moot, YUL, |moot| {
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        assert_caught_up(moot, YUL);
+    });
+    assert!(rotation.requests() <= 32);
+    moot.wait(900);
+    go_offline(&mut moot);
+    wave(&mut moot, 5);
+    let reconnection = cost_of("reconnection with conversations", &mut moot, YUL, |moot| {
+        come_back(moot);
+        assert_caught_up(moot, YUL);
+    });
+    assert!(reconnection.requests() <= 130 && reconnection.bytes_out < 11_000);
+}
+
+#[test]
+fn direct_messages_for_their_recipient_and_for_a_bystander() {
+    let mut moot = Moot::on(8, true);
+    only_run(&mut moot, &[MEG, XAN, YUL]);
+    moot.command(MEG, Command::Idle(true));
+    dm(&mut moot, XAN, YUL, "hello");
+    decide(&mut moot, YUL, XAN, Stance::Open);
+    moot.wait(60);
+    let talk = |moot: &mut Moot| (0..20).for_each(|_| dm(moot, XAN, YUL, "hello"));
+    let quiet = cost_of("quiet", &mut moot, MEG, |moot| moot.wait(60));
+    let bystander = cost_of("bystander", &mut moot, MEG, talk);
+    assert!(bystander.bytes_in <= quiet.bytes_in && bystander.requests() <= quiet.requests());
+    let recipient = cost_of("recipient", &mut moot, YUL, talk);
+    assert!(recipient.bytes_in < 28_000 && recipient.requests() <= 40);
 }
 
 #[test]

@@ -21,19 +21,55 @@ use super::{Queued, Session};
 /// Editors on Windows begin a file with it.
 const BYTE_ORDER_MARK: char = '\u{feff}';
 
+#[derive(Debug, clap::Args)]
+#[group(skip)]
+pub struct Words {
+    /// In a channel, @name mentions a member, a member role or everyone. A lone - reads standard input
+    #[arg(allow_hyphen_values = true, required_unless_present = "files")]
+    text: Option<String>,
+    /// Send each line as a message of its own
+    #[arg(long, conflicts_with = "files")]
+    lines: bool,
+    #[command(flatten)]
+    attach: Attach,
+}
+
+impl Words {
+    async fn send(self, session: &Session<'_>, channel: ChannelId) -> Result<()> {
+        let Self { text, lines, attach } = self;
+        if !attach.files.is_empty() {
+            let body = post_with(session, text, (None, None), &attach).await?;
+            return send_one(session, channel, body).await;
+        }
+        let text = given(text.unwrap_or_default())?;
+        let texts = match lines {
+            true => text.lines().filter(|line| !line.trim().is_empty()).collect(),
+            false => vec![text.as_str()],
+        };
+        let bodies = try_join_all(texts.into_iter().map(|text| post(session, text, None))).await?;
+        let saved = send(session, channel, bodies).await?;
+        let mut answer = json!(saved.last());
+        if lines {
+            answer["messages"] = json!(saved);
+        }
+        session.options.show(answer, "");
+        Ok(())
+    }
+}
+
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Send a message. Exits with 0 once it is saved, or with 3 and the reason if it stays queued
     Send {
         channel: String,
-        /// @name mentions a member, a member role or everyone. A lone - reads standard input
-        #[arg(allow_hyphen_values = true, required_unless_present = "files")]
-        text: Option<String>,
-        /// Send each line as a message of its own
-        #[arg(long, conflicts_with = "files")]
-        lines: bool,
         #[command(flatten)]
-        attach: Attach,
+        words: Words,
+    },
+    /// Send a direct message, which only you and one member can read. It ends as `send` does
+    Dm {
+        who: String,
+        #[command(flatten)]
+        words: Words,
     },
     /// Reply to a message, named by the start of the id that `read` shows
     Reply {
@@ -67,26 +103,12 @@ pub enum Command {
 impl Command {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         let (channel, body) = match self {
-            Self::Send { channel, text, attach, .. } if !attach.files.is_empty() => {
+            Self::Send { channel, words } => {
                 let channel = session.channel(&channel).await?.id;
-                (channel, post_with(session, text, (None, None), &attach).await?)
+                return words.send(session, channel).await;
             }
-            Self::Send { channel, text, lines, .. } => {
-                let (channel, text) =
-                    (session.channel(&channel).await?.id, given(text.unwrap_or_default())?);
-                let texts = match lines {
-                    true => text.lines().filter(|line| !line.trim().is_empty()).collect(),
-                    false => vec![text.as_str()],
-                };
-                let bodies =
-                    try_join_all(texts.into_iter().map(|text| post(session, text, None))).await?;
-                let saved = send(session, channel, bodies).await?;
-                let mut answer = json!(saved.last());
-                if lines {
-                    answer["messages"] = json!(saved);
-                }
-                session.options.show(answer, "");
-                return Ok(());
+            Self::Dm { who, words } => {
+                return words.send(session, super::direct::to_write(session, &who).await?).await;
             }
             Self::Reply { message, text, attach, thread } => {
                 let to = find(session, &message).await?;
@@ -108,21 +130,24 @@ impl Command {
                 (own.channel, Body::Delete { of: own.id })
             }
         };
-        let sent = send(session, channel, vec![body.clone()]).await;
-        if let (Err(error), Some(post)) = (&sent, body.post())
-            && matches!(error.downcast_ref(), Some(Error::Refused(_)))
-        {
-            discard(session, post.files).await;
-        }
-        session.options.show(sent?.pop(), "");
-        if matches!(body, Body::Delete { .. }) && !session.community.discard_deleted_files().await?
-        {
-            note(
-                "warning: a server did not answer, and may still have a deleted message's files. It is asked again at your next deletion, or while the app runs",
-            );
-        }
-        Ok(())
+        send_one(session, channel, body).await
     }
+}
+
+async fn send_one(session: &Session<'_>, channel: ChannelId, body: Body) -> Result<()> {
+    let sent = send(session, channel, vec![body.clone()]).await;
+    if let (Err(error), Some(post)) = (&sent, body.post())
+        && matches!(error.downcast_ref(), Some(Error::Refused(_)))
+    {
+        discard(session, post.files).await;
+    }
+    session.options.show(sent?.pop(), "");
+    if matches!(body, Body::Delete { .. }) && !session.community.discard_deleted_files().await? {
+        note(
+            "warning: a server did not answer, and may still have a deleted message's files. It is asked again at your next deletion, or while the app runs",
+        );
+    }
+    Ok(())
 }
 
 fn given(text: String) -> Result<String> {

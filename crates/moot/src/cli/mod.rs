@@ -4,6 +4,7 @@ mod audit;
 mod channels;
 mod chat;
 mod communities;
+mod direct;
 mod files;
 mod identity;
 mod invites;
@@ -43,6 +44,8 @@ pub enum Command {
 pub enum Inside {
     #[command(flatten)]
     Chat(chat::Command),
+    /// List your direct conversations and requests, or accept, close or block one
+    Dms(direct::Args),
     /// List the messages and staff actions that are still queued, and why
     Outbox(outbox::Args),
     #[command(flatten)]
@@ -92,6 +95,7 @@ impl Inside {
         }
         match self {
             Self::Chat(command) => command.run(session).await,
+            Self::Dms(args) => args.run(session).await,
             Self::Outbox(args) => args.run(session).await,
             Self::Read(command) => command.run(session).await,
             Self::Threads(command) => command.run(session).await,

@@ -1,10 +1,11 @@
 //! The demo's bots. Each is an ordinary member with a home of its own.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::ids::{ChannelId, MemberKey};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::message::{Body, PostParts};
 use folkmoot_runtime::files::NewFile;
@@ -86,16 +87,22 @@ impl Bot {
         let mut updates = self.community.updates();
         if let Act::Recite(lines, seconds) = self.act {
             for line in lines.iter().cycle() {
-                self.say(Body::text(*line)).await?;
+                self.say(self.channel, Body::text(*line)).await?;
                 sleep(Duration::from_secs(seconds)).await;
             }
         }
         self.welcome().await?;
+        let mut greeted = BTreeSet::from([self.community.me()]);
+        self.greet(&mut greeted).await?;
         while let Some(update) = updates.next().await {
+            if let Update::Control(_) = update {
+                self.greet(&mut greeted).await?;
+            }
             if let Update::Posted { post, live: true } = update
                 && post.author != self.community.me()
             {
-                self.say(Body::React { to: post.id, emoji: "👋".into(), on: true }).await?;
+                self.say(post.channel, Body::React { to: post.id, emoji: "👋".into(), on: true })
+                    .await?;
                 let what = match post.files.first() {
                     Some(file) => {
                         format!("`{}`, of {} bytes", file.name.replace('`', "'"), file.blob.size)
@@ -104,6 +111,7 @@ impl Bot {
                 };
                 let text = format!("Heard you, {}: that was {what}.", post.name);
                 self.say(
+                    post.channel,
                     PostParts {
                         text: &text,
                         reply_to: Some(post.id),
@@ -129,12 +137,23 @@ impl Bot {
         let welcome = PostParts { text, reply_to: None, mentions: &[], thread: None, files };
         let thread = Some(self.community.send(self.channel, welcome.into()).await?);
         let text = "A thread keeps a side conversation out of the channel. Staff can pin any message from its menu.";
-        self.say(PostParts { text, thread, files: &[], ..welcome }.into()).await
+        self.say(self.channel, PostParts { text, thread, files: &[], ..welcome }.into()).await
+    }
+
+    /// Sends a direct message to each member who has not had one.
+    async fn greet(&self, greeted: &mut BTreeSet<MemberKey>) -> Result<()> {
+        let text = "This is a direct message. Staff cannot read it, and the log shows nothing of it. Answer me, or block me.";
+        for member in self.community.view().await?.members() {
+            if greeted.insert(member.key) {
+                self.say(self.community.conversation(member.key).await?, Body::text(text)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Bans, timeouts and lockdowns are there to be tried, so a refusal is no error.
-    async fn say(&self, body: Body) -> Result<()> {
-        match self.community.send(self.channel, body).await {
+    async fn say(&self, channel: ChannelId, body: Body) -> Result<()> {
+        match self.community.send(channel, body).await {
             Ok(_) | Err(Error::Refused(_)) => Ok(()),
             Err(error) => Err(error.into()),
         }

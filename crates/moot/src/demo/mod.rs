@@ -116,6 +116,7 @@ async fn play(
              {moot} --home {guest} join {invite}\n  \
              {moot} --home {guest} send general hello\n  \
              {moot} --home {guest} role pick Sailors\n  \
+             {moot} --home {guest} read --dm 'Echo (demo bot)'\n  \
              {moot} --home {guest} read general --follow\n\n\
              To act as its owner, and lock the spammer out:\n\n  \
              {moot} --home {owner} ban --purge '{}'\n  \

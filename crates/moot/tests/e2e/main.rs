@@ -2,6 +2,7 @@
 
 mod bad_day;
 mod commands;
+mod direct;
 mod files;
 mod following;
 mod gaps;

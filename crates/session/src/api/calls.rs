@@ -6,7 +6,9 @@ use folkmoot_protocol::ids::{
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
-use super::{Anchor, ChannelChange, Cursor, Id, MemberRoleChange, RoleChange, SettingsChange};
+use super::{
+    Anchor, ChannelChange, Cursor, Id, MemberRoleChange, RoleChange, SettingsChange, Stance,
+};
 
 /// Calls that name no community.
 #[expect(missing_debug_implementations, reason = "it holds keys and passphrases")]
@@ -123,6 +125,15 @@ pub enum ChatCall {
         thread: Option<Id<MessageId>>,
         /// The `record` of each uploaded file.
         files: Option<Vec<String>>,
+    },
+    /// Gives the channel of the direct conversation with a member. With `stance` it also opens, closes or blocks that.
+    Converse {
+        member: Id<MemberKey>,
+        stance: Option<Stance>,
+    },
+    /// Says whether others may begin direct conversations with this member.
+    TakeRequests {
+        on: bool,
     },
     /// Has the servers delete an uploaded file that will not be sent.
     Discard {

@@ -204,6 +204,7 @@ pub enum Progress {
 #[serde(rename_all = "camelCase")]
 pub struct Unread {
     pub channel: Id<ChannelId>,
+    /// In an open direct conversation, every unread post counts.
     pub mentions: usize,
     /// The oldest of those.
     pub first_mention: Option<Cursor>,

@@ -4,6 +4,7 @@
 mod calls;
 mod chat;
 mod community;
+mod direct;
 mod files;
 mod gaps;
 mod pushes;
@@ -12,6 +13,7 @@ mod staff;
 pub use calls::*;
 pub use chat::*;
 pub use community::*;
+pub use direct::*;
 pub use files::*;
 pub use gaps::*;
 pub use pushes::*;
@@ -67,6 +69,7 @@ mod tests {
             Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery, Change,
             Gap, GapCause, Replies, Thread, Pins, Attached, Pixels, Upload, Uploaded, Download, FilePart, FileServers,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
+            Conversations, Conversation, ConversationState, Stance,
             AuditEntry, Grant, UndoPlan, Lockout, KeyReach, QueuedWork, VoidAction
         );
         let text = format!("// Generated from crates/session/src/api. Do not edit.\n\n{types}");

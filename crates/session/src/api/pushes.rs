@@ -4,7 +4,7 @@ use folkmoot_protocol::ids::{ChannelId, CommunityId};
 use serde::Serialize;
 use ts_rs::TS;
 
-use super::{Community, Delivery, Id, Layout, Post, Unread};
+use super::{Community, Conversations, Delivery, Id, Layout, Post, Unread};
 
 #[derive(Debug, Clone, Serialize, TS)]
 #[serde(tag = "event", rename_all = "camelCase")]
@@ -19,7 +19,11 @@ pub enum Push {
         community: Id<CommunityId>,
         layout: Layout,
     },
-    /// Every channel that has something unread.
+    Conversations {
+        community: Id<CommunityId>,
+        conversations: Conversations,
+    },
+    /// Every channel and conversation that has something unread.
     Unread {
         community: Id<CommunityId>,
         channels: Vec<Unread>,
@@ -33,6 +37,11 @@ pub enum Push {
     },
     /// A post in any channel that names this member.
     Mention {
+        community: Id<CommunityId>,
+        post: Box<Post>,
+    },
+    /// Another member's post in any direct conversation or request.
+    Direct {
         community: Id<CommunityId>,
         post: Box<Post>,
     },

@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 
 use folkmoot_client::{Applicant, Member, QueuedWork, Status};
 use folkmoot_protocol::control::Action;
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{ChannelId, RoleId, Scope};
 
 use super::{Describer, Listed};
 use crate::api::{self, Id, to_ms};
@@ -15,7 +15,7 @@ use crate::staff::Selection;
 pub fn people(
     now: &Describer,
     all: &[Listed],
-    within: &[Scope],
+    (channel, role): (Option<ChannelId>, Option<RoleId>),
     query: Option<String>,
     offset: usize,
     limit: usize,
@@ -26,9 +26,8 @@ pub fn people(
     let matches = |listed: &&Listed| {
         let key = listed.member.key;
         (listed.folded.contains(&query) || by_key && key.to_string().starts_with(&query))
-            && within.iter().all(|&scope| {
-                scope == Scope::Community || now.view.authority().is_member(scope, key)
-            })
+            && channel.is_none_or(|channel| !channel.is_private() || now.view.is_in(channel, key))
+            && role.is_none_or(|role| now.view.authority().is_member(role.scope(), key))
     };
     let found: Vec<_> = all.iter().filter(matches).collect();
     let groups = found.chunk_by(|a, b| a.role == b.role);

@@ -1,0 +1,145 @@
+//! The list by which a member's devices tell each other of conversations and blocks.
+//!
+//! Its address is in the filter of the mentions, so a member who has no conversations makes no request for it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use folkmoot_feeds::Priority;
+use folkmoot_protocol::direct::{Choice, Stance};
+use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::wire::{Envelope, KIND, NostrId, Received};
+
+use super::table::{Table, chosen};
+use crate::chat::following::enough_in_reach;
+use crate::core::Core;
+use crate::limits::{CONTROL_LIFETIME, STRAGGLER_WAIT};
+use crate::net::{Purpose, Search, SearchId, Topic};
+use crate::record::Key;
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+enum Reading {
+    #[default]
+    Listening,
+    /// A quorum has sent its backlog, and the other relays have until this time.
+    Straggling(Duration),
+    /// The stream may have passed some over.
+    Searching(SearchId),
+    Done,
+}
+
+#[derive(Debug, Default)]
+pub struct Choices {
+    reading: Reading,
+    /// Those that no majority of the relays is known to have, each with its envelope and when that expires.
+    untold: BTreeMap<MemberKey, Option<(NostrId, Duration)>>,
+    /// The last one for each peer that this run has set out to tell.
+    taken_up: BTreeMap<MemberKey, Choice>,
+}
+
+impl Choices {
+    pub fn are_read(&self) -> bool {
+        self.reading == Reading::Done
+    }
+
+    pub fn are_told(&self) -> bool {
+        self.untold.is_empty()
+    }
+
+    pub fn make(&mut self, core: &mut Core, table: &mut Table, peer: MemberKey, stance: Stance) {
+        let after_ms = chosen(core, peer).map_or(0, |before| before.at_ms.saturating_add(1));
+        let choice = Choice { peer, stance, at_ms: core.io.unix_ms().max(after_ms) };
+        core.io.put(Key::UntoldChoice(peer), &choice);
+        self.hear_of_untold(core, table, choice);
+    }
+
+    /// Returns whether it is news.
+    pub fn hear_of_untold(&mut self, core: &mut Core, table: &mut Table, choice: Choice) -> bool {
+        if self.taken_up.get(&choice.peer).is_some_and(|known| !choice.overrules(known)) {
+            return false;
+        }
+        table.adopt(core, choice);
+        self.taken_up.insert(choice.peer, choice);
+        if let Some(Some((overruled, _))) = self.untold.insert(choice.peer, None) {
+            core.net.withdraw(&overruled);
+        }
+        true
+    }
+
+    /// Returns whether it was one.
+    pub fn receive(&mut self, core: &mut Core, table: &mut Table, event: &Received) -> bool {
+        let is_here = event.addresses.len() == 1 && event.addresses[0] == Choice::address(&core.me);
+        let Some(Ok(choice)) = is_here.then(|| Choice::open(&event.content, &core.me)) else {
+            return false;
+        };
+        table.adopt(core, choice);
+        true
+    }
+
+    pub fn drive(&mut self, core: &mut Core) {
+        if core.is_settled() && core.is_member() {
+            self.read(core);
+            self.tell(core);
+        }
+    }
+
+    fn read(&mut self, core: &mut Core) {
+        let search = |core: &Core| Search::new(Purpose::Direct, vec![Choice::address(&core.me)]);
+        if let Reading::Searching(search) = self.reading {
+            let Some(_) = core.net.finished(search) else { return };
+            self.reading = Reading::Done;
+        }
+        if self.reading != Reading::Done {
+            let hearing = core.net.hearing(Topic::Mentions).len();
+            if self.reading == Reading::Listening && hearing >= core.net.quorum() {
+                self.reading = Reading::Straggling(core.io.now + STRAGGLER_WAIT);
+            }
+            let is_over = matches!(self.reading, Reading::Straggling(until)
+                if hearing >= enough_in_reach(core) || core.io.due(until));
+            if !is_over {
+                return core.io.look_again();
+            }
+            // A filter that names write keys leaves out all but the newest.
+            let is_partial =
+                core.net.take_mentions_incomplete() || core.net.names_write_keys(Topic::Mentions);
+            let search = is_partial.then(|| core.net.search(search(core), &core.io));
+            self.reading = search.map_or(Reading::Done, Reading::Searching);
+        } else if core.net.take_mentions_incomplete() {
+            core.net.search_unattended(search(core), &core.io);
+        }
+    }
+
+    fn tell(&mut self, core: &mut Core) {
+        self.untold.retain(|&peer, telling| {
+            match *telling {
+                Some((envelope, expires)) if core.net.acks(&envelope) >= core.net.majority() => {
+                    core.net.release(envelope, expires);
+                    core.io.delete(Key::UntoldChoice(peer));
+                    return false;
+                }
+                Some((_, expires)) if !core.io.due(expires) => return true,
+                Some((envelope, _)) => core.net.withdraw(&envelope),
+                None => {}
+            }
+            let expires = core.io.now + CONTROL_LIFETIME;
+            let envelope = chosen(core, peer).and_then(|choice| seal(core, choice));
+            *telling = envelope.map(|it| (core.net.publish(Priority::Admission, it), expires));
+            core.io.wake_at(expires);
+            true
+        });
+    }
+}
+
+/// `None` while we have no write key.
+pub fn seal(core: &mut Core, choice: Choice) -> Option<Envelope> {
+    let (write_key, address) = (core.newest_write_key()?, Choice::address(&core.me));
+    let sealed = choice.seal(&core.me, &mut core.io.rng);
+    Some(core.anonymously(|by, _| {
+        Envelope::under(Some(&write_key), by.key, KIND, by.date, &[address], &sealed)
+    }))
+}
+
+/// All that the member has decided.
+pub fn all(core: &Core) -> impl Iterator<Item = Choice> {
+    core.conversations.iter().filter_map(|entry| entry.choice).chain(core.conversations.requests)
+}

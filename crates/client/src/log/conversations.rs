@@ -1,0 +1,257 @@
+//! The member's direct conversations, and what the fold means for them. The log itself never mentions one.
+//!
+//! To every other part a conversation is a channel that goes by the community's roster and epochs, with a key and an address of its own.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::codec_struct;
+use folkmoot_protocol::direct::{Choice, Pair, Stance};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, Scope};
+use folkmoot_protocol::message::Body;
+use folkmoot_protocol::wire::Tag;
+
+use super::rules::{self, Act};
+use crate::core::Core;
+use crate::limits::{CONVERSATIONS_HEARD, CONVERSATIONS_IN_USE, NOTE_AGAIN_MS};
+use crate::{Refusal, View};
+
+/// How a conversation stands with this member.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ConversationState {
+    /// The other has written, and this member has neither answered nor decided.
+    Request,
+    Open,
+    /// It is out of sight until one of the two writes.
+    Closed,
+    Blocked,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Conversation {
+    /// Use it wherever a channel's id goes.
+    pub channel: ChannelId,
+    pub peer: MemberKey,
+    pub state: ConversationState,
+    /// The other is no longer a member, so nothing can be sent.
+    pub has_ended: bool,
+    /// The Unix millisecond of its last post or decision.
+    pub used_ms: u64,
+}
+
+/// What this device has seen of a conversation. Dates are Unix milliseconds, or 0 for never.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Activity {
+    /// The other's latest post or note.
+    pub heard_ms: u64,
+    /// The member's own latest post.
+    pub written_ms: u64,
+    /// Our latest note that a majority of the relays has taken.
+    pub noted_ms: u64,
+    /// Its first note came while its sender was timed out or locked down. It is neither shown nor read until that is over.
+    pub is_deferred: bool,
+    /// The Unix second from which it may have envelopes that we have not kept.
+    pub unkept_from: Option<u64>,
+}
+
+codec_struct!(Activity { heard_ms, written_ms, noted_ms, is_deferred, unkept_from });
+
+#[derive(Debug, Clone)]
+pub struct Entry {
+    pub pair: Pair,
+    /// These two follow from the pair.
+    pub channel: ChannelId,
+    pub address: Tag,
+    pub activity: Activity,
+    pub choice: Option<Choice>,
+}
+
+impl Entry {
+    pub fn state(&self) -> ConversationState {
+        let Activity { heard_ms, is_deferred, .. } = self.activity;
+        match self.choice.map_or((Stance::Closed, 0), |choice| (choice.stance, choice.at_ms)) {
+            (Stance::Open, _) => ConversationState::Open,
+            (Stance::Blocked, _) => ConversationState::Blocked,
+            (_, closed_ms) if heard_ms > closed_ms && !is_deferred => ConversationState::Request,
+            _ => ConversationState::Closed,
+        }
+    }
+
+    pub fn used_ms(&self) -> u64 {
+        let decided_ms = self.choice.map_or(0, |choice| choice.at_ms);
+        self.activity.heard_ms.max(self.activity.written_ms).max(decided_ms)
+    }
+
+    /// Whether either of the two has written.
+    pub fn has_begun(&self) -> bool {
+        self.activity.written_ms > 0 || (self.activity.heard_ms > 0 && !self.activity.is_deferred)
+    }
+
+    pub fn has_ended(&self, authority: &Authority) -> bool {
+        !authority.is_member(Scope::Community, self.pair.peer())
+    }
+
+    /// The Unix millisecond since which `author` is blocked here.
+    pub fn blocked_since(&self, author: MemberKey) -> Option<u64> {
+        let block = self.choice.filter(|choice| choice.stance == Stance::Blocked)?;
+        (block.peer == author).then_some(block.at_ms)
+    }
+
+    /// Why `me` may not send this at the Unix second `now`.
+    pub fn refusal(
+        &self,
+        authority: &Authority,
+        me: MemberKey,
+        body: &Body,
+        now: u64,
+    ) -> Option<Refusal> {
+        let is_blocked = self.state() == ConversationState::Blocked;
+        if self.has_ended(authority) {
+            Some(Refusal::PeerGone)
+        } else if is_blocked && !matches!(body, Body::Delete { .. }) {
+            Some(Refusal::PeerBlocked)
+        } else {
+            bar_to_beginning(authority, me, now).filter(|_| !self.has_begun())
+        }
+    }
+
+    /// Whether the other may not be listening at the Unix millisecond `now_ms`.
+    pub fn needs_note(&self, now_ms: u64) -> bool {
+        let Activity { heard_ms, noted_ms, .. } = self.activity;
+        [heard_ms, noted_ms].iter().all(|ms| ms.abs_diff(now_ms) >= NOTE_AGAIN_MS)
+    }
+}
+
+/// The timeout or lockdown that keeps a member from beginning conversations at the Unix second `now`.
+pub fn bar_to_beginning(authority: &Authority, member: MemberKey, now: u64) -> Option<Refusal> {
+    // Those two are all that bind a reaction, in any channel.
+    let mut restrictions = rules::restrictions_on(authority, member, ChannelId([0; _]), Act::React);
+    restrictions.find(|each| each.period.contains(&now)).map(|each| each.refusal)
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Conversations {
+    entries: BTreeMap<ChannelId, Entry>,
+    by_address: BTreeMap<Tag, ChannelId>,
+    by_peer: BTreeMap<MemberKey, ChannelId>,
+    /// What the member has decided about requests from anyone.
+    pub requests: Option<Choice>,
+    /// Those whose messages are received though they are not followed.
+    pub heard: BTreeSet<ChannelId>,
+}
+
+impl Conversations {
+    pub fn get(&self, channel: ChannelId) -> Option<&Entry> {
+        channel.is_private().then(|| self.entries.get(&channel))?
+    }
+
+    pub fn get_mut(&mut self, channel: ChannelId) -> Option<&mut Entry> {
+        self.entries.get_mut(&channel)
+    }
+
+    pub fn contains(&self, channel: ChannelId) -> bool {
+        self.get(channel).is_some()
+    }
+
+    pub fn at(&self, address: &Tag) -> Option<&Entry> {
+        self.get(*self.by_address.get(address)?)
+    }
+
+    pub fn with(&self, peer: MemberKey) -> Option<&Entry> {
+        self.get(*self.by_peer.get(&peer)?)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values()
+    }
+
+    /// Whose roster and epochs a channel or a conversation goes by. A conversation wins over a channel with its id.
+    pub fn scope_of(&self, channel: ChannelId) -> Scope {
+        if self.contains(channel) { Scope::Community } else { channel.scope() }
+    }
+
+    pub fn takes_requests(&self) -> bool {
+        self.requests.is_none_or(|choice| choice.stance != Stance::Blocked)
+    }
+
+    pub fn insert(&mut self, pair: Pair, activity: Activity) -> ChannelId {
+        let (channel, address) = (pair.channel(), pair.address());
+        self.by_address.insert(address, channel);
+        self.by_peer.insert(pair.peer(), channel);
+        self.entries.insert(channel, Entry { pair, channel, address, activity, choice: None });
+        channel
+    }
+
+    pub fn remove(&mut self, channel: ChannelId) -> Option<MemberKey> {
+        let Entry { pair, address, .. } = self.entries.remove(&channel)?;
+        self.by_address.remove(&address);
+        self.by_peer.remove(&pair.peer());
+        Some(pair.peer())
+    }
+
+    /// Those to listen to. A closed one is among them, so that the other's next post brings it back.
+    pub fn worth_hearing(&self, authority: &Authority, now_ms: u64) -> BTreeSet<ChannelId> {
+        let mut wanted = Vec::from_iter(self.iter().filter(|entry| match entry.state() {
+            // What the other said just before leaving may be yet to come.
+            ConversationState::Open => true,
+            ConversationState::Blocked => false,
+            _ if entry.has_ended(authority) => false,
+            ConversationState::Request => true,
+            ConversationState::Closed => entry.choice.is_some() && self.takes_requests(),
+        }));
+        wanted.sort_by_key(|entry| Reverse(entry.used_ms()));
+        // The other sends no note while a conversation is in use, so nothing else would wake it.
+        let since_ms = now_ms.saturating_sub(2 * NOTE_AGAIN_MS);
+        let in_use = wanted.iter().filter(|entry| entry.used_ms() > since_ms);
+        let count = in_use.count().clamp(CONVERSATIONS_HEARD, CONVERSATIONS_IN_USE);
+        wanted.iter().take(count).map(|entry| entry.channel).collect()
+    }
+}
+
+/// For `direct/` alone.
+pub fn edit(core: &mut Core) -> &mut Conversations {
+    Arc::make_mut(core.conversations.edit(super::OWNER))
+}
+
+impl View {
+    fn describe_conversation(&self, entry: &Entry) -> Conversation {
+        let has_ended = entry.has_ended(self.authority());
+        let state = match entry.state() {
+            // So that a ban clears up after a spammer.
+            ConversationState::Request if has_ended => ConversationState::Closed,
+            state => state,
+        };
+        let (channel, peer, used_ms) = (entry.channel, entry.pair.peer(), entry.used_ms());
+        Conversation { channel, peer, state, has_ended, used_ms }
+    }
+
+    /// The member's direct conversations, the last used first.
+    pub fn conversations(&self) -> Vec<Conversation> {
+        let all = self.conversations.iter().map(|entry| self.describe_conversation(entry));
+        let mut all = Vec::from_iter(all);
+        all.sort_by_key(|conversation| Reverse(conversation.used_ms));
+        all
+    }
+
+    /// `None` for a channel.
+    pub fn conversation(&self, channel: ChannelId) -> Option<Conversation> {
+        self.conversations.get(channel).map(|entry| self.describe_conversation(entry))
+    }
+
+    pub fn conversation_with(&self, peer: MemberKey) -> Option<Conversation> {
+        self.conversations.with(peer).map(|entry| self.describe_conversation(entry))
+    }
+
+    pub fn takes_requests(&self) -> bool {
+        self.conversations.takes_requests()
+    }
+
+    /// Whether an account is among those who read and write in a channel or a conversation now.
+    pub fn is_in(&self, channel: ChannelId, key: MemberKey) -> bool {
+        let is_party = |entry: &Entry| [self.me(), entry.pair.peer()].contains(&key);
+        self.authority().is_member(self.conversations.scope_of(channel), key)
+            && self.conversations.get(channel).is_none_or(is_party)
+    }
+}

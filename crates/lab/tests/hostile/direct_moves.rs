@@ -1,0 +1,109 @@
+//! Nobody else can copy a direct conversation, so its members put it back after a change of relays or a wipe.
+
+use folkmoot_client::ConversationState;
+use folkmoot_protocol::direct::{Pair, Stance};
+
+use crate::direct::{decide, dm, got, history, state};
+use crate::moot::*;
+use crate::moves::{Move, OLD, stop};
+
+fn copies_on(moot: &Moot, relay: usize) -> usize {
+    let pair = Pair::new(&moot.secret_key(XAN), moot.key(YUL), moot.address.community).unwrap();
+    let address = pair.address().to_string();
+    moot.relays[relay].as_ref().unwrap().events().filter(|json| json.contains(&address)).count()
+}
+
+fn talked(relays: usize, feeds: bool) -> Moot {
+    let mut moot = Moot::on(relays, feeds);
+    dm(&mut moot, XAN, YUL, "1");
+    dm(&mut moot, YUL, XAN, "2");
+    dm(&mut moot, XAN, YUL, "3");
+    decide(&mut moot, YUL, MEG, Stance::Blocked);
+    moot.wait(40);
+    moot
+}
+
+#[test]
+fn one_end_brings_both_halves_and_its_blocks_over_though_both_slept_through_the_move() {
+    for feeds in [true, false] {
+        let mut moot = talked(OLD.end, feeds);
+        stop(&mut moot, [XAN, YUL]);
+        Move::new(&mut moot).in_full();
+        moot.restart_with_records(YUL);
+        moot.members[YUL].client.audit_sleeping_parts();
+        moot.wait(20);
+        stop(&mut moot, [YUL]);
+        let laptop = moot.second_device(YUL);
+        moot.wait(15);
+        assert_eq!(state(&moot, laptop, MEG), Some(ConversationState::Blocked));
+        assert_eq!(state(&moot, laptop, XAN), Some(ConversationState::Open));
+        assert_eq!(history(&mut moot, laptop, XAN), ["1", "2", "3"]);
+    }
+}
+
+#[test]
+fn a_request_from_before_a_move_reaches_someone_who_has_long_since_read_the_new_relays() {
+    let mut moot = Moot::on(OLD.end, true);
+    stop(&mut moot, [YUL]);
+    dm(&mut moot, XAN, YUL, "hello");
+    stop(&mut moot, [XAN]);
+    Move::new(&mut moot).in_full();
+    moot.wait(600);
+    for _ in 0..2 {
+        moot.restart_with_records(YUL);
+        moot.wait(20);
+    }
+    assert!(got(&moot, YUL).is_empty());
+    moot.restart_with_records(XAN);
+    moot.wait(20);
+    assert_eq!(got(&moot, YUL), ["hello"]);
+}
+
+#[test]
+fn nothing_is_lost_of_a_conversation_that_goes_on_all_through_a_move() {
+    let (mut moot, mut sent) = (talked(OLD.end, true), 3);
+    let channel = crate::direct::conversation(&mut moot, XAN, YUL);
+    let (mut moving, mut ticks) = (Move::new(&mut moot), 0);
+    moving.meanwhile = Box::new(|moot| {
+        ticks += 1;
+        if ticks % 5 == 0 {
+            sent += 1;
+            let body = folkmoot_protocol::message::Body::text(sent.to_string());
+            moot.command([XAN, YUL][sent % 2], folkmoot_client::Command::Send { channel, body });
+        }
+    });
+    moving.in_full();
+    moot.wait(60);
+    assert!(sent > 5);
+    assert_eq!([got(&moot, XAN).len(), got(&moot, YUL).len()], [sent; 2]);
+    let laptop = moot.second_device(YUL);
+    moot.wait(10);
+    assert_eq!(history(&mut moot, laptop, XAN).len(), sent);
+}
+
+#[test]
+fn a_relay_that_was_wiped_and_refilled_meanwhile_is_given_the_conversation_again() {
+    for feeds in [true, false] {
+        let mut moot = talked(3, feeds);
+        stop(&mut moot, [XAN, YUL]);
+        moot.relays[1].as_mut().unwrap().wipe();
+        moot.wait(200);
+        assert_eq!(copies_on(&moot, 1), 0);
+        moot.restart_with_records(YUL);
+        moot.wait(20);
+        assert_eq!(copies_on(&moot, 1), 3);
+    }
+}
+
+#[test]
+fn a_relay_that_keeps_nothing_and_restarts_without_end_is_seldom_given_it() {
+    let mut moot = talked(8, true);
+    stop(&mut moot, [OWNER, ANN, MEG, XAN]);
+    let mut given = 0;
+    for _ in 0..60 {
+        moot.relays[0].as_mut().unwrap().wipe();
+        moot.wait(20);
+        given += usize::from(copies_on(&moot, 0) > 0);
+    }
+    assert!((1..=10).contains(&given), "{given}");
+}

@@ -1,0 +1,114 @@
+//! Direct conversations: finding the one with a member, listing them, and deciding on them.
+
+use anyhow::Result;
+use folkmoot_client::{Command as Order, ConversationState, Status};
+use folkmoot_protocol::direct::Stance;
+use folkmoot_protocol::ids::{ChannelId, MemberKey};
+use folkmoot_session::api;
+use serde_json::json;
+
+use super::Session;
+
+use super::output::{note, remarks};
+use super::settings::Switch;
+
+#[derive(Debug, clap::Args)]
+#[group(skip)]
+pub struct Args {
+    #[command(subcommand)]
+    change: Option<Change>,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Change {
+    /// Accept a request. Answering it does that too
+    Accept { who: String },
+    /// Take a conversation or a request off the list, until one of you writes again
+    Close { who: String },
+    /// Receive nothing more from a member. They are not told
+    Block { who: String },
+    /// End a block. What they wrote meanwhile can then be read
+    Unblock { who: String },
+    /// Say whether others may begin conversations with you
+    Requests { switch: Switch },
+}
+
+impl Args {
+    pub async fn run(self, session: &Session<'_>) -> Result<()> {
+        let (who, stance, done) = match self.change {
+            None => return list(session).await,
+            Some(Change::Requests { switch }) => {
+                let on = switch == Switch::On;
+                session.community.command(Order::TakeRequests(on)).await?;
+                let done =
+                    if on { "Any member may write to you." } else { "You get no new requests." };
+                session.options.show(json!({ "takes_requests": on }), done);
+                return Ok(());
+            }
+            Some(Change::Accept { who }) => (who, Stance::Open, "Accepted"),
+            Some(Change::Close { who }) => (who, Stance::Closed, "Closed the conversation with"),
+            Some(Change::Block { who }) => (who, Stance::Blocked, "Blocked"),
+            Some(Change::Unblock { who }) => (who, Stance::Open, "Unblocked"),
+        };
+        let peer = account(session, &who).await?;
+        session.community.decide(peer, stance).await?;
+        let label = session.community.describe(peer).await?;
+        session.options.show(json!({ "key": peer }), format_args!("{done} {label}."));
+        Ok(())
+    }
+}
+
+/// A member, or a former one with whom there is a conversation. It first waits for what the member's other devices have decided.
+pub async fn account(session: &Session<'_>, who: &str) -> Result<MemberKey> {
+    let community = &session.community;
+    session
+        .wait(session.patience(), community.until_conversations_are_known())
+        .await?
+        .transpose()?;
+    let view = community.latest_view().await?;
+    let mut accounts = view.members();
+    accounts.extend(view.accounts(view.conversations().iter().map(|each| each.peer)));
+    Ok(community.resolve_stored("member", &accounts, &[who.into()]).await?[0])
+}
+
+/// The conversation to write to. A new one gets the same care over namesakes as a ban does.
+pub async fn to_write(session: &Session<'_>, who: &str) -> Result<ChannelId> {
+    let mut peer = account(session, who).await?;
+    let known = session.community.latest_view().await?.conversation_with(peer);
+    if known.is_none_or(|known| known.used_ms == 0) {
+        peer = session.members(&[who.into()]).await?[0];
+    }
+    Ok(session.community.conversation(peer).await?)
+}
+
+async fn list(session: &Session<'_>) -> Result<()> {
+    let (community, patience) = (&session.community, session.patience());
+    let are_known = session.wait(patience, community.until_conversations_are_known()).await?;
+    let has_all = |status: &Status| !status.has_backlog;
+    if are_known.transpose()? != Some(true) || session.until(patience, has_all).await?.is_none() {
+        session.doubt("the relays may have conversations and messages that this home lacks");
+    }
+    community.flush_messages().await?;
+    let (view, marks) = (community.view().await?, community.marks().await?);
+    let (mut listed, mut lines) = (Vec::new(), Vec::new());
+    for each in view.conversations().iter().filter(|each| each.state != ConversationState::Closed) {
+        let unread =
+            marks.iter().find(|mark| mark.channel == each.channel).map_or(0, |it| it.unread);
+        let label = community.describe(each.peer).await?;
+        let remarks = remarks([
+            (each.state == ConversationState::Request, "request".into()),
+            (each.state == ConversationState::Blocked, "blocked".into()),
+            (each.has_ended, "no longer a member".into()),
+            (unread > 0, format!("{unread} unread")),
+        ]);
+        lines.push(if remarks.is_empty() { label.clone() } else { format!("{label} ({remarks})") });
+        listed.push(json!({
+            "channel": each.channel, "key": each.peer, "label": label, "ended": each.has_ended,
+            "state": api::ConversationState::from(each.state), "unread": unread, "used_ms": each.used_ms,
+        }));
+    }
+    if !view.takes_requests() {
+        note("You get no new requests. `moot dms requests on` changes that.");
+    }
+    session.answer(listed, lines.join("\n"))
+}

@@ -1,0 +1,71 @@
+//! Direct messages, between homes that are online only for the length of a command.
+
+use crate::harness::{Kind, World, until};
+
+#[test]
+fn a_conversation_has_requests_edits_files_and_blocks_and_a_ban_ends_it() {
+    let world = World::on(Kind::Ours, 3);
+    let [ann, bo] = world.admit(["ann", "bo"]);
+    let (olive, folder) = (&world.owner, tempfile::tempdir().unwrap());
+    let log = olive.json(["log"]);
+    let first = ann.field(["dm", "bo", "hello @everyone"], "id");
+    ann.ok(["edit", &first, "hello @bo"]);
+    let listed = bo.json(["dms"]);
+    assert!(listed[0]["state"] == "request" && listed[0]["unread"] == 1, "{listed}");
+    assert_eq!(bo.list(["read", "--dm", "ann"], "text"), ["hello @bo"]);
+    bo.fails(["reply", &first, "aside", "--thread"], "have no threads");
+    bo.fails(["dm", "bo", "me"], "someone else");
+    bo.fails(["dm", "nobody", "hello"], "nobody");
+
+    let follower = ann.start(["read", "--dm", "bo", "--follow"]);
+    follower.prints("hello @bo");
+    let [sent, saved] =
+        ["sent", "saved"].map(|name| folder.path().join(name).display().to_string());
+    std::fs::write(&sent, "the plans").unwrap();
+    let with_file = bo.field(["dm", "ann", "here they are", "--file", &sent], "id");
+    follower.prints("here they are");
+    ann.ok(["download", &with_file, "--to", &saved]);
+    assert_eq!(std::fs::read(&saved).unwrap(), b"the plans");
+    assert!(ann.ok(["search", "they"]).starts_with("@bo#"));
+    assert!(olive.list(["search", "hello"], "text").is_empty() && olive.json(["log"]) == log);
+
+    bo.ok(["dms", "block", "ann"]);
+    ann.ok(["dm", "bo", "while blocked"]);
+    let laptop = bo.second_device("laptop");
+    laptop.ok(["recover", &olive.field(["address"], "address")]);
+    assert_eq!(laptop.list(["dms"], "state"), ["blocked"]);
+    laptop.fails(["dm", "ann", "no"], "you have blocked");
+    assert_eq!(laptop.list(["read", "--dm", "ann"], "text"), ["hello @bo", "here they are"]);
+    laptop.ok(["dms", "unblock", "ann"]);
+    assert_eq!(bo.list(["read", "--dm", "ann"], "text").len(), 3);
+
+    let to_staff = bo.field(["dm", &olive.key(), "a complaint"], "id");
+    olive.ok(["read", "--dm", "bo"]);
+    olive.ok(["dm", "bo", "I will tell @everyone"]);
+    assert_eq!(olive.json(["log"]), log);
+    olive.fails(["remove", &to_staff], "no powers over direct messages");
+    olive.fails(["pin", &to_staff], "cannot be pinned");
+    olive.ok(["ban", "bo"]);
+    assert!(follower.exits(1).errors().contains("no longer a member"));
+    ann.fails(["dm", "bo", "still there?"], "not a member");
+    bo.fails(["dm", "ann", "let me back"], "banned");
+    assert_eq!(ann.list(["read", "--dm", "bo"], "text").len(), 3);
+}
+
+#[test]
+fn a_conversation_outlasts_a_move_that_both_members_slept_through() {
+    let mut world = World::on(Kind::Ours, 3);
+    let ([ann, bo], olive) = (world.admit(["ann", "bo"]), world.owner.clone());
+    ann.ok(["dm", "bo", "1"]);
+    bo.ok(["dm", "ann", "2"]);
+    let new = ["new-0", "new-1", "new-2"].map(|name| world.spare_relay(name));
+    olive.ok(["relays", "set"].into_iter().chain(new.iter().map(|relay| relay.url())));
+    world.only([]);
+    bo.ok(["join", &olive.invite([])]);
+    let laptop = bo.second_device("laptop");
+    laptop.ok(["recover", &olive.field(["address"], "address")]);
+    until("the conversation is on the new relays", || {
+        bo.ok(["dms"]);
+        laptop.list(["read", "--dm", "ann"], "text") == ["1", "2"]
+    });
+}

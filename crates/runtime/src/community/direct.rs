@@ -1,0 +1,57 @@
+//! Direct conversations. Once one has an id, it is written to and read like any channel.
+
+use folkmoot_client::{Command, Conversation, Hold, Membership, Status};
+use folkmoot_protocol::direct::Stance;
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
+use folkmoot_protocol::message::Body;
+
+use super::Community;
+use crate::{Error, Result};
+
+impl Community {
+    /// The id of the conversation with a member. Asking for it tells nobody anything.
+    pub async fn conversation(&self, peer: MemberKey) -> Result<ChannelId> {
+        let find = move |client: &mut folkmoot_client::Client, now| {
+            if client.view().conversation_with(peer).is_none() {
+                client.handle_command(now, Command::Converse { peer, stance: None })?;
+            }
+            let found = client.view().conversation_with(peer);
+            Ok(found.expect("it has just been made known").channel)
+        };
+        self.0.handle.call(find).await?
+    }
+
+    /// [`Self::send`] in the conversation with a member. They see the first as a request.
+    pub async fn dm(&self, peer: MemberKey, body: Body) -> Result<MessageId> {
+        self.send(self.conversation(peer).await?, body).await
+    }
+
+    /// Opens, closes or blocks a conversation, on all of the member's devices. The other is not told.
+    pub async fn decide(&self, peer: MemberKey, stance: Stance) -> Result<()> {
+        self.command(Command::Converse { peer, stance: Some(stance) }).await.map(drop)
+    }
+
+    /// All that this home knows of, the last used first.
+    pub async fn conversations(&self) -> Result<Vec<Conversation>> {
+        Ok(self.view().await?.conversations())
+    }
+
+    /// Waits until the relays have told of every conversation and block, if they can. Returns whether they have.
+    pub async fn until_conversations_are_known(&self) -> Result<bool> {
+        let is_hopeless = |status: &Status| {
+            matches!(status.hold, Some(Hold::Offline { .. } | Hold::NoKey))
+                || !matches!(status.membership, Membership::Member | Membership::Unknown)
+        };
+        let status = self.until(|status| status.knows_conversations || is_hopeless(status)).await?;
+        Ok(status.knows_conversations)
+    }
+
+    /// Call it before a staff action that would name a post in the log, which every member can read.
+    pub async fn ensure_not_direct(&self, post: MessageId) -> Result<()> {
+        let view = self.latest_view().await?;
+        match self.post(post).await?.and_then(|post| view.conversation(post.channel)) {
+            Some(_) => Err(Error::invalid("staff have no powers over direct messages")),
+            None => Ok(()),
+        }
+    }
+}
