@@ -39,6 +39,14 @@ pub enum Request<'a> {
 
 impl<'a> Request<'a> {
     pub fn parse(text: &'a str) -> Result<Self, Refusal> {
+        // Reading the event will find whatever else is wrong with such a text.
+        if let Some(event) =
+            text.strip_prefix(r#"["EVENT","#).and_then(|rest| rest.strip_suffix(']'))
+            && event.starts_with('{')
+            && event.ends_with('}')
+        {
+            return Ok(Self::Publish { event });
+        }
         let parts: Vec<&RawValue> = serde_json::from_str(text)?;
         let (verb, rest) = parts.split_first().ok_or_else(|| Refusal::malformed("no verb"))?;
         let verb: Text<'_> = serde_json::from_str(verb.get())?;

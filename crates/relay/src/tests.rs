@@ -9,11 +9,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use fjall::AbstractTree;
+use folkmoot_feeds::{self as feeds, Form, Priority, Reply, Start};
 use nostr::Keys;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
 use tempfile::TempDir;
+use tungstenite::Message;
 
 use self::client::{Client, envelope, now, sign, wait_until};
 use crate::event::Verified;
@@ -276,4 +278,34 @@ fn a_journal_that_has_lost_its_tables_is_not_taken_for_a_first_start() {
     std::fs::remove_dir_all(&tables).and_then(|()| std::fs::create_dir(&tables)).unwrap();
     drop(Store::open(data.path()));
     assert!(std::fs::read(&path).unwrap().starts_with(&bytes));
+}
+
+/// The shard is stopped while the requests and then the message arrive. Each feed's start says which was served first.
+#[test]
+fn a_message_overtakes_a_crowds_requests_but_not_its_own_connections() {
+    let data = tempfile::tempdir().unwrap();
+    let limits = crate::Limits::UNTHROTTLED;
+    let relay = Relay::start(Config { limits, ..Config::new(data.path()) }).unwrap();
+    let mut clients = Vec::from_iter((0..200).map(|_| Client::connect(&relay.url())));
+    let (priority, form, start) = (Priority::Control, Form::IDS, Start::Continue);
+    let mut requests = vec![];
+    for feed in 0..250 {
+        let filter = feeds::Filter::at([feeds::Address([1; 16])]);
+        let open = feeds::Request::Open { feed, priority, form, interval_ms: 0, start, filter };
+        feeds::encode(&open, &mut requests);
+    }
+    let tags = [["z", "AAAAAAAAAAAAAAAAAAAAAA"], ["y", "00"]];
+    let message = sign(&Keys::generate(), feeds::KIND, now(), &tags, "");
+
+    let stopped = relay.shared.log.write();
+    clients.iter_mut().for_each(|client| client.0.send(Message::binary(requests.clone())).unwrap());
+    clients[199].send(json!(["EVENT", message]));
+    drop(stopped);
+    let starts = Vec::from_iter(clients.iter_mut().map(|client| {
+        match feeds::decode(&client.0.read().unwrap().into_data()).next() {
+            Some(Ok(Reply::Opened { position, .. })) => position.offset,
+            other => panic!("{other:?}"),
+        }
+    }));
+    assert!(starts.contains(&1) && starts[199] == 0, "{starts:?}");
 }

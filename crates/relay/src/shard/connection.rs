@@ -66,6 +66,7 @@ pub struct Connection {
     pub event_allowance: Option<Bucket>,
     pub passes: Passes,
     pub held: Option<Box<Held>>,
+    pub has_requests_in_backlog: bool,
     /// Bytes of its events that are with the writer.
     pub unacknowledged: usize,
     pub subscriptions: Vec<SubscriptionKey>,
@@ -100,6 +101,7 @@ impl Connection {
             event_allowance: limits.events_per_connection_s.map(allowance),
             passes: Passes::default(),
             held: None,
+            has_requests_in_backlog: false,
             unacknowledged: 0,
             subscriptions: vec![],
             syncs: None,

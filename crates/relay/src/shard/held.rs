@@ -1,15 +1,21 @@
-//! In a cluster, keeps each request back until this process has read the shared log as far as it reached when the request came.
+//! Keeps requests back. In a cluster, each waits until this process has read the shared log as far as it reached when the request
+//! came. Otherwise they wait only in the [backlog](super::backlog), and nothing on their own connection overtakes them.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use folkmoot_feeds::{Request, decode};
 use tungstenite::protocol::frame::coding::CloseCode;
 
+use super::connection::Connection;
 use super::{ConnectionKey, Shard};
+use crate::limits::READ_BYTES;
 use crate::socket::Received;
 
-/// The first byte of a FETCH record.
+/// The first bytes of the records that chat waits for.
 const FETCH: u8 = 2;
+const SYNC: u8 = 4;
+const DEFER: u8 = 7;
 
 /// A connection's messages, each with the round of barriers that it waits for.
 #[derive(Debug, Default)]
@@ -44,17 +50,42 @@ fn may_go_ahead(message: &Received) -> bool {
     }
 }
 
+fn may_wait_for_chat(message: &Received) -> bool {
+    matches!(message, Received::Binary(records) if !matches!(records.first(), Some(&(FETCH | SYNC | DEFER))))
+}
+
 impl Shard<'_> {
     pub(super) fn take_message(&mut self, key: ConnectionKey, message: Received) {
-        let Some(link) = self.shared.cluster.as_ref().filter(|_| !may_go_ahead(&message)) else {
-            return self.act_on(key, &message);
+        let Connection { held, address, has_requests_in_backlog, .. } = &mut self.connections[key];
+        let round = match &self.shared.cluster {
+            Some(_) if may_go_ahead(&message) => return self.act_on(key, &message),
+            Some(link) => {
+                self.holding.extend(held.is_none().then_some(key));
+                link.next_round()
+            }
+            None if may_wait_for_chat(&message)
+                && !self.backlog.has_time_for_a_request()
+                && held.as_ref().is_none_or(|held| held.memory() < READ_BYTES) =>
+            {
+                if !std::mem::replace(has_requests_in_backlog, true) {
+                    self.backlog.requests.push(*address, key);
+                }
+                0
+            }
+            None => return self.act_in_order(key, &message),
         };
-        let held = self.connections[key].held.get_or_insert_with(|| {
-            self.holding.push(key);
-            Box::default()
-        });
+        let held = held.get_or_insert_default();
         held.bytes += size(&message);
-        held.messages.push_back((link.next_round(), message));
+        held.messages.push_back((round, message));
+    }
+
+    fn act_in_order(&mut self, key: ConnectionKey, message: &Received) {
+        self.release(key, u64::MAX);
+        if self.connections[key].is_open() {
+            let began = may_wait_for_chat(message).then(Instant::now);
+            self.act_on(key, message);
+            self.backlog.spent_on_requests += began.map(|at| at.elapsed()).unwrap_or_default();
+        }
     }
 
     fn act_on(&mut self, key: ConnectionKey, message: &Received) {
@@ -71,13 +102,18 @@ impl Shard<'_> {
             return;
         }
         for key in std::mem::take(&mut self.holding) {
-            while let Some(message) = self.next_released(key, passed) {
-                self.act_on(key, &message);
-                self.flush_soon(key);
-                self.keep_to_budget();
-            }
+            self.release(key, passed);
             self.holding
                 .extend(self.connections.get(key).and_then(|each| each.held.as_ref()).map(|_| key));
+        }
+    }
+
+    /// Acts on the connection's messages that waited for no later round than `passed`.
+    pub(super) fn release(&mut self, key: ConnectionKey, passed: u64) {
+        while let Some(message) = self.next_released(key, passed) {
+            self.act_on(key, &message);
+            self.flush_soon(key);
+            self.keep_to_budget();
         }
     }
 

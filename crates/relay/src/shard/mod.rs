@@ -4,6 +4,7 @@
 //! subscriptions, and only then writes: once for each connection, however many frames there are.
 
 mod acks;
+mod backlog;
 mod budget;
 mod connection;
 mod deliver;
@@ -30,6 +31,7 @@ use slotmap::{Key, KeyData, SlotMap, new_key_type};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use self::acks::Acks;
+use self::backlog::Backlog;
 use self::budget::Budget;
 use self::connection::{Connection, Phase};
 pub use self::feeds::Errand;
@@ -64,6 +66,8 @@ pub const MAIL: Token = Token(0);
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
 /// A turn stops reading after this long, so that publishers cannot starve readers.
 const READING_TURN: Duration = Duration::from_millis(5);
+/// A turn that takes this long has made chat late.
+const SLOW_TURN: Duration = Duration::from_millis(20);
 /// Being woken costs the waker and us more than a small event does. So once this many turns have come faster than one in
 /// this time, the shard sleeps between them and lets the work gather.
 const TURNS: (u32, Duration) = (32, Duration::from_millis(2));
@@ -84,6 +88,7 @@ pub struct Shard<'a> {
     /// In a cluster, the connections whose requests wait for the log, and the last round of barriers that has let some go.
     holding: Vec<ConnectionKey>,
     passed_round: u64,
+    backlog: Backlog,
     schedule: Schedule,
     /// Lent to each connection for the time of one write.
     write_buffer: Vec<u8>,
@@ -121,6 +126,7 @@ impl<'a> Shard<'a> {
             published: vec![],
             holding: vec![],
             passed_round: 0,
+            backlog: Backlog::default(),
             schedule: Schedule::new(&shared.config, now),
             write_buffer: vec![],
             acks: Acks::new(now),
@@ -146,7 +152,7 @@ impl<'a> Shard<'a> {
             .is_none_or(|deadline| self.now < deadline && !self.connections.is_empty())
         {
             paced = paced.max(self.now) + TURNS.1;
-            if self.readable.is_empty() {
+            if self.readable.is_empty() && self.backlog.is_empty() {
                 let ahead = paced.saturating_duration_since(Instant::now());
                 std::thread::sleep(ahead.saturating_sub(TURNS.1 * TURNS.0));
             }
@@ -156,6 +162,7 @@ impl<'a> Shard<'a> {
                 assert_eq!(error.kind(), io::ErrorKind::Interrupted, "polling failed: {error}");
             }
             self.now = Instant::now();
+            let began = self.now;
             events.iter().for_each(|event| self.on_readiness(event));
             // Under overload the turns lengthen, so that each write carries more and reading keeps up.
             self.read_turn(&mut buffer, READING_TURN.max(2 * writing));
@@ -169,13 +176,19 @@ impl<'a> Shard<'a> {
             self.watch_acks();
             self.watch_budget();
             self.write_turn();
-            self.report_tally();
             writing = self.now.elapsed();
+            self.work_off_backlog(began.elapsed());
+            self.report_tally();
+            if self.now - began > SLOW_TURN {
+                self.shared.metrics.slow_turns.add(1);
+            }
         }
     }
 
     fn next_deadline(&self) -> Instant {
-        let busy = (!self.readable.is_empty() || self.budget.is_counting()).then_some(self.now);
+        let busy =
+            (!self.readable.is_empty() || !self.backlog.is_empty() || self.budget.is_counting())
+                .then_some(self.now);
         let deadlines =
             [busy, self.acks.deadline(), self.schedule.deadline(self.now), self.next_tick()];
         deadlines.into_iter().flatten().fold(self.next_sweep, Instant::min)

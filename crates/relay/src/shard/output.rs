@@ -26,7 +26,7 @@ pub enum Urgency {
 /// What a connection's frames are waiting for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Wait {
-    /// Or only for a turn on the line.
+    /// Or only for a turn on the line, or in the backlog.
     Nothing,
     Tick,
     EndOfTurn,
@@ -48,6 +48,7 @@ pub struct Output {
     /// Bytes of live events that its subscriptions hold back until their EOSE.
     pub held: usize,
     pub wait: Wait,
+    pub is_in_backlog: bool,
     pub last_write: Instant,
     /// Bytes written since the connection began.
     pub written: u64,
@@ -69,6 +70,7 @@ impl Output {
             queue: Unsent::default(),
             held: 0,
             wait: Wait::Nothing,
+            is_in_backlog: false,
             last_write: now,
             written: 0,
             uncounted: 0,

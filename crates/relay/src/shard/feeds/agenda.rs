@@ -77,6 +77,11 @@ impl Agenda {
         self.feeds.iter().find(|(open, _)| *open == number).map(|&(_, key)| key)
     }
 
+    /// Whether live chat, its ids or a fetch of it is waiting.
+    pub fn has_chat(&self) -> bool {
+        self.turns.iter().any(|turn| (Priority::Chat..=Priority::LateChat).contains(&turn.priority))
+    }
+
     /// The numbers of the unanswered requests.
     pub fn requests(&self) -> impl Iterator<Item = u32> {
         let here = self.turns.iter().filter_map(|turn| match turn.work {

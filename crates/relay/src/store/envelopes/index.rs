@@ -166,7 +166,7 @@ impl Index {
         let complete_below = (oldest > 0).then_some(complete_below);
         for (&list, removed) in &chosen {
             let added = buffer.lists.get(&list).into_iter().flat_map(|list| list.iter().rev());
-            let added = added.map(|(place, posting)| (*place, Some(**posting)));
+            let added = added.map(|(place, posting)| (*place, Some(&**posting)));
             let changes = added.chain(removed.iter().map(|&place| (place, None)));
             self.write_list(batch, list, changes.collect())?;
         }
@@ -178,7 +178,7 @@ impl Index {
         &self,
         batch: &mut OwnedWriteBatch,
         list: ListKey,
-        changes: BTreeMap<SortKey, Option<Posting>>,
+        changes: BTreeMap<SortKey, Option<&Posting>>,
     ) -> Result<(), Error> {
         let mut changes = changes.into_iter().peekable();
         while let Some(&(first, _)) = changes.peek() {
@@ -194,7 +194,7 @@ impl Index {
             if let Some((start, last)) = start.zip(last)
                 && here.last().is_some_and(|(place, _)| *place >= start)
             {
-                let stored = stored.into_iter().map(|each| (list.place_of(&each), Some(each)));
+                let stored = stored.iter().map(|each| (list.place_of(each), Some(each)));
                 let merged = BTreeMap::from_iter(stored.chain(here));
                 if merged[&last].is_none() {
                     batch.remove(&self.blocks, list.at(last));
@@ -205,7 +205,7 @@ impl Index {
             for block in postings.chunks(BLOCK_POSTINGS) {
                 let mut bytes = Vec::with_capacity(block.len() * list.posting_bytes());
                 block.iter().for_each(|posting| posting.encode(list, &mut bytes));
-                batch.insert(&self.blocks, list.at(list.place_of(&block[block.len() - 1])), bytes);
+                batch.insert(&self.blocks, list.at(list.place_of(block[block.len() - 1])), bytes);
             }
         }
         Ok(())
