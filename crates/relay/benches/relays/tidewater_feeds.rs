@@ -108,13 +108,36 @@ pub async fn run(subject: &Subject, scale: f64, length: Duration) -> Result<Stri
 
     let start = Instant::now() + Duration::from_millis(500);
     let tasks: JoinSet<_> = clients.into_iter().map(|client| client.play(start, length)).collect();
+    let url = subject.url.clone();
+    let probe = tokio::task::spawn_blocking(move || longest_echo(&url, start + length / 2));
     let report = tally.watch(subject, tasks, start, length, events, owed).await?;
     let rotation = tally.last_rotation_ms.lock().to_owned();
     Ok(format!(
-        "{report}; the rotation reached all in {rotation} ms; {} skips, {} lookups",
+        "{report}; the rotation reached all in {rotation} ms, and held up chat for {:.1?}; {} skips, {} lookups",
+        probe.await??,
         subject.metric("feed_skips_total")?,
         subject.metric("feed_lookups_total")?
     ))
+}
+
+/// The longest that a message takes to come back around the rotation. On a thread of its own, it does not wait for the other clients.
+fn longest_echo(url: &str, rotation_at: Instant) -> Result<Duration> {
+    let (mut socket, author, own) = (tungstenite::connect(url)?.0, random_keys(), [ROTATIONS + 2]);
+    if let tungstenite::stream::MaybeTlsStream::Plain(stream) = socket.get_ref() {
+        stream.set_nodelay(true)?;
+    }
+    socket.send(message([open(0, Priority::Chat, WHOLE, 0, Filter::at(own.map(binary_address)))]))?;
+    socket.read()?;
+    std::thread::sleep(rotation_at - Instant::now());
+    let mut longest = Duration::ZERO;
+    while rotation_at.elapsed() < Duration::from_secs(1) {
+        let event = sealed(Some(&author), &own, None, CONTENT_BYTES, Timestamp::now().as_secs(), 0);
+        let sent = Instant::now();
+        socket.send(Message::Text(event))?;
+        while !socket.read()?.is_binary() {}
+        longest = longest.max(sent.elapsed());
+    }
+    Ok(longest)
 }
 
 impl Client {
