@@ -180,9 +180,8 @@ impl Verified {
     pub fn parse(json: &str, max_bytes: usize) -> Result<Self, Refusal> {
         // Nearly all that a relay is sent is an envelope in its one spelling, which need be read only once.
         if json.len() <= max_bytes
-            && let Ok((id, envelope)) = Envelope::from_json(json)
+            && let Some((id, envelope)) = Envelope::from_canonical_json(json)
             && envelope.addresses.len() <= MAX_ADDRESSES_WITH_WRITE_KEY
-            && envelope.to_json().is_some_and(|canonical| canonical == json)
         {
             if !envelope.signature.is_some_and(|each| each.is_by(envelope.author, id.0)) {
                 return Err(Refusal::WrongSignature);

@@ -126,7 +126,13 @@ fn longest_echo(url: &str, rotation_at: Instant) -> Result<Duration> {
     if let tungstenite::stream::MaybeTlsStream::Plain(stream) = socket.get_ref() {
         stream.set_nodelay(true)?;
     }
-    socket.send(message([open(0, Priority::Chat, WHOLE, 0, Filter::at(own.map(binary_address)))]))?;
+    socket.send(message([open(
+        0,
+        Priority::Chat,
+        WHOLE,
+        0,
+        Filter::at(own.map(binary_address)),
+    )]))?;
     socket.read()?;
     std::thread::sleep(rotation_at - Instant::now());
     let mut longest = Duration::ZERO;

@@ -62,6 +62,9 @@ impl Shard<'_> {
     }
 
     pub(super) fn deliver(&mut self, event: &Arc<Verified>) {
+        if self.subscriptions.all.is_empty() {
+            return;
+        }
         self.budget.add(event.memory());
         self.fan_out(|fanout, subscriptions| {
             subscriptions.each_match(event, |subscription| fanout.send(subscription, event));

@@ -11,8 +11,9 @@ use crate::listener::client_at;
 
 #[derive(Debug, Default)]
 pub struct Rota {
-    order: VecDeque<IpAddr>,
-    /// None is empty.
+    /// Each client with the first of its connections.
+    order: VecDeque<(IpAddr, ConnectionKey)>,
+    /// The others of each. Most have none, which takes no allocation.
     queues: HashMap<IpAddr, VecDeque<ConnectionKey>>,
 }
 
@@ -23,11 +24,13 @@ impl Rota {
 
     pub fn push(&mut self, address: IpAddr, connection: ConnectionKey) {
         let client = client_at(address);
-        let queue = self.queues.entry(client).or_default();
-        if queue.is_empty() {
-            self.order.push_back(client);
+        match self.queues.entry(client) {
+            Entry::Occupied(queue) => queue.into_mut().push_back(connection),
+            Entry::Vacant(place) => {
+                place.insert(VecDeque::new());
+                self.order.push_back((client, connection));
+            }
         }
-        queue.push_back(connection);
     }
 
     pub fn pop(&mut self) -> Option<ConnectionKey> {
@@ -36,15 +39,14 @@ impl Rota {
 
     /// The clients that it passes over keep their places.
     pub fn pop_where(&mut self, may_go: impl Fn(&IpAddr) -> bool) -> Option<ConnectionKey> {
-        let client = self.order.remove(self.order.iter().position(may_go)?)?;
+        let place = self.order.iter().position(|(client, _)| may_go(client))?;
+        let (client, connection) = self.order.remove(place)?;
         let Entry::Occupied(mut queue) = self.queues.entry(client) else { return None };
-        let connection = queue.get_mut().pop_front();
-        if queue.get().is_empty() {
-            queue.remove();
-        } else {
-            self.order.push_back(client);
+        match queue.get_mut().pop_front() {
+            Some(next) => self.order.push_back((client, next)),
+            None => _ = queue.remove(),
         }
-        connection
+        Some(connection)
     }
 }
 
