@@ -18,6 +18,9 @@ Any member can write at any address of the community's. So an address at which 4
 These were reasoned and not built. Everyone already reads the log by author, and it already enforces permissions, reaches those who were away, and survives wipes and moves.
 The price is a query from each member to each relay for each call, spread over up to 20 s, and an entry in the audit log. Followers of the channel have the post already and ask for nothing.
 
+`hostile::costs` measures it for an idle member among 231 staff and eight relays. The twelve seconds with a call cost 1,617 bytes in and 1,097 out. Holding 20 mentionable roles adds no request to a rotation, but one that moves the addresses
+sends 8.5 KB in place of 1.3 KB.
+
 The first idea was to put the envelope's id in the call. Only relays with feeds are asked by id, so it names the address, the envelope key and the second, which any relay can filter on.
 It is sealed, or a past invitee would learn the channel's address from it.
 

@@ -12,6 +12,7 @@ use crate::core::Core;
 use crate::limits::{PICK_AGAIN, REQUESTS_KEPT};
 use crate::log::{roles, rules};
 use crate::record::Key;
+use crate::wake::{Change, Part};
 
 /// Every repeat of its request has this round and date, so an old disk cannot overrule a later wish.
 #[derive(Debug, Clone, Copy)]
@@ -71,6 +72,11 @@ impl Picks {
         self.asking.len()
     }
 
+    /// One that has had to be repeated may wait for days.
+    pub fn expects_an_answer(&self) -> bool {
+        self.asking.values().any(|asking| asking.asks <= 1)
+    }
+
     pub fn is_about_to_ask(&self, core: &Core) -> bool {
         core.is_settled() && self.asking.values().any(|asking| asking.asks == 0)
     }
@@ -79,6 +85,7 @@ impl Picks {
         if !core.is_settled() {
             return;
         }
+        let expected = self.expects_an_answer();
         self.asking.retain(|&role, Asking { wish: Wish { on, round, at }, asks, next }| {
             let (authority, me) = (&core.authority, core.key());
             let is_met = roles::holds(authority, me, role) == *on;
@@ -99,5 +106,8 @@ impl Picks {
             }
             goes_on
         });
+        if expected != self.expects_an_answer() {
+            core.io.raise(Change::Progress(Part::Sync));
+        }
     }
 }

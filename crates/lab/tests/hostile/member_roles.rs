@@ -259,6 +259,21 @@ fn only_open_roles_can_be_picked_and_nobody_gives_himself_one() {
 }
 
 #[test]
+fn a_member_who_follows_nothing_sees_a_pick_answered_within_a_second() {
+    let mut moot = audited(3, true);
+    let birders = role(&mut moot, "Birders", true);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    for on in [true, false, true, false] {
+        moot.wait(9);
+        // A relay holds back what follows a recent event.
+        moot.set(ANN, Field::RoleColour(birders), Setting::Number(moot.unix_s()));
+        moot.command(YUL, Command::PickRole { role: birders, on });
+        moot.wait(1);
+        assert_eq!(view(&moot, YUL).holds(moot.key(YUL), birders), on);
+    }
+}
+
+#[test]
 fn a_pick_waits_for_a_steward_and_one_that_was_taken_back_is_not_answered() {
     let mut moot = audited(3, true);
     let birders = role(&mut moot, "Birders", true);

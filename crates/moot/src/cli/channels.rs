@@ -73,8 +73,8 @@ pub struct Fields {
     /// Let only staff post
     #[arg(long, value_name = "on|off", num_args = 0..=1, default_missing_value = "on")]
     announcement_only: Option<Switch>,
-    /// The member roles that may post while it is announcement-only, or "" for none
-    #[arg(long, value_name = "ROLES", value_delimiter = ',')]
+    /// The member roles that may post while it is announcement-only, with commas between, or "" for none
+    #[arg(long, value_name = "ROLES")]
     posters: Option<Vec<String>>,
     /// The least time between one member's posts, or 0
     #[arg(long, value_name = "TIME", value_parser = time::duration)]
@@ -91,9 +91,13 @@ impl Fields {
         }
     }
 
-    fn posters(&self, view: &View) -> Result<Option<Setting>> {
+    fn posters<'a>(&'a self, view: &View) -> Result<Option<Setting>> {
         let Some(names) = &self.posters else { return Ok(None) };
-        let names = names.iter().map(|name| name.trim()).filter(|name| !name.is_empty());
+        let split = |list: &'a String| match roles::is_member_role(view, list) {
+            true => vec![list.as_str()],
+            false => list.split(',').collect(),
+        };
+        let names = names.iter().flat_map(split).map(str::trim).filter(|name| !name.is_empty());
         let ids = names.map(|name| Ok(roles::member_role(view, name)?.id));
         Ok(Some(staff::posters(view, ids.collect::<Result<_>>()?)?))
     }

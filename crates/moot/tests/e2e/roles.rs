@@ -43,6 +43,17 @@ fn members_pick_roles_that_let_them_post_and_be_mentioned() {
     olive.ok(["role", "create", "Birders", "--open", "--mentionable"]);
     olive.ok(["role", "create", "Heralds", "--open"]);
     olive.ok(["channel", "create", "news", "--announcement-only", "--posters", "Heralds"]);
+    olive.ok(["role", "create", "Salt, sand"]);
+    olive.ok([
+        "channel",
+        "set",
+        "general",
+        "--posters",
+        "Salt, sand",
+        "--posters",
+        "Birders, Heralds",
+    ]);
+    assert_eq!(olive.json(["channels"])[0]["posters"].as_array().unwrap().len(), 3);
     ann.start(["--timeout", "3s", "role", "pick", "Birders"]).exits(3);
     let _steward = olive.steward();
     ann.ok(["role", "pick", "Birders"]);
