@@ -36,7 +36,8 @@ impl<K, V> Default for SmallMap<K, V> {
 }
 
 impl<K: Ord, V> SmallMap<K, V> {
-    fn place(&self, key: &K) -> Option<usize> {
+    /// How many keys come before this one.
+    pub fn place(&self, key: &K) -> Option<usize> {
         self.keys.iter().position(|each| each == key)
     }
 
