@@ -138,7 +138,7 @@ codec_struct!(Content { author, name, channel, written_ms, nonce, body });
 
 impl Content {
     pub fn id(&self) -> MessageId {
-        let hash: [u8; 16] = crypto::hash("folkmoot/1/message-id", &[&self.to_bytes()]);
+        let hash: [u8; 16] = crypto::hash("folkmoot/1/message-id", &[&encoded(self)]);
         let time = ((self.written_ms / MessageId::TICK_MS) as u32).to_be_bytes();
         MessageId(std::array::from_fn(
             |i| if i < hash.len() { hash[i] } else { time[i - hash.len()] },
@@ -183,6 +183,14 @@ impl OverLimit {
     pub(crate) fn bytes(what: &'static str, size: usize, most: usize) -> Result<(), Self> {
         if size <= most { Ok(()) } else { Err(Self { what, size, most, unit: "bytes" }) }
     }
+}
+
+/// As `to_bytes`, in one allocation for a message of the usual size.
+fn encoded(message: &impl Codec) -> Vec<u8> {
+    const USUAL_BYTES: usize = 496;
+    let mut bytes = Vec::with_capacity(USUAL_BYTES);
+    message.encode(&mut bytes);
+    bytes
 }
 
 /// The start of an epoch's id, by which an envelope names its key.
@@ -251,7 +259,7 @@ codec_struct!(Sealing { content, sent_ms, head });
 
 impl Sealing {
     fn digest(&self, community: CommunityId, key: KeyRef, publisher: PublicKey) -> [u8; 32] {
-        let parts: [&[u8]; 4] = [&community.0, &key.bytes(), &publisher.0, &self.to_bytes()];
+        let parts: [&[u8]; 4] = [&community.0, &key.bytes(), &publisher.0, &encoded(self)];
         crypto::hash("folkmoot/1/message", &parts)
     }
 
@@ -272,7 +280,7 @@ impl Sealing {
         (key, secret): (KeyRef, &Secret),
         rng: &mut impl CryptoRng,
     ) -> Vec<u8> {
-        let mut plaintext = self.to_bytes();
+        let mut plaintext = encoded(self);
         author.sign(&self.digest(community, key, publisher)).encode(&mut plaintext);
         key.before(&secret.seal(&pad(plaintext), &[], rng), control)
     }

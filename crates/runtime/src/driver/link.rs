@@ -20,6 +20,13 @@ pub(super) struct Bells {
 }
 
 impl Bells {
+    /// A waker that rings this bell, and has just done so.
+    pub fn waker(self: Arc<Self>, bell: u64) -> Waker {
+        let waker = Waker::from(Arc::new(Bell(self, bell)));
+        waker.wake_by_ref();
+        waker
+    }
+
     pub fn take_rung(&self) -> u64 {
         self.rung.swap(0, Ordering::Acquire)
     }
@@ -38,9 +45,12 @@ impl Wake for Bell {
     }
 }
 
+/// The bell of the calls from the handle, which no link has.
+pub(super) const CALLS_BELL: u64 = 1 << 63;
+
 /// Two links that share one are only polled more often.
 pub(super) fn bell_of(connection: Connection) -> u64 {
-    1 << (connection.0 % 64)
+    1 << (connection.0 % 63)
 }
 
 enum State<T> {
@@ -63,8 +73,7 @@ impl<T: Transport> Link<T> {
         dial: BoxFuture<'static, io::Result<(T, RelayInfo)>>,
         bells: Arc<Bells>,
     ) -> Self {
-        let waker = Waker::from(Arc::new(Bell(bells, bell_of(connection))));
-        waker.wake_by_ref();
+        let waker = bells.waker(bell_of(connection));
         Self { connection, url, state: State::Dialling(dial), waker }
     }
 
