@@ -63,6 +63,7 @@ pub struct Status {
     /// What the last [`super::Command::CopyFromFormerRelays`] for this list of relays has left to be copied.
     pub owed: Vec<super::Owed>,
     /// Those who say that they hold the key of an epoch which we cannot open, as far as we have asked.
+    /// Empty unless a move lacks keys.
     pub attesters: Vec<MemberKey>,
 }
 
