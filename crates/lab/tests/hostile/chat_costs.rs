@@ -38,7 +38,7 @@ fn a_delivery_takes_one_signature_check_and_few_allocations() {
         (0..MESSAGES).for_each(|_| moot.post(XAN, "hello", moot.now().unix_ms));
     });
     assert_eq!(checks, 1.0);
-    assert!(allocations < 14.0, "{allocations}");
+    assert!(allocations < 10.0, "{allocations}");
 }
 
 #[test]
@@ -46,5 +46,5 @@ fn a_send_takes_no_signature_check_and_few_allocations() {
     let (checks, allocations) = cost_of("sends", |moot| (0..MESSAGES).for_each(|_| send(moot)));
     // Each relay's check is made in the sender's turn.
     assert_eq!(checks, 8.0);
-    assert!(allocations < 90.0, "{allocations}");
+    assert!(allocations < 80.0, "{allocations}");
 }
