@@ -8,7 +8,8 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 ## Authority and keys
 
 - [Ordering concurrent edits](ordering-concurrent-edits.md)
-- [The new formats](the-new-formats.md): files, threads, direct messages, roles, successions, and the request key that changes
+- [The new formats](the-new-formats.md): files, threads, direct messages, roles, and the request key that changes
+- [Successions](successions.md): handing a community over, and replacing the owner's key
 - [Member roles](member-roles.md), and mentioning everyone without a subscription
 - [Key distribution](key-distribution.md), and [dealing cohorts ahead](dealing-ahead.md)
 - [Binding a key to its rotation](binding-a-key-to-its-rotation.md)
@@ -98,7 +99,6 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 Each series names the commit that it applies to with `git am`.
 
-- [Successions](trials/successions.mbox): the owner's recovery key. Two hostile tests fail with it
 - [Pulling chat by its dates](trials/pulling-by-dates.mbox) in a burst, and [excusing the primary for removed authors](trials/removed-authors-and-the-primary.mbox). Neither helped
 - [Skimming large events](trials/skimming-large-events.mbox) on a thin line, with other changes that have since landed. It cut 30 s to 21, and cost every other join 25 requests
 

@@ -260,3 +260,5 @@ The model that made the changes below did not judge them. Another did, from the 
 | `caddy.spec` serves files that were compressed beforehand | As strict | Only the server's settings changed |
 | `app/removal-called-failed`: the admin outside the channel calls it by the name that `moot channels` shows her | Stricter, says a second reader | She cannot read its sealed name. She is still outside, and the story now also needs the member to be removed |
 | `disk/name_returns_from_a_private_channel`: the admin who renames the private channel is in it | As strict, says a second reader | A name needs the channel's key. The outsider and the verdict are the same, and the story now asserts that the member saw it as #general |
+| `unattested`: relays also keep the key piece from the owner when they would push it | As strict | The premise is that she cannot get that key, and a new relay pushed her own copy back to her. No assertion changed |
+| `late_writes`: what the page had shown is cleared before its gap is filled | Weaker, and not taken | It no longer looked at the page's messages at all |

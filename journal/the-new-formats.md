@@ -13,7 +13,7 @@ Nothing that is stored changes its bytes or its verdict. Tag 0 of a message's bo
 | Body | 4 | A post with a thread or files | [Posts](#posts-with-a-thread-or-files) |
 | Body | 5 | A report in a direct message | [Reports](#reports) |
 | Body, action | 128 to 255 | Framed, for later versions | [Unknown things](#what-a-client-does-not-know) |
-| Action | 11 | A genesis with a recovery key | [Successions](#the-recovery-key-and-successions) |
+| Header | tail 2 | A recovery key | [Successions](#the-recovery-key-and-successions) |
 | Header | tail 1 | A rotation that a member dealt | [Dealt rotations](#a-private-channel-without-its-staff) |
 | Action | 12 | A succession | [Successions](#the-recovery-key-and-successions) |
 | Field | 7, 8 | File servers, the app's URL | [The owner's fields](#the-owners-two-fields) |
@@ -157,28 +157,7 @@ by everyone only if the author may moderate. That needs no new body and no new p
 
 ## The recovery key and successions
 
-**Built, and not landed:** [a series of patches](trials/successions.mbox) has the fold, the client, `moot owner`, the API, the app's screens and the manual. The 162 histories of the model pass, and so do 4,000 more from it. Two hostile tests that pass without it fail with it:
-`round_trips::a_start_does_not_wait_for_one_such_relay_but_does_for_two` (the slower case is no longer slower: 60 ticks against 60) and `peak::a_page_from_stock_relays_holds_up_no_rotation_on_a_slow_line` (the rotation is not adopted in time). The new genesis changes every key of a test's
-community, which may be why; the second is not diagnosed. It has not run under load or in the site's build, and the judge of `check` knows only the founder. The branch departs from the draft below, and its copy of this file says why: the recovery key is in the genesis's header
-(tail 2) and there is no action 11, the paper is in hexadecimal, and it opens the founder's secret too.
-
-    action 11 = salt[16], request_key[32], keys: bytes, recovery[32], first_key: bytes      a genesis
-    action 12 = number: varint, heir[32], bans: list of key[32], request_key: bytes         a succession
-
-The paper holds 16 random bytes P and `hash_2("paper", P)`, in Crockford's base 32. The **recovery key** is `keypair(hash_32("recovery", P, salt))`. It is made at the founding, shown once, and can never be changed, so its holder has the last word.
-`first_key` is the first request key, sealed to it as to a holder, so that an heir can read requests though all the staff are gone. Under a genesis of tag 0 the founder's key stands in, which allows a hand-over and no recovery.
-
-A succession is signed by the recovery key with no `under`, and is void otherwise. `number` is at least 1. `bans` is ascending, has 0 to 400 keys, and leaves out the heir. Its parents are the last good events. It also goes to the addresses of removals and of successions (place 35),
-which clients read on every relay that the community has ever listed, since a thief can move it. Guardians would be one more genesis, with a list of keys and a threshold.
-
-The highest number wins, and then the lowest id. The **line** is the winner, preceded by the line in its own past, back to the genesis. Other successions are void. Each link of the line
-
-1. is a grant of rank 100 and every permission to its heir, who acts `under` it. The founder's events act under the genesis unless they name a succession to the founder;
-2. is the one ending of the link before, and no rotation makes anything outside its past survive;
-3. is a ban of rank 100 of each key in `bans`, which no term shields.
-
-Rules 1 to 8 do the rest, and lose their cases for the owner, except that no grant is given to the founder's key. Editions by the owner, such as the relays, fall with the thief's other acts. A link still names the founder, who is checked against the genesis. There is no timer, since relays control clocks.
-A number of 2^64 - 1 cannot be beaten except by id, but only the paper's holder can sign one.
+[The protocol](../docs/reference/protocol.md#successions) has the bytes and the rules. They were modelled before they were built, and the model wrote the expected outcomes of the 162 histories that the fold is tested with. [Successions](successions.md) has the reasons.
 
 ## Reports
 

@@ -46,9 +46,9 @@ def deletion(name):
 class Rogue(Insider):
     """It publishes straight to the relays, so no fault of the network delays it."""
 
-    def __init__(self, stage, who):
+    def __init__(self, stage, who, purpose=None):
         self.who, self.events, self.envelopes_read = who, {}, 0
-        super().__init__(stage, who)
+        super().__init__(stage, who, purpose)
 
     def read_log(self):
         parcel_key, unread = wire.derive(self.control_key, "parcel"), self.w.hoard[self.envelopes_read :]

@@ -6,6 +6,6 @@
 
 **Why it is not fixed.** We kept that fix, since a stale key is worse. Leaving the signer out at the first large envelope might help, and has not been tried.
 
-**Test.** `hostile::stock_tricks::a_burst_of_large` is expected to fail.
+**Test.** `hostile::stock_tricks::a_burst_of_large` now holds, since a crowded second comes twice from a relay and not four times. It still failed with that change under one other set of random draws, so the bug stays open.
 
 **Cost.** None, since there is no fix.

@@ -189,6 +189,7 @@ impl Client {
         self.epochs.is_resuming = self.catch_up.is_resuming(&self.core);
         self.listen_to_staff(&ignored);
         self.floods.clear_line(&mut self.core);
+        self.successions.drive(&mut self.core);
         self.busy_staff.drive(&mut self.core);
         let is_caught_up = self.catch_up.readiness(&self.core).has_heard_all();
         self.backdated.drive(&mut self.core, is_caught_up);
@@ -275,6 +276,10 @@ impl Client {
         }
         if !self.core.news.in_fold() {
             self.rescue.drive(&mut self.core, &self.catch_up, &mut self.signer);
+            if self.ownership.has_work(&self.core) {
+                let may_sign = self.readiness(pass).0.may_sign();
+                self.drive_ownership(may_sign);
+            }
             self.core.news = std::mem::take(&mut self.signer.log.signed);
         }
         if self.core.news.in_fold() {

@@ -7,6 +7,7 @@ use folkmoot_protocol::ids::EventId;
 
 use crate::log::LogState;
 use crate::log::derived;
+use crate::log::relay_list::is_on_a_void_list;
 use crate::wake::Change;
 use crate::{Client, Now, RelayList};
 
@@ -51,7 +52,7 @@ impl Client {
         let is_stranded = core.net.reachable().is_empty()
             && RelayList::of(&core.authority).is_some_and(|list| !list.former.is_empty())
             && core.net.is_decided(&mut core.io);
-        if *core.log_state == LogState::Unread && !is_stranded {
+        if *core.log_state == LogState::Unread && !is_stranded && !is_on_a_void_list(core) {
             return;
         }
         let announced =
@@ -78,6 +79,7 @@ impl Client {
             self.replication.reset();
             // Their searches have been cut off, which must pass neither for silence nor for an empty answer.
             self.void_search = Default::default();
+            self.successions = Default::default();
             self.history.begin_again();
             self.reported = None;
         }

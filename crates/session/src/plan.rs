@@ -1,9 +1,10 @@
 //! Turns the API's calls into what the client is asked to send or sign.
 
-use folkmoot_client::{Command, InviteTerms, Setting, StaffCommand, View};
+use folkmoot_client::{Command, InviteTerms, Setting, StaffCommand, Succession, Theft, View};
 use folkmoot_protocol::control::{Field, Rank};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, RoleId, Scope};
 use folkmoot_protocol::limits::MAX_PINS;
+use folkmoot_protocol::recovery::Paper;
 use rand::CryptoRng;
 
 use crate::api::{
@@ -60,6 +61,7 @@ pub enum Work {
         anyway: bool,
     },
     CopyFiles,
+    Succeed(Succession),
     RetireRelays {
         anyway: bool,
     },
@@ -88,6 +90,17 @@ pub fn staff(
         StaffCall::RescueRelays { relays, accept_risk: true } => return Ok(Work::Rescue(relays)),
         StaffCall::RescueRelays { accept_risk: false, .. } => {
             return Err(Error::invalid(crate::status::RESCUE_RISK));
+        }
+        StaffCall::Succeed { recovery_key, heir, stolen_after, ban } => {
+            let bans = bare(ban.unwrap_or_default());
+            if stolen_after.is_none() && !bans.is_empty() {
+                return Err(Error::invalid("a change of owner bans accounts only after a theft"));
+            }
+            return Ok(Work::Succeed(Succession {
+                paper: recovery_key.as_deref().map(paper).transpose()?,
+                heir: heir.map_or(view.me(), |heir| heir.0),
+                theft: stolen_after.map(|entry| Theft { last_good: entry.0, bans }),
+            }));
         }
         StaffCall::RetireRelays { anyway } => return Ok(Work::RetireRelays { anyway }),
         StaffCall::SetFileServers { servers, anyway } => {
@@ -304,4 +317,8 @@ fn channel_fields(
 fn role_fields(RoleChange { name, rank, permissions, colour }: RoleChange) -> staff::RoleFields {
     let permissions = permissions.as_deref().map(permission_bits);
     staff::RoleFields { name, rank: rank.map(Rank), permissions, colour }
+}
+
+pub fn paper(text: &str) -> Result<Paper> {
+    text.parse::<Paper>().map_err(|error| Error::invalid(error.to_string()))
 }

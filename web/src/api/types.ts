@@ -36,7 +36,7 @@ thread: string | null,
 /**
  * The `record` of each uploaded file.
  */
-files: Array<string> | null, } | { "method": "converse", member: string, stance: Stance | null, } | { "method": "takeRequests", on: boolean, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "cancelWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, };
+files: Array<string> | null, } | { "method": "converse", member: string, stance: Stance | null, } | { "method": "takeRequests", on: boolean, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "forgetRecoveryKey" } | { "method": "cancelWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, };
 
 export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, 
 /**
@@ -50,7 +50,7 @@ withoutThreads: boolean | null, limit: number, fetch: boolean, } | { "method": "
 /**
  * Only the holders of this member role.
  */
-role: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" } | { "method": "fileServers" };
+role: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" } | { "method": "fileServers" } | { "method": "recoveryKey" } | { "method": "planRecovery", recoveryKey: string, stolenAfter: string, };
 
 export type StaffCall = { "method": "grant", member: string, role: string, 
 /**
@@ -96,7 +96,23 @@ anyway: boolean, } | { "method": "setFileServers", servers: Array<string>,
 /**
  * Even if the new servers take no files, or not all can be copied.
  */
-anyway: boolean, } | { "method": "copyFiles" } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, 
+anyway: boolean, } | { "method": "copyFiles" } | { "method": "succeed", 
+/**
+ * Only the founder of a community that has none leaves it out.
+ */
+recoveryKey: string | null, 
+/**
+ * A member. If absent, the caller.
+ */
+heir: string | null, 
+/**
+ * The owner's last action before her key was stolen. Her later ones are undone, and the key is banned.
+ */
+stolenAfter: string | null, 
+/**
+ * Whom else to ban after a theft.
+ */
+ban: Array<string> | null, } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, 
 /**
  * Also reverses the entries that `planUndo` gives as `late`.
  */
@@ -177,6 +193,10 @@ keyUnconfirmed: KeyReach | null, heldUpBy: Array<Person>,
  * Staff who have done something that only a later version understands. If there are any, the app should be updated.
  */
 newerVersionUsedBy: Array<Person>, 
+/**
+ * This device has the recovery key, which should be written down and then forgotten.
+ */
+holdsRecoveryKey: boolean, 
 /**
  * A link that the member has opened names a key that has not been found.
  */
@@ -342,7 +362,11 @@ offset: number, people: Array<Person>, };
 
 export type Group = { role: string | null, size: number, };
 
-export type Trust = { epoch: string | null, epochBy: Person | null, epochAt: number | null, 
+export type Trust = { owner: Person | null, 
+/**
+ * False in a community that 0.1.0 founded. Only its founder can change its owner.
+ */
+hasRecoveryKey: boolean, epoch: string | null, epochBy: Person | null, epochAt: number | null, 
 /**
  * A hash of the roster, ranks, bans and epoch.
  */
@@ -644,6 +668,20 @@ remains: Array<string>,
  * Entries that reached this device within the period but claim to be older, and are left alone.
  */
 late: Array<AuditEntry>, };
+
+export type RecoveryPlan = { 
+/**
+ * How many entries of the log cease to count.
+ */
+undone: number, 
+/**
+ * The stolen key, and then those who came by an invite that is undone.
+ */
+banned: Array<Person>, 
+/**
+ * Those whose ban, kick or demotion is undone.
+ */
+restored: Array<Person>, };
 
 export type Lockout = { 
 /**

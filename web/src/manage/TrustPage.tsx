@@ -10,6 +10,7 @@ import { FormDialog } from "../ui/Overlay";
 import { Name } from "../ui/Person";
 import { Loaded } from "../ui/States";
 import { FileServers } from "./FileServers";
+import { Owner } from "./Ownership";
 import { OWNER_RANK } from "./permissions";
 import { FormerRelays, RescueDialog, STILL_MOVING } from "./Rescue";
 import { Section } from "./Section";
@@ -24,6 +25,7 @@ export function TrustPage() {
         <>
           <Fingerprint trust={trust} />
           <CurrentKey trust={trust} />
+          <Owner trust={trust} />
           <Relays relays={trust.relays} />
           <FormerRelays relays={trust.formerRelays} stillOwed={trust.stillOwed} />
           <FileServers />

@@ -16,6 +16,7 @@ import { LOST } from "../api/connection";
 import type { Community } from "../api/types";
 import { AtRiskNotice } from "../chat/AtRisk";
 import { GivenUpNotice } from "../chat/GivenUp";
+import { RecoveryReminder } from "../manage/Ownership";
 import { BackupReminder } from "../site/BackupReminder";
 import { isSite } from "../site/mode";
 import { UpdateOffer } from "../site/UpdateOffer";
@@ -214,6 +215,7 @@ export function Banner() {
       <AtRiskNotice />
       <VoidNotice />
       <UnopenedNotice />
+      {!notice && <RecoveryReminder />}
       <UpdateOffer />
       {isSite && !notice && <BackupReminder />}
     </div>

@@ -2,6 +2,7 @@
 
 import { Check, X } from "lucide-react";
 import type { Community } from "../api/types";
+import { TakeOverButton } from "../manage/Ownership";
 import { ForgetDialog } from "../shell/Leave";
 import { Topbar } from "../shell/Topbar";
 import { useCommunity } from "../state/community";
@@ -94,6 +95,7 @@ export function Threshold() {
           {failed && community.membership !== "banned" && (
             <Button onPress={() => openDialog(anotherInvite)}>Try another invite</Button>
           )}
+          {community.joining === null && community.membership !== "member" && <TakeOverButton />}
           <Button tone="quiet" onPress={() => openDialog(<ForgetDialog />)}>
             Remove from this device
           </Button>

@@ -60,6 +60,7 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
         ChatCall::Typing => return command(Command::Typing).await,
         ChatCall::Cancel { post } => return command(Command::Cancel(post.0)).await,
         ChatCall::Dismiss { post } => return command(Command::Dismiss(post.0)).await,
+        ChatCall::ForgetRecoveryKey => return command(Command::ForgetRecoveryKey).await,
         ChatCall::DismissAtRisk => return command(Command::DismissAtRisk).await,
         ChatCall::CancelWork { work } => return command(Command::CancelWork(work.parse()?)).await,
         ChatCall::Leave => return command(Command::Leave).await,

@@ -18,6 +18,8 @@ pub struct Status {
     pub knows_conversations: bool,
     /// The key is on its way that opens the name of one of the member's private channels.
     pub awaits_names: bool,
+    /// This device has the recovery key, which should be written down and then forgotten.
+    pub holds_recovery_key: bool,
     /// Some relay has been reached since the start.
     pub has_been_online: bool,
     /// What former staff signed without a term is still being looked for. None of it counts, so no send waits for it.

@@ -29,7 +29,10 @@ pub struct Lost {
 impl Lost {
     pub fn note_start(&mut self, core: &Core) {
         let removals = core.authority.events().rev().filter(|event| {
-            matches!(event.action(), Action::Ban { .. } | Action::Kick { left: false, .. })
+            matches!(
+                event.action(),
+                Action::Ban { .. } | Action::Succeed { .. } | Action::Kick { left: false, .. }
+            )
         });
         let counting = removals.map(|event| event.id()).filter(|&id| counts(core, id));
         self.earlier_removals = counting.take(EARLIER_REMOVALS).collect();
@@ -54,8 +57,10 @@ impl Lost {
         // Someone who was admitted after those messages arrived did not write them.
         let admitted_before = |dropped: &u64| {
             core.news.placed.iter().any(|event| {
-                matches!(event.action(), Action::Admit { .. } | Action::Grant { .. })
-                    && event.at() <= dropped + CLOCK_TOLERANCE_MS / 1000
+                matches!(
+                    event.action(),
+                    Action::Admit { .. } | Action::Grant { .. } | Action::Succeed { .. }
+                ) && event.at() <= dropped + CLOCK_TOLERANCE_MS / 1000
                     && core.authority.event_rank(event.id()).is_some()
             })
         };

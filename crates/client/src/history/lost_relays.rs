@@ -34,10 +34,8 @@ pub fn gap(authority: &Authority, channel: ChannelId, answered: &[String]) -> Op
 }
 
 fn rescues(authority: &Authority) -> Vec<Rescue<'_>> {
-    let by_owner = authority.events().filter(|event| Some(event.signer()) == authority.owner());
-    let lists = by_owner.filter_map(|event| Some((event, RelayList::set_by(event.action())?)));
     let (mut rescues, mut lost, mut listed_before) = (Vec::new(), BTreeSet::new(), 0);
-    for (event, list) in lists {
+    for (event, list) in RelayList::history(authority) {
         if list.lost.iter().any(|url| !lost.contains(url)) {
             let saved_acks = saved_acks_among(listed_before);
             rescues.push(Rescue { event, saved_acks, lost: list.lost.clone() });

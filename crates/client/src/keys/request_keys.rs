@@ -135,7 +135,7 @@ impl RequestKeys {
 
     fn open_grants(&mut self, core: &mut Core, new: &mut Vec<RequestKey>) {
         let authority = core.authority.clone();
-        if authority.owner() == Some(core.key())
+        if authority.founder() == Some(core.key())
             && self.grants.insert(authority.community().genesis())
         {
             learn(core, RequestKey::of_owner(&core.me), new);
@@ -143,7 +143,11 @@ impl RequestKeys {
         for (grant, _) in
             authority.grants(core.key()).filter(|(grant, _)| self.grants.insert(grant.id()))
         {
-            let Action::Grant { request_key, .. } = grant.action() else { continue };
+            let (Action::Grant { request_key, .. } | Action::Succeed { request_key, .. }) =
+                grant.action()
+            else {
+                continue;
+            };
             for key in RequestKey::from_grant(&core.me, authority.community(), request_key) {
                 learn(core, key, new);
             }

@@ -33,7 +33,7 @@ pub fn for_reading(core: &Core, channel: ChannelId, since: u64) -> Vec<ControlKe
 /// Whether traces of `scope` up to this Unix second may be under an epoch that we lack, because the owner has cited something that
 /// we cannot find. Its signer may have deleted it.
 pub fn may_be_unknown(core: &Core, scope: Scope, until: u64) -> bool {
-    let mut owners = core.authority.waiting().filter(|event| event.signer() == core.address.owner);
+    let mut owners = core.authority.waiting().filter(|event| event.signer() == core.owner());
     scope != Scope::Community
         && owners.any(|event| event.at().saturating_sub(EPOCH_DATE_MARGIN.as_secs()) <= until)
         && !(core.net.reachable() - core.net.with_feeds()).is_empty()
@@ -42,9 +42,10 @@ pub fn may_be_unknown(core: &Core, scope: Scope, until: u64) -> bool {
 /// A private channel's epochs, from the newest counting one that the owner had cited by this Unix second, or else all.
 fn epochs_from(core: &Core, channel: ChannelId, second: u64) -> Vec<EventId> {
     let authority = &*core.authority;
-    let owners = authority.events().rev().find(|event| {
-        event.signer() == core.address.owner && address_use::began(core, event) <= second
-    });
+    let owners = authority
+        .events()
+        .rev()
+        .find(|event| event.signer() == core.owner() && address_use::began(core, event) <= second);
     let mut epochs = Vec::from_iter(authority.rotation_ids(channel.scope()));
     let cited = epochs.iter().rposition(|&epoch| {
         owners.is_some_and(|event| event.id() == epoch || authority.in_past(epoch, event.id()))

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use folkmoot_protocol::authority::{Authority, Verdict, Void};
-use folkmoot_protocol::control::{Action, ControlEvent};
+use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::SignedHeader;
 
@@ -49,9 +49,9 @@ pub fn may_have_rotated(
     seconds: &RangeInclusive<u64>,
 ) -> bool {
     let margin = EPOCH_DATE_MARGIN.as_secs();
-    let is_theirs =
-        |event: &&ControlEvent| matches!(*event.action(), Action::Grant { to, .. } if to == signer);
-    let grants = Vec::from_iter(authority.all_grants().map(|event| &**event).filter(is_theirs));
+    let is_theirs = |event: &&ControlEvent| event.appointee() == Some(signer);
+    let grants =
+        Vec::from_iter(authority.all_appointments().map(|event| &**event).filter(is_theirs));
     let appointed = grants.iter().map(|grant| grant.at()).min().unwrap_or(0);
     // A term whose grant is void has no ending of its own.
     let voided = grants.iter().filter_map(|grant| Some(ended_term(authority, grant)?.1.id()));

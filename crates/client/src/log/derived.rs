@@ -23,7 +23,7 @@ pub fn take_in_news(core: &mut Core) {
 /// Never above a majority: staff need a quorum too, so with one relay down nobody could undo the setting.
 pub fn update_quorum(core: &mut Core) {
     let edit = core.relay_list_edit();
-    core.earlier_lists.edit(super::OWNER).follow(&core.authority, core.address.owner, edit);
+    core.earlier_lists.edit(super::OWNER).follow(&core.authority, edit);
     let is_listed =
         RelayList::of(&core.authority).is_some_and(|list| list.listed == core.address.relays);
     core.net.set_on_listed_relays(is_listed);

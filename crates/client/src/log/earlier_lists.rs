@@ -1,7 +1,7 @@
 //! The lists of relays that the owner has replaced. Under a shorter one, fewer relays were enough to save a message.
 
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::ids::{EventId, MemberKey};
+use folkmoot_protocol::ids::EventId;
 
 use crate::RelayList;
 use crate::core::Core;
@@ -26,15 +26,13 @@ pub struct EarlierLists {
 }
 
 impl EarlierLists {
-    pub fn follow(&mut self, authority: &Authority, owner: MemberKey, edit: Option<EventId>) {
+    pub fn follow(&mut self, authority: &Authority, edit: Option<EventId>) {
         if std::mem::replace(&mut self.edit, edit) == edit {
             return;
         }
         let newest = edit.and_then(|edit| authority.event(edit));
         let (Some(newest), Some(present)) = (newest, RelayList::of(authority)) else { return };
-        let by_owner = Vec::from_iter(authority.events_by(&[owner])).into_iter().rev();
-        let all = by_owner.filter_map(|event| Some((event, RelayList::set_by(event.action())?)));
-        let all = Vec::from_iter(all);
+        let all = Vec::from_iter(RelayList::history(authority));
         let acks = |list: &RelayList| saved_acks_among(list.listed.len());
         let earlier = all.iter().filter(|(event, _)| event.id() != newest.id());
         let earlier = earlier.map(|(event, list)| {

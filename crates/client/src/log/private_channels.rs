@@ -195,11 +195,8 @@ pub fn is_open_to_the_removed(authority: &Authority, scope: Scope) -> bool {
 
 /// The owner's newest list that has had former relays. Members [lend](crate::moving) her the addresses from before it.
 pub fn last_move(authority: &Authority) -> Option<EventId> {
-    let owner = authority.owner()?;
-    let moved = authority.events_by(&[owner]).find(|event| {
-        RelayList::set_by(event.action()).is_some_and(|list| !list.former.is_empty())
-    });
-    moved.map(|event| event.id())
+    let moves = RelayList::history(authority).filter(|(_, list)| !list.former.is_empty());
+    moves.last().map(|(edit, _)| edit.id())
 }
 
 /// Whether a private channel without the owner is still at an address that it had before the list `moved`.

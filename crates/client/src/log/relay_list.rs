@@ -7,13 +7,14 @@
 //! first listed as *former* ones, which count for nothing but are still read.
 
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{Action, Field, Value};
+use folkmoot_protocol::control::{Action, ControlEvent, Field, Value};
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::invite::{LinkError, check_relays};
 use folkmoot_protocol::limits::MAX_RELAYS;
 
+use crate::View;
 use crate::core::Core;
-use crate::limits::FRESH;
+use crate::limits::{EARLIER_RELAYS, FRESH};
 use crate::net::RelaySet;
 
 /// What the line of a former relay starts with: one that a rescue has left, and one that an ordinary change has.
@@ -68,10 +69,17 @@ impl RelayList {
         Self::parse(text).ok()
     }
 
+    /// Every sound list that counts, in the order of placing.
+    pub(crate) fn history(authority: &Authority) -> impl Iterator<Item = (&ControlEvent, Self)> {
+        let counting = authority
+            .all_edits(Field::Relays)
+            .filter(|edit| authority.event_rank(edit.id()).is_some());
+        counting.filter_map(|edit| Some((edit, Self::set_by(edit.action())?)))
+    }
+
     /// The owner's lists whose past we lack.
     pub(crate) fn unplaced(core: &Core) -> impl Iterator<Item = Self> {
-        let by_owner =
-            core.authority.waiting().filter(|event| event.signer() == core.address.owner);
+        let by_owner = core.authority.waiting().filter(|event| event.signer() == core.owner());
         by_owner.filter_map(|event| Self::set_by(event.action()))
     }
 
@@ -82,6 +90,33 @@ impl RelayList {
             _ => None,
         }
     }
+}
+
+impl View {
+    /// The relays that the community has left for good, oldest first. If a thief moved it, its recovery is published there.
+    pub fn earlier_relays(&self) -> Vec<String> {
+        let now = self.relay_list();
+        let mut earlier = Vec::new();
+        for url in RelayList::history(self.authority()).flat_map(|(_, list)| list.listed) {
+            if earlier.len() < EARLIER_RELAYS
+                && ![&now.listed, &now.former, &earlier].iter().any(|urls| urls.contains(&url))
+            {
+                earlier.push(url);
+            }
+        }
+        earlier
+    }
+}
+
+/// Whether we followed a list that a succession has undone. Its relays may never say another word.
+pub(crate) fn is_on_a_void_list(core: &Core) -> bool {
+    let mut void = core
+        .authority
+        .all_edits(Field::Relays)
+        .filter(|edit| core.authority.event_rank(edit.id()).is_none());
+    void.any(|edit| {
+        RelayList::set_by(edit.action()).is_some_and(|list| list.listed == core.address.relays)
+    })
 }
 
 /// The relays whose acknowledgement, if it came by now, counts toward saving something.

@@ -114,7 +114,7 @@ impl Standing {
     }
 
     pub fn leave(&mut self, core: &mut Core) -> Result<(), Refusal> {
-        if core.address.owner == core.key() {
+        if core.owner() == core.key() {
             return Err(Refusal::OwnerStays);
         }
         let round = rules::round(&core.authority, core.key());

@@ -98,7 +98,7 @@ fn keys_to_lend(core: &Core, list: EventId, scope: Scope) -> Vec<(EventId, TextK
 
 fn publish(core: &mut Core, list: EventId, scope: Scope) -> Option<NostrId> {
     let text_keys = keys_to_lend(core, list, scope);
-    let (community, owner) = (core.address.community, core.address.owner);
+    let (community, owner) = (core.address.community, core.owner());
     let sealed = keys::lend(community, &owner, &text_keys, &mut core.io.rng);
     let sealed = sealed.inspect_err(|error| warn!(%error, "cannot seal keys to the owner")).ok()?;
     receipts::publish_as_copier(

@@ -29,7 +29,7 @@ pub struct Receipts {
 
 /// Whose word counts with us.
 pub fn may_sign(core: &Core, scope: Scope, member: MemberKey) -> bool {
-    member == core.address.owner
+    member == core.owner()
         || (!core.is_owner()
             && scope != Scope::Community
             && core.authority.is_member(scope, member))
@@ -45,7 +45,7 @@ impl Receipts {
 
     /// Whether the owner has yet to copy `scope` from some former relay.
     pub fn is_owed_to_owner(&self, core: &Core, scope: Scope) -> bool {
-        let copied = self.copied.get(&scope).and_then(|all| all.get(&core.address.owner));
+        let copied = self.copied.get(&scope).and_then(|all| all.get(&core.owner()));
         !(core.net.former() - copied.copied().unwrap_or_default()).is_empty()
     }
 
@@ -59,7 +59,7 @@ impl Receipts {
         let private = scopes.iter().copied().filter(|&scope| scope != Scope::Community);
         let mut members =
             BTreeSet::from_iter(private.clone().flat_map(|scope| core.authority.members(scope)));
-        let (receipts, owner) = (vec![core.at(Place::Receipts(list))], core.address.owner);
+        let (receipts, owner) = (vec![core.at(Place::Receipts(list))], core.owner());
         if !core.is_owner() {
             members.insert(owner);
             return self.search_at(core, list, receipts, members);

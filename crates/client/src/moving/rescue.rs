@@ -38,7 +38,7 @@ impl Rescue {
         relays: Vec<String>,
     ) -> Result<(), Refusal> {
         check_relays(&relays)?;
-        if core.address.owner != core.key() {
+        if core.owner() != core.key() {
             return Err(Refusal::NotPermitted);
         }
         let merging = Stage::Merging { task, relays, since: core.io.now };

@@ -176,8 +176,7 @@ pub fn with_silent(core: &Core, found: &Found, has_next: bool, listed: usize) ->
 
 /// Whether these relays, of which one is a former one, were once enough to save a message. Under a short list that takes fewer.
 fn may_have_saved_alone(core: &Core, former: RelaySet, listed: RelaySet) -> bool {
-    let by_owner = core.authority.events().filter(|event| event.signer() == core.address.owner);
-    let mut lists = by_owner.filter_map(|event| RelayList::set_by(event.action()));
+    let mut lists = RelayList::history(&core.authority).map(|(_, list)| list);
     !former.is_empty()
         && lists.any(|list| {
             let relays = core.net.named(&list.listed);

@@ -64,6 +64,13 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
         StaffCommand::Grant { to, .. } if !to.is_on_curve() => {
             invalid("that is not a member's key")
         }
+        StaffCommand::Grant { to, .. }
+            if authority.founder() == Some(*to) && authority.owner() != Some(*to) =>
+        {
+            invalid(
+                "the founder's key can be given no role. They can hold one under a new identity",
+            )
+        }
         StaffCommand::Grant { to, rank, permissions, role } => {
             let grant = Action::Grant {
                 to: *to,
@@ -119,9 +126,7 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
             permitted(Permissions::UNBAN).or_else(|_| permitted(Permissions::GRANT))?;
             let senior = |target: &MemberKey| {
                 let bans = authority.removals(Scope::Community, *target);
-                let mut bans = bans
-                    .iter()
-                    .filter(|ban| ban.stands && matches!(ban.event.action(), Action::Ban { .. }));
+                let mut bans = bans.iter().filter(|ban| ban.stands && ban.event.action().is_ban());
                 authority.is_banned(*target)
                     && bans
                         .any(|ban| authority.event_rank(ban.event.id()) > Some(authority.rank(me)))

@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::control::{Action, ControlEvent, Draft, SealedText};
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::TextError;
 use folkmoot_protocol::limits::MAX_PARENTS;
+use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::NostrId;
 use tracing::warn;
 
@@ -37,6 +39,8 @@ pub struct Signer {
     unconfirmed: Vec<EventId>,
     /// Nothing new goes out before this, while the ending of a term waits for its rotation.
     pub withheld_until: Duration,
+    /// Signs the envelopes of an unsaved succession, since clients do not yet listen to the heir.
+    pub recovery_key: Option<SecretKey>,
     latest: LatestSecond,
 }
 
@@ -121,6 +125,17 @@ impl Signer {
         id
     }
 
+    pub fn adopt_succession(
+        &mut self,
+        core: &mut Core,
+        event: Arc<ControlEvent>,
+        recovery_key: SecretKey,
+    ) -> EventId {
+        core.io.put(Key::Recovery, &recovery_key);
+        self.recovery_key = Some(recovery_key);
+        self.adopt(core, event)
+    }
+
     pub fn is_saved(&self, id: EventId) -> bool {
         self.unsaved.iter().all(|unsaved| unsaved.event.id() != id)
     }
@@ -169,6 +184,11 @@ impl Signer {
             core.io.raise(Change::Progress(Part::Signer));
             false
         });
+        let is_needed =
+            |key: &SecretKey| self.unsaved.iter().any(|each| each.event.signer() == key.public());
+        if self.recovery_key.take_if(|key| !is_needed(key)).is_some() {
+            core.io.delete(Key::Recovery);
+        }
         // Each of our events has the earlier ones in its past, and is of no use until they have gone.
         let mut priorities = vec![Priority::Refill; self.unsaved.len() + 1];
         for (index, unsaved) in self.unsaved.iter().enumerate().rev() {
@@ -194,7 +214,10 @@ impl Signer {
                 }
                 None if may_publish => {
                     self.latest.count(core.io.unix_s());
-                    unsaved.sent = Some((publish(core, &unsaved.event, priority), core.io.now));
+                    unsaved.sent = Some((
+                        publish(core, &unsaved.event, priority, self.recovery_key.as_ref()),
+                        core.io.now,
+                    ));
                 }
                 None => {}
             }
@@ -216,10 +239,16 @@ fn needs_replacing(core: &mut Core, (envelope, made): (NostrId, Duration)) -> bo
     core.io.due(made + if is_hopeful { CONTROL_LIFETIME } else { CONTROL_RETRY })
 }
 
-fn publish(core: &mut Core, event: &ControlEvent, priority: Priority) -> NostrId {
+fn publish(
+    core: &mut Core,
+    event: &ControlEvent,
+    priority: Priority,
+    recovery_key: Option<&SecretKey>,
+) -> NostrId {
     let offset = core.authority.offset(event.id()).unwrap_or(0);
     let (publisher, rng) = core.as_staff();
-    let envelope = publisher.control(event, offset, rng);
+    let key = recovery_key.filter(|key| key.public() == event.signer()).unwrap_or(publisher.key);
+    let envelope = Publisher { key, ..publisher }.control(event, offset, rng);
     match event.action() {
         Action::Rotate { .. } => core.net.publish_rotation(event.id(), envelope),
         _ => core.net.publish(priority, envelope),

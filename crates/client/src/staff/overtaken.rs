@@ -196,6 +196,7 @@ fn decides_on(action: &Action, scope: Scope, accounts: &[MemberKey]) -> bool {
             [scope, Scope::Community].contains(kicked_from) && any_of(targets)
         }
         Action::Ban { targets, .. } | Action::Unban { targets } => any_of(targets),
+        Action::Succeed { bans, .. } => any_of(bans),
         _ => false,
     }
 }

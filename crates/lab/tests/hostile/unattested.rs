@@ -3,7 +3,7 @@
 use folkmoot_client::{Arrival, Command, Event, Hidden, StaffCommand};
 use folkmoot_protocol::control::{Action, Field};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
-use folkmoot_protocol::keys::SignedHeader;
+use folkmoot_protocol::keys::{Prefix, SignedHeader};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::Place;
 
@@ -25,7 +25,12 @@ const LEFT_OUT: (Vec<String>, bool) = (Vec::new(), false);
 fn withhold_keys(moot: &mut Moot, epoch: EventId) -> Lies {
     let header = SignedHeader::of(moot.fold(XAN).event(epoch).unwrap()).unwrap().header;
     let top = moot.address.control.piece_address(header.top.unwrap());
-    withhold(moot, move |p| p.member != XAN && p.cause.reads(top) && p.frame.offers_events())
+    // A relay that is given a copy of them would push it to the owner.
+    let route = moot.address.control.route_address(Scope::Community, Prefix::TOP);
+    withhold(moot, move |p| {
+        let is_asked = p.cause.reads(top) || p.member == OWNER && p.cause.reads(route);
+        p.member != XAN && is_asked && p.frame.offers_events()
+    })
 }
 
 fn give_keys(moot: &mut Moot) {

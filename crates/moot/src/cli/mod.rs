@@ -12,6 +12,7 @@ mod moderation;
 mod options;
 mod outbox;
 mod output;
+mod owner;
 mod read;
 mod relays;
 mod roles;

@@ -83,7 +83,8 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
 }
 
 async fn key(session: &Session<'_>) -> Result<()> {
-    let (owner, view) = (session.community.address().await?.owner, session.community.view().await?);
+    let view = session.community.view().await?;
+    let owner = view.authority().owner().unwrap_or(session.community.address().await?.owner);
     let own = Some(view.me()).filter(|&me| me != owner && view.authority().has_powers(me));
     let keys = Vec::from_iter([owner].into_iter().chain(own).map(|key| key.to_string())).join(",");
     session.answer(serde_json::json!({ "key": keys }), keys)
@@ -123,7 +124,8 @@ async fn copy(session: &Session<'_>) -> Result<()> {
 async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool) -> Result<()> {
     let community = &session.community;
     let status = community.status().await?;
-    ensure!(community.address().await?.owner == community.me(), Refusal::NotPermitted);
+    let owner = community.latest_view().await?.authority().owner();
+    ensure!(owner == Some(community.me()), Refusal::NotPermitted);
     let old = [status.relays, status.former_relays].concat();
     let in_reach: Vec<_> = old.iter().filter(|old| old.answered).map(|old| &*old.url).collect();
     ensure!(!in_reach.is_empty(), "none of the relays is in reach, and a rescue needs one");

@@ -7,6 +7,7 @@ use folkmoot_session::label;
 use serde_json::json;
 
 use super::output::table;
+use super::owner;
 use super::{Session, relays, time};
 use crate::web_app::WebApp;
 
@@ -23,6 +24,11 @@ pub fn since_now(switch: Switch) -> Setting {
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Show the owner, hand the community over, or replace a lost or stolen key
+    Owner {
+        #[command(subcommand)]
+        change: Option<owner::Change>,
+    },
     /// List the relays, or change them (the owner only). New ones are filled from the others
     Relays {
         #[command(subcommand)]
@@ -61,6 +67,7 @@ fn web_app(text: &str) -> Result<String> {
 impl Command {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         match self {
+            Self::Owner { change } => owner::run(session, change).await,
             Self::Relays { change, anyway } => relays::run(session, change, anyway).await,
             Self::Settings { name, description, quorum, history, web_app } => {
                 let majority = session.community.view().await?.relays().len() as u64 / 2 + 1;

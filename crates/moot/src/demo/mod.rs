@@ -82,6 +82,7 @@ async fn play(
         Some(folder) => Some(Site::open(folder, &community).await?),
         None => None,
     };
+    let paper = community.recovery_key().await?.context("the founder has no recovery key")?;
     let bots = bots::join(folder, &invite).await?;
     community.close().await?;
     let app = App::start(home.dir(), None, &args.app).await?;
@@ -105,6 +106,7 @@ async fn play(
         json!({
             "app": app.link(), "link": invite.to_string(), "owner_home": owner.to_string(),
             "relays": urls, "relay_pids": pids, "admin_link": admin_link, "member_link": member_link,
+            "recovery_key": paper.to_string(),
         }),
         format_args!(
             "{NAME} is running on {RELAYS} relays, with {} demo bots.\n\n\
@@ -121,6 +123,8 @@ async fn play(
              To act as its owner, and lock the spammer out:\n\n  \
              {moot} --home {owner} ban --purge '{}'\n  \
              {moot} --home {owner} log\n\n\
+             To take the community over with its recovery key, as if the owner's key were lost, once you have joined:\n\n  \
+             echo {paper} | {moot} --home {guest} owner take --lost\n\n\
              Any three relays can be killed without stopping the chat. Their process ids are {pids:?}.\n\
              Ctrl-C stops everything, and deletes it.",
             bots.len(),

@@ -12,6 +12,7 @@ mod invites;
 mod links;
 mod names;
 mod operating;
+mod owner;
 mod pending;
 mod promises;
 mod proxies;

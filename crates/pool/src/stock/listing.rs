@@ -85,20 +85,9 @@ impl Listing {
     pub fn answered(&mut self, slice: &Slice, size: usize, tally: Tally, full: bool) {
         let Tally { count, oldest, at_oldest, buckets: buckets_seen } = tally;
         if let Some((second, buckets)) = self.crowded.pop() {
-            let (first, last) = buckets.into_inner();
-            let middle = first.midpoint(last);
-            let only = buckets_seen
-                .first()
-                .filter(|only| buckets_seen.len() == 1 && (first..=last).contains(only));
-            if let Some(&only) = only.filter(|_| full) {
-                // Halving would bring the same page eight more times.
-                self.crowded.extend((first < only).then(|| (second, first..=only - 1)));
-                self.crowded.extend((only < last).then(|| (second, only + 1..=last)));
-                self.truncated = true;
-            } else if full && first < last {
-                self.crowded.extend([(second, first..=middle), (second, middle + 1..=last)]);
+            if full {
+                self.split(second, buckets, &buckets_seen);
             }
-            self.truncated |= full && first == last;
             self.wanted = self.wanted.saturating_sub(if self.counts_crowded { count } else { 0 });
             return;
         } else if matches!(self.rest, Rest::Exhausted) {
@@ -110,14 +99,34 @@ impl Listing {
         (self.wanted, self.counts_crowded) =
             (self.wanted.saturating_sub(count - repeated), is_short);
         let oldest = oldest.unwrap_or(u64::MAX).min(slice.until.unwrap_or(u64::MAX));
+        // One second has filled as long a page as the relay gives. To ask for it again would bring that page again.
+        let is_filled = at_oldest == count && (count < slice.limit || count >= size);
         self.rest = if !full {
             Rest::Exhausted
-        } else if slice.until != Some(oldest) {
+        } else if slice.until != Some(oldest) && !(is_filled && self.wanted > 0) {
             Rest::Until(Some(oldest))
         } else {
-            self.crowded.push((oldest, ALL_BUCKETS));
+            match is_filled {
+                true => self.split(oldest, ALL_BUCKETS, &buckets_seen),
+                false => self.crowded.push((oldest, ALL_BUCKETS)),
+            }
             if oldest > self.since { Rest::Until(Some(oldest - 1)) } else { Rest::Exhausted }
         };
+    }
+
+    /// Divides a part of one second that has filled a page with events of the buckets `seen`.
+    fn split(&mut self, second: u64, buckets: RangeInclusive<u8>, seen: &BTreeSet<u8>) {
+        let (first, last) = buckets.into_inner();
+        let middle = first.midpoint(last);
+        let only = seen.first().filter(|only| seen.len() == 1 && (first..=last).contains(only));
+        if let Some(&only) = only {
+            // Halving would bring the same page eight more times.
+            self.crowded.extend((first < only).then(|| (second, first..=only - 1)));
+            self.crowded.extend((only < last).then(|| (second, only + 1..=last)));
+        } else if first < last {
+            self.crowded.extend([(second, first..=middle), (second, middle + 1..=last)]);
+        }
+        self.truncated |= only.is_some() || first == last;
     }
 
     /// The second at which a further listing would start, if the relay may hold more.
@@ -180,6 +189,15 @@ mod tests {
             run(&mut listing, &[vec![(5, 7); events], vec![(5, 8); 9]].concat(), (10, 10), 10);
             assert_eq!(listing.truncated, truncated, "{events} in one bucket");
         }
+    }
+
+    #[test]
+    fn a_second_that_fills_the_relays_page_is_divided_at_once() {
+        let mut listing = Listing::new(0, None, usize::MAX);
+        let (slice, mut tally) = (listing.next(100, 100).unwrap(), Tally::default());
+        (0..16).for_each(|bucket| tally.add(5, Some(bucket)));
+        listing.answered(&slice, 100, tally, true);
+        assert_eq!(listing.next(100, 100).unwrap().buckets, Some(128..=255));
     }
 
     proptest! {

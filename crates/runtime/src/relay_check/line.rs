@@ -13,7 +13,9 @@ use super::RelayFault;
 use crate::driver::net::connection_fault;
 use crate::driver::{Clock, Connector, Inbound, SystemClock, Transport, WebSocket, WebSockets};
 use crate::host::{sleep, timeout, yield_now};
-use crate::limits::{RELAY_CHECK_RETRIES, RELAY_CHECK_RETRY_PAUSE, RELAY_CHECK_STEP};
+use crate::limits::{
+    RELAY_CHECK_RETRIES, RELAY_CHECK_RETRY_PAUSE, RELAY_CHECK_STEP, SUCCESSIONS_READ,
+};
 
 /// A relay could otherwise fill our memory with envelopes of its own. The check writes about twenty.
 const MOST_DELIVERED: usize = 1_000;
@@ -22,6 +24,8 @@ pub struct Line {
     pub pool: Pool,
     pub accepted: BTreeSet<NostrId>,
     pub delivered: BTreeSet<NostrId>,
+    /// Those of the first few that were delivered.
+    pub contents: Vec<Vec<u8>>,
     /// Only a relay with feeds names one.
     pub incarnation: Option<Incarnation>,
     pub takes_passes: bool,
@@ -66,6 +70,7 @@ impl Line {
             pool,
             accepted,
             delivered,
+            contents: Vec::new(),
             incarnation,
             takes_passes: info.features.passes,
             socket,
@@ -113,6 +118,9 @@ impl Line {
                 Event::Accepted { id, .. } => _ = self.accepted.insert(id),
                 Event::Delivered(delivery) if self.delivered.len() < MOST_DELIVERED => {
                     self.delivered.insert(delivery.id);
+                    if self.contents.len() < SUCCESSIONS_READ as usize {
+                        self.contents.push(delivery.envelope.content);
+                    }
                 }
                 Event::Introduced { incarnation, .. } => self.incarnation = Some(incarnation),
                 Event::Rejected { reason, .. } => return Err(quote(&reason)),

@@ -3,7 +3,7 @@
 //! The list of relays can be changed only through a majority of those on it, so a mistyped or unfit one is much
 //! easier to keep off the list than to take off. Passing proves nothing about how a relay will behave later.
 
-mod line;
+pub(crate) mod line;
 mod trial;
 
 use std::fmt;
@@ -79,7 +79,7 @@ impl Home {
         let kept_from =
             (now_s + RELAY_CHECK_AGE_SLACK_S).saturating_sub(longest_s.unwrap_or(u64::MAX));
         let oldest = genesis.map(|genesis| genesis.at().max(kept_from)).filter(|_| !anyway);
-        let owner = self.identity().key().owner_key(&community.address().await?.control.salt());
+        let owner = community.address().await?.member_key(self.identity().key());
         self.check(relays, &view.relays(), oldest, Some(&owner)).await
     }
 

@@ -164,6 +164,8 @@ pub enum ChatCall {
     },
     /// Stops offering the messages that `Community.atRisk` counts.
     DismissAtRisk,
+    /// The recovery key has been written down, so this device deletes it.
+    ForgetRecoveryKey,
     /// Takes a staff action out of the queue before it is signed, or dismisses one that was set aside.
     CancelWork {
         work: String,
@@ -279,6 +281,14 @@ pub enum ReadCall {
     },
     Trust,
     FileServers,
+    /// The recovery key, if this device founded the community and has yet to forget it.
+    RecoveryKey,
+    /// What `succeed` would do with these.
+    #[serde(rename_all = "camelCase")]
+    PlanRecovery {
+        recovery_key: String,
+        stolen_after: Id<EventId>,
+    },
 }
 
 /// Signed actions, which every client judges for itself.
@@ -427,6 +437,18 @@ pub enum StaffCall {
     },
     /// Any member may. Gives every file that they can read to the servers that should have it, however long that takes.
     CopyFiles,
+    /// Changes the owner.
+    #[serde(rename_all = "camelCase")]
+    Succeed {
+        /// Only the founder of a community that has none leaves it out.
+        recovery_key: Option<String>,
+        /// A member. If absent, the caller.
+        heir: Option<Id<MemberKey>>,
+        /// The owner's last action before her key was stolen. Her later ones are undone, and the key is banned.
+        stolen_after: Option<Id<EventId>>,
+        /// Whom else to ban after a theft.
+        ban: Option<Vec<Id<MemberKey>>>,
+    },
     /// Does a void action again under this member's own grant.
     Reissue {
         action: Id<EventId>,

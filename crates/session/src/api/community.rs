@@ -34,6 +34,8 @@ pub struct Community {
     pub held_up_by: Vec<Person>,
     /// Staff who have done something that only a later version understands. If there are any, the app should be updated.
     pub newer_version_used_by: Vec<Person>,
+    /// This device has the recovery key, which should be written down and then forgotten.
+    pub holds_recovery_key: bool,
     /// A link that the member has opened names a key that has not been found.
     pub behind_link: bool,
     /// Set while a member floods a followed channel with junk. It lists those who have signed any, which may be nobody.
@@ -267,6 +269,9 @@ pub struct Group {
 #[derive(Debug, Serialize, TS)]
 #[serde(rename_all = "camelCase")]
 pub struct Trust {
+    pub owner: Option<Person>,
+    /// False in a community that 0.1.0 founded. Only its founder can change its owner.
+    pub has_recovery_key: bool,
     pub epoch: Option<Id<EventId>>,
     pub epoch_by: Option<Person>,
     pub epoch_at: Option<u64>,

@@ -70,7 +70,7 @@ mod tests {
             Gap, GapCause, Replies, Thread, Pins, Attached, Pixels, Upload, Uploaded, Download, FilePart, FileServers,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
             Conversations, Conversation, ConversationState, Stance,
-            AuditEntry, Grant, UndoPlan, Lockout, KeyReach, QueuedWork, VoidAction
+            AuditEntry, Grant, UndoPlan, RecoveryPlan, Lockout, KeyReach, QueuedWork, VoidAction
         );
         let text = format!("// Generated from crates/session/src/api. Do not edit.\n\n{types}");
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../web/src/api/types.ts");

@@ -137,6 +137,16 @@ pub struct UndoPlan {
 }
 
 #[derive(Debug, Serialize, TS)]
+pub struct RecoveryPlan {
+    /// How many entries of the log cease to count.
+    pub undone: usize,
+    /// The stolen key, and then those who came by an invite that is undone.
+    pub banned: Vec<Person>,
+    /// Those whose ban, kick or demotion is undone.
+    pub restored: Vec<Person>,
+}
+
+#[derive(Debug, Serialize, TS)]
 #[serde(rename_all = "camelCase")]
 pub struct Lockout {
     /// Banned accounts that still hold the current key.

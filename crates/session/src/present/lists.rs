@@ -141,6 +141,12 @@ pub fn entries(now: &Describer, entries: Vec<audit::Entry>) -> Vec<api::AuditEnt
     entries.into_iter().map(describe).collect()
 }
 
+pub fn recovery_plan(now: &Describer, fallout: folkmoot_client::Fallout) -> api::RecoveryPlan {
+    let [banned, restored] = [fallout.banned, fallout.restored]
+        .map(|keys| keys.into_iter().map(|key| now.person(key)).collect());
+    api::RecoveryPlan { undone: fallout.undone.len(), banned, restored }
+}
+
 pub fn undo_plan(now: &Describer, undo: audit::Undo) -> api::UndoPlan {
     let audit::Undo { steps, left, remains, late, .. } = undo;
     api::UndoPlan { steps, left: entries(now, left), remains, late: entries(now, late) }
@@ -162,6 +168,8 @@ pub fn trust(now: &Describer, status: Status, address: String) -> api::Trust {
     let still_owed = (!status.owed.is_empty())
         .then(|| crate::status::still_owed(&now.view, &status, &status.owed));
     api::Trust {
+        owner: log.owner().map(|key| now.person(key)),
+        has_recovery_key: log.recovery_key().is_some(),
         epoch: epoch.map(|event| Id(event.id())),
         epoch_by: epoch.map(|event| now.person(event.signer())),
         epoch_at: epoch.map(|event| to_ms(event.at())),

@@ -1,0 +1,191 @@
+//! What a change of owner would do to the log: whether it may be signed, what falls, and whom it bans.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, ControlEvent, Draft, Field};
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::limits::MAX_BATCH;
+use folkmoot_protocol::recovery::Paper;
+
+use super::rules;
+use crate::{Refusal, RelayList, Succession, Theft, View};
+
+/// What undoing a theft does, as far as this client has seen the thief's work.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Fallout {
+    /// The events that cease to count.
+    pub undone: Vec<EventId>,
+    /// The stolen key first.
+    pub banned: Vec<MemberKey>,
+    /// Those who get back their membership or their rank.
+    pub restored: Vec<MemberKey>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Keys {
+    pub recovery: SecretKey,
+    pub founder: SecretKey,
+}
+
+fn invalid(why: impl ToString) -> Refusal {
+    Refusal::Invalid(why.to_string())
+}
+
+impl Keys {
+    fn open(
+        authority: &Authority,
+        paper: Option<&Paper>,
+        me: Option<&SecretKey>,
+    ) -> Result<Self, Refusal> {
+        let genesis = authority
+            .genesis()
+            .ok_or_else(|| invalid("the relays have yet to show this community"))?;
+        let founder = me.filter(|me| me.public() == genesis.signer());
+        let (recovery, founder) = match (authority.recovery_key(), paper, founder) {
+            (Some(_), Some(paper), _) => paper
+                .open(genesis)
+                .ok_or_else(|| invalid("that is another community's recovery key"))?,
+            (Some(_), None, _) => return Err(invalid("that takes the community's recovery key")),
+            (None, None, Some(founder)) => (founder.clone(), founder.clone()),
+            (None, ..) => {
+                return Err(invalid(
+                    "this community has no recovery key, so only its founder can change its owner",
+                ));
+            }
+        };
+        Ok(Self { recovery, founder })
+    }
+}
+
+impl Succession {
+    pub(crate) fn check(
+        &self,
+        authority: &Authority,
+        me: &SecretKey,
+    ) -> Result<(Keys, Fallout), Refusal> {
+        let keys = Keys::open(authority, self.paper.as_ref(), Some(me))?;
+        if self.heir != me.public() && !authority.is_member(Scope::Community, self.heir) {
+            return Err(invalid("the community can be handed over only to a member"));
+        }
+        let fallout = match &self.theft {
+            Some(theft) => theft.fallout(authority, &keys.recovery, self.heir)?,
+            None if authority.owner() == Some(self.heir) => return Err(invalid(OWNER_ALREADY)),
+            None => Fallout::default(),
+        };
+        Ok((keys, fallout))
+    }
+}
+
+const OWNER_ALREADY: &str =
+    "that account is the owner already. A key that was stolen needs a new identity in its place";
+
+impl Theft {
+    /// An heir who named the wrong entry may name another of the earlier owner's.
+    fn stolen_key(&self, authority: &Authority, heir: MemberKey) -> Result<MemberKey, Refusal> {
+        let unfit = || invalid("that entry of the log does not count, or has not arrived");
+        let entry = authority.event(self.last_good).filter(|_| authority.is_placed(self.last_good));
+        let signer = entry.ok_or_else(unfit)?.signer();
+        match authority.owner().filter(|&owner| owner != heir) {
+            Some(owner) => authority.event_rank(self.last_good).map(|_| owner).ok_or_else(unfit),
+            None if signer != heir && authority.has_owned(signer) => Ok(signer),
+            None => Err(invalid(OWNER_ALREADY)),
+        }
+    }
+
+    /// Tries the succession on a copy of the fold.
+    fn fallout(
+        &self,
+        before: &Authority,
+        recovery: &SecretKey,
+        heir: MemberKey,
+    ) -> Result<Fallout, Refusal> {
+        let stolen = self.stolen_key(before, heir)?;
+        if self.bans.len() >= MAX_BATCH {
+            return Err(invalid(format!(
+                "a change of owner can name at most {} accounts to ban",
+                MAX_BATCH - 1
+            )));
+        }
+        let action = Action::Succeed {
+            number: next_number(before),
+            heir,
+            bans: vec![stolen],
+            request_key: [].into(),
+        };
+        let mut after = before.clone();
+        after.insert(sign(before, recovery, vec![self.last_good], 0, action)?).map_err(invalid)?;
+        if RelayList::of(&after).is_none() {
+            return Err(invalid("the community had no relays yet at that entry. Name a later one"));
+        }
+
+        let mut seen = BTreeSet::from([heir]);
+        let suspects =
+            [stolen].into_iter().chain(self.bans.iter().copied()).chain(thiefs_guests(&after));
+        let banned = Vec::from_iter(suspects.filter(|&key| seen.insert(key)));
+        let has_fallen =
+            |&id: &EventId| before.event_rank(id).is_some() && after.event_rank(id).is_none();
+        let undone = Vec::from_iter(before.events().map(|event| event.id()).filter(has_fallen));
+        let is_restored = |&key: &MemberKey| {
+            after.rank(key) > before.rank(key)
+                || before.is_banned(key) && !after.is_banned(key)
+                || after.is_member(Scope::Community, key)
+                    && !before.is_member(Scope::Community, key)
+        };
+        let everyone = after.members(Scope::Community).chain(before.banned());
+        let restored = everyone.filter(is_restored).filter(|&key| seen.insert(key)).collect();
+        Ok(Fallout { undone, banned, restored })
+    }
+}
+
+impl View {
+    /// What would happen if this member took the community back from a thief.
+    pub fn fallout(&self, paper: &Paper, theft: &Theft) -> Result<Fallout, Refusal> {
+        let keys = Keys::open(self.authority(), Some(paper), None)?;
+        theft.fallout(self.authority(), &keys.recovery, self.me())
+    }
+}
+
+pub(crate) fn next_number(authority: &Authority) -> u64 {
+    match authority.succession().map(|last| last.action()) {
+        Some(Action::Succeed { number, .. }) => number.saturating_add(1),
+        _ => 1,
+    }
+}
+
+pub(crate) fn sign(
+    authority: &Authority,
+    recovery: &SecretKey,
+    parents: Vec<EventId>,
+    at: u64,
+    action: Action,
+) -> Result<Arc<ControlEvent>, Refusal> {
+    let draft = Draft { community: Some(authority.community()), under: None, parents, at, action };
+    draft.sign(recovery).map(Arc::new).map_err(invalid)
+}
+
+/// The members who came only by invites that fell with a thief. Honest stewards answer those too, and their admissions stand.
+pub(crate) fn thiefs_guests(authority: &Authority) -> BTreeSet<MemberKey> {
+    let fell_with_a_thief = |made| {
+        rules::ended_term(authority, made).is_some_and(|(_, ending)| {
+            matches!(ending.action(), Action::Succeed { bans, .. } if !bans.is_empty())
+        })
+    };
+    let is_by_his_invite = |event: &&Arc<ControlEvent>| {
+        let Action::Admit { invite: Some(invite), .. } = *event.action() else { return false };
+        let field = Field::InviteExpiry(invite);
+        authority.edition(field).is_none() && authority.all_edits(field).any(fell_with_a_thief)
+    };
+    let admitted =
+        authority.events().filter(is_by_his_invite).flat_map(|event| match event.action() {
+            Action::Admit { members, .. } => &members[..],
+            _ => &[],
+        });
+    let is_guest = |&member: &MemberKey| {
+        authority.is_member(Scope::Community, member)
+            && authority.admissions(Scope::Community, member).iter().all(is_by_his_invite)
+    };
+    admitted.map(|each| each.member).filter(is_guest).collect()
+}

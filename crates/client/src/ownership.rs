@@ -1,0 +1,180 @@
+//! Changing the owner: a hand-over, or the replacement of a lost or stolen key.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_protocol::control::{Action, Field};
+use folkmoot_protocol::ids::{EventId, MemberKey};
+use folkmoot_protocol::limits::MAX_BATCH;
+use folkmoot_protocol::recovery::Paper;
+use folkmoot_protocol::request::RequestKey;
+
+use crate::core::Core;
+use crate::log::payload::DecodedPayload;
+use crate::log::succession::{Keys, next_number, sign, thiefs_guests};
+use crate::record::Key;
+use crate::signing::Signer;
+use crate::wake::Change;
+use crate::{Client, Event, Now, Outcome, Refusal, Setting, StaffCommand, Succession, Task, View};
+
+#[derive(Debug, Default)]
+pub struct Ownership {
+    /// Until the founder has written it down.
+    pub paper: Option<Paper>,
+    pending: Option<(Task, Stage)>,
+    /// The log has been searched for a thief's guests since it last admitted anyone.
+    has_sought_guests: bool,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Unsigned(Box<Order>),
+    Signed(EventId),
+}
+
+#[derive(Debug)]
+struct Order {
+    keys: Keys,
+    heir: MemberKey,
+    last_good: Option<EventId>,
+    bans: Vec<MemberKey>,
+    since: Duration,
+}
+
+impl Ownership {
+    pub fn take_in_news(&mut self, core: &Core) {
+        self.has_sought_guests &= !core
+            .news
+            .has(|action| matches!(action, Action::Admit { .. } | Action::Succeed { .. }));
+    }
+
+    pub fn has_work(&self, core: &Core) -> bool {
+        self.pending.is_some() || self.must_seek_guests(core)
+    }
+
+    fn must_seek_guests(&self, core: &Core) -> bool {
+        !self.has_sought_guests && core.authority.succession().is_some() && core.is_owner()
+    }
+}
+
+impl Order {
+    fn sign(&self, core: &mut Core, signer: &mut Signer) -> Result<EventId, Refusal> {
+        let Self { keys, heir, last_good, bans, .. } = self;
+        let parents = last_good.map_or_else(|| signer.parents(core), |id| Ok(vec![id]))?;
+        let first = RequestKey::of_owner(&keys.founder);
+        let request_key =
+            RequestKey::for_grant(&[&first], *heir, core.address.community, &mut core.io.rng)
+                .map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let number = next_number(&core.authority);
+        let action = Action::Succeed { number, heir: *heir, bans: bans.clone(), request_key };
+        let event = sign(&core.authority, &keys.recovery, parents, core.io.unix_s(), action)?;
+        Ok(signer.adopt_succession(core, event, keys.recovery.clone()))
+    }
+}
+
+impl Client {
+    /// The recovery key of a community that this device founded, until [`crate::Command::ForgetRecoveryKey`].
+    pub fn recovery_key(&self) -> Option<Paper> {
+        self.ownership.paper.clone()
+    }
+
+    /// Takes the content of an envelope that one of the [earlier relays](crate::View::earlier_relays) holds.
+    pub fn offer_succession(&mut self, now: Now, content: &[u8]) {
+        self.advance(now);
+        if let Some(DecodedPayload::Event(event)) =
+            DecodedPayload::open(content, &self.core.address)
+            && Some(event.signer()) == self.core.authority.recovery_key()
+            && !self.core.authority.holds(event.id())
+            && let Ok(event) = event.verify(self.core.address.community)
+        {
+            self.signer.log.take_checked(&mut self.core, Arc::new(event));
+            self.core.io.raise(Change::Folded);
+        }
+    }
+
+    pub(crate) fn begin_succession(
+        &mut self,
+        task: Task,
+        succession: Succession,
+    ) -> Result<(), Refusal> {
+        let core = &mut self.core;
+        if let Some((_, Stage::Signed(_))) = self.ownership.pending {
+            return Err(Refusal::Invalid("the last change of owner has yet to be saved".into()));
+        }
+        let (keys, fallout) = succession.check(&core.authority, &core.me)?;
+        // The heir bans any guests for whom there is no room.
+        let mut bans = Vec::from_iter(fallout.banned.into_iter().take(MAX_BATCH));
+        bans.sort_unstable();
+        let last_good = succession.theft.map(|theft| theft.last_good);
+        let order = Order { keys, heir: succession.heir, last_good, bans, since: core.io.now };
+        if let Some((task, _)) =
+            self.ownership.pending.replace((task, Stage::Unsigned(order.into())))
+        {
+            core.io.emit(Event::Finished { task, result: Err(Refusal::Cancelled) });
+        }
+        core.net.sync(&core.io);
+        Ok(())
+    }
+
+    /// `may_sign` says that we are caught up with a quorum.
+    pub(crate) fn drive_ownership(&mut self, may_sign: bool) {
+        self.drive_succession(may_sign);
+        // Stewards may have let some in on relays that the heir could not read.
+        if may_sign && self.staff.len() == 0 && self.ownership.must_seek_guests(&self.core) {
+            self.ownership.has_sought_guests = true;
+            let targets = Vec::from_iter(thiefs_guests(&self.core.authority));
+            if !targets.is_empty() {
+                let reason = "came by an invite that was made with a stolen key".into();
+                self.queue(StaffCommand::Ban { targets, purge: false, reason });
+            }
+        }
+    }
+
+    fn drive_succession(&mut self, may_sign: bool) {
+        let Some((task, stage)) = self.ownership.pending.take() else { return };
+        self.core.net.attend(&self.core.io);
+        let next = match stage {
+            Stage::Signed(id) if self.signer.is_saved(id) => {
+                return self
+                    .core
+                    .io
+                    .emit(Event::Finished { task, result: Ok(Outcome::Saved(vec![id])) });
+            }
+            // Whatever an honest owner has saved must be in its past, or it would fall. A thief's relays may never answer.
+            Stage::Unsigned(order)
+                if order.last_good.is_some()
+                    || may_sign && self.core.has_read_since(order.since) =>
+            {
+                self.succeed(&order).map(Stage::Signed)
+            }
+            waiting => Ok(waiting),
+        };
+        match next {
+            Ok(stage) => self.ownership.pending = Some((task, stage)),
+            Err(refusal) => self.core.io.emit(Event::Finished { task, result: Err(refusal) }),
+        }
+    }
+
+    fn succeed(&mut self, order: &Order) -> Result<EventId, Refusal> {
+        let (core, founder) = (&mut self.core, &order.keys.founder);
+        let was_member = core.is_member();
+        let id = order.sign(core, &mut self.signer)?;
+        if order.heir != core.key() {
+            return Ok(id);
+        } else if !was_member {
+            core.io.put(Key::Founder, founder);
+            self.epochs.inherit(founder.clone());
+        }
+        // No admission has given an heir from outside a name.
+        if View::of(core).member(order.heir).is_some_and(|me| me.name.is_empty()) {
+            let name = Setting::Text(core.name.clone());
+            self.queue(StaffCommand::Edit(vec![(Field::OwnerName, name)]));
+        }
+        Ok(id)
+    }
+
+    fn queue(&mut self, command: StaffCommand) {
+        self.staff.push(&mut self.core, None, command);
+        self.core.io.raise(Change::Command);
+    }
+}

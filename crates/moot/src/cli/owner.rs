@@ -1,0 +1,163 @@
+//! Who owns the community, and changing that with the recovery key.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::{Context, Result, bail, ensure};
+use folkmoot_client::{Command as Order, Fallout, Status, Succession, Theft, View};
+use folkmoot_protocol::recovery::Paper;
+use folkmoot_session::names;
+use serde_json::json;
+
+use super::Session;
+use super::output::{count, note};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Change {
+    /// Show the recovery key if this device still has it, and then delete it here
+    Key,
+    /// Make a member the owner. Asks for the recovery key, or reads it from standard input
+    Give { who: String },
+    /// Become the owner in place of a lost or stolen key. Asks for the recovery key, or reads it from standard input
+    Take {
+        /// The owner's last entry in `moot log` before her key was stolen. Her later ones are undone, and the key is banned
+        #[arg(
+            long,
+            value_name = "ENTRY",
+            conflicts_with = "lost",
+            required_unless_present = "lost"
+        )]
+        stolen_after: Option<String>,
+        /// Nobody else has the old key, so all that it signed stands
+        #[arg(long)]
+        lost: bool,
+        /// Also ban this account, such as one whose rightful ban would be undone
+        #[arg(long, value_name = "WHO", conflicts_with = "lost")]
+        ban: Vec<String>,
+        /// Only show what would be undone, and who would be banned or let back
+        #[arg(long, conflicts_with = "lost")]
+        dry_run: bool,
+    },
+}
+
+pub async fn run(session: &Session<'_>, change: Option<Change>) -> Result<()> {
+    let community = &session.community;
+    let (heir, theft, dry_run) = match change {
+        None => return show(session).await,
+        Some(Change::Key) => {
+            let paper = community
+                .recovery_key()
+                .await?
+                .context("this device does not have the recovery key")?;
+            session.options.show(json!({ "recovery_key": paper.to_string() }), advice(&paper));
+            return forget(session).await;
+        }
+        Some(Change::Give { who }) => (session.members(&[who]).await?[0], None, false),
+        Some(Change::Take { stolen_after: None, .. }) => (community.me(), None, false),
+        Some(Change::Take { stolen_after: Some(entry), ban, dry_run, .. }) => {
+            let view = community.latest_view().await?;
+            let last_good = names::event(&view, &entry)?;
+            let accounts = [view.members(), view.departed(), view.banned()].concat();
+            let bans = community.resolve("account", &accounts, &ban).await?;
+            (community.me(), Some(Theft { last_good, bans }), dry_run)
+        }
+    };
+    let view = community.latest_view().await?;
+    let paper = match view.authority().recovery_key() {
+        Some(_) => Some(tokio::task::spawn_blocking(ask_for_paper).await??),
+        None => None,
+    };
+    succeed(session, Succession { paper, heir, theft }, dry_run).await
+}
+
+pub fn advice(paper: &Paper) -> String {
+    format!(
+        "The recovery key is\n\n  {paper}\n\n\
+         Write it down and keep it away from your devices. It is shown only once, and can never be changed.\n\
+         Only it can replace a lost or stolen owner's key, or hand the community over. Whoever has it can take the community."
+    )
+}
+
+pub async fn forget(session: &Session<'_>) -> Result<()> {
+    session.community.command(Order::ForgetRecoveryKey).await?;
+    Ok(())
+}
+
+async fn show(session: &Session<'_>) -> Result<()> {
+    let view = session.community.latest_view().await?;
+    let log = view.authority();
+    let owner = log.owner().context("the relays have yet to show this community")?;
+    let has_key = log.recovery_key().is_some();
+    let limit = match (has_key, session.community.recovery_key().await?) {
+        (false, _) => "\nThere is no recovery key, so only the founder can change that.",
+        (true, Some(_)) => {
+            "\nThe recovery key is still on this device. Run `moot owner key`, and write it down."
+        }
+        (true, None) => "",
+    };
+    let json = json!({ "owner": owner, "founder": log.founder(), "has_recovery_key": has_key });
+    session.answer(json, format!("{}{limit}", names::describe(&view, owner)))
+}
+
+fn ask_for_paper() -> Result<Paper> {
+    let text = match io::stdin().is_terminal() {
+        true => rpassword::prompt_password("Recovery key: ")?,
+        false => io::read_to_string(io::Read::take(io::stdin(), 1_000))?,
+    };
+    ensure!(!text.trim().is_empty(), "give the recovery key on standard input");
+    Ok(text.parse()?)
+}
+
+async fn succeed(session: &Session<'_>, succession: Succession, dry_run: bool) -> Result<()> {
+    let (community, heir) = (&session.community, succession.heir);
+    let before = community.latest_view().await?;
+    let fallout = succession.paper.as_ref().zip(succession.theft.as_ref());
+    let fallout = fallout.map(|(paper, theft)| before.fallout(paper, theft)).transpose()?;
+    let fallout = fallout.unwrap_or_default();
+    let mut json =
+        json!({ "undone": fallout.undone, "banned": fallout.banned, "restored": fallout.restored });
+    if dry_run {
+        return session
+            .answer(json, format!("Nothing was changed.{}", describe(&before, &fallout)));
+    }
+    // They were about relays that may be a thief's.
+    session.take_doubts();
+    let Some(saved) = session.wait(session.patience(), community.succeed(succession)).await? else {
+        let queued = session.queued().await?;
+        let is_signed = community.latest_view().await?.authority().succession()
+            != before.authority().succession();
+        ensure!(is_signed, "nothing was changed: {}", queued.reason);
+        bail!(queued);
+    };
+    (json["state"], json["owner"], json["events"]) = (json!("saved"), json!(heir), json!([saved?]));
+    let mut advice = "";
+    if heir == community.me() {
+        session.home.set_current(community.id())?;
+        let is_ready = |status: &Status| status.hold.is_none() && status.unsaved == 0;
+        if session.until(session.patience(), is_ready).await?.is_none() {
+            note("warning: messages wait for a new key. Run `moot steward` to make one");
+        }
+    } else {
+        advice = " Messages wait until their app or a moderator's has changed the key.";
+    }
+    let view = community.latest_view().await?;
+    let (owner, fallout) = (names::describe(&view, heir), describe(&view, &fallout));
+    session.options.show(json, format_args!("{owner} is the owner.{advice}{fallout}"));
+    Ok(())
+}
+
+fn describe(view: &View, Fallout { undone, banned, restored }: &Fallout) -> String {
+    let mut text = String::new();
+    if !undone.is_empty() {
+        text += &format!(
+            "\nUndone: {}. `moot reissue` repeats any that were honest.",
+            count(undone.len(), "action")
+        );
+    }
+    for (heading, keys) in [("Banned", banned), ("No longer banned, kicked or demoted", restored)] {
+        if !keys.is_empty() {
+            text += &format!("\n{heading}:");
+            text.extend(keys.iter().map(|&key| format!("\n  {}", names::describe(view, key))));
+        }
+    }
+    text
+}

@@ -1,0 +1,78 @@
+//! Handing a community over, and taking it back from a thief, on real relays.
+
+use crate::harness::{Kind, Member, World, until};
+
+/// Founds another community on the world's relays, and gives its recovery key.
+fn found(world: &World) -> String {
+    let relays = world.owner.ok(["relays"]).trim().replace('\n', ",");
+    world.owner.field(["create", "Harbour", "--relay", &relays], "recovery_key")
+}
+
+fn with_paper<'a>(
+    member: &Member,
+    arguments: impl IntoIterator<Item = &'a str>,
+    paper: &str,
+    code: i32,
+) -> String {
+    let done = member.start(arguments).input(paper).exits(code);
+    done.output() + &done.errors()
+}
+
+#[test]
+fn the_owner_hands_over_with_the_paper_and_not_without() {
+    let world = World::on(Kind::Ours, 3);
+    let (paper, olive) = (found(&world), &world.owner);
+    let [ana, bo] = world.admit(["ana", "bo"]);
+    olive.fails(["owner", "key"], "does not have the recovery key");
+    let slip = format!("{}{}", if paper.starts_with('7') { '8' } else { '7' }, &paper[1..]);
+    assert!(with_paper(olive, ["owner", "give", "ana"], &slip, 1).contains("typing mistake"));
+
+    let copied = format!("{}\r\n", paper.to_lowercase().replace('-', " "));
+    assert!(with_paper(olive, ["owner", "give", "ana"], &copied, 0).contains("is the owner"));
+    olive.fails(["ban", "bo"], "does not allow");
+    ana.ok(["ban", "bo"]);
+    assert_eq!(olive.field(["relays", "key"], "key"), ana.field(["status"], "member"));
+    olive.say("over to you");
+    assert_eq!(ana.read(), ["over to you"]);
+    assert_eq!(olive.list(["members"], "role"), ["owner", "member"]);
+    assert!(world.readable_by(&bo).is_empty());
+}
+
+#[test]
+fn a_thief_purges_the_staff_and_moves_the_relays_and_is_undone() {
+    let world = World::on(Kind::Ours, 3);
+    let (paper, thief) = (found(&world), &world.owner);
+    let [ada, ana] = world.admit(["ada", "ana"]);
+    ana.say("before");
+    let (address, relays) = (thief.field(["address"], "address"), thief.ok(["relays"]));
+    let granted = thief.json(["grant", "ada", "admin"]);
+    let last_good = granted["events"][0].as_str().unwrap();
+
+    let mut den = world.spare_relay("den");
+    thief.ok(["ban", "ada"]);
+    thief.ok(["relays", "set", den.url()]);
+    until("Ana has followed him", || ana.ok(["relays"]).trim() == den.url());
+    ana.say("where are we");
+
+    let heir = world.home("olive2").init();
+    heir.fails(["recover", &address], "moot owner take");
+    den.kill();
+    let take = ["owner", "take", "--stolen-after", last_good];
+    let said = with_paper(&heir, take.into_iter().chain(["--dry-run"]), &paper, 4);
+    assert!(said.contains("Nothing was changed") && said.contains("No longer banned"), "{said}");
+    let said = with_paper(&heir, take, &paper, 0);
+    assert!(said.contains("olive2") && said.contains("Banned:\n  olive"), "{said}");
+
+    // Her relay says nothing, so Ana hears of it from those that she had left.
+    let following = ana.follow();
+    until("Ana is back", || {
+        heir.say("we are back");
+        following.output().contains("we are back")
+    });
+    drop(following);
+    assert_eq!(ana.ok(["relays"]), relays);
+    ada.say("so am I");
+    assert_eq!(heir.read().first().unwrap(), "before");
+    assert_eq!(ana.list(["members"], "role"), ["owner", "admin", "member"]);
+    assert!(!world.readable_by(thief).contains("we are back"));
+}
