@@ -1,6 +1,7 @@
 """Blossom's requests, as they pass a relay's front. A relay that lies about anything lies about files too."""
 
 import asyncio
+import base64
 import hashlib
 import json
 import re
@@ -12,10 +13,17 @@ REQUEST = re.compile(rb"(\w+) /(upload|[0-9a-f]{64}) ")
 LIES = ("discard", "lose", "alter", "cut_short", "stall")
 SHARE_OF_LIES = 0.7
 STALL_SECONDS = 40
+PLAIN = b"a plain file"  # How each file of a run begins.
 
 
 def reply(status: str, body: bytes = b"") -> bytes:
     return f"HTTP/1.1 {status}\r\nContent-Length: {len(body)}\r\nConnection: close\r\n\r\n".encode() + body
+
+
+def uploader(head: bytes) -> str | None:
+    """The key that signed a request's token."""
+    token = re.search(rb"(?i)\nauthorization: *Nostr +(\S+)", head)
+    return json.loads(base64.urlsafe_b64decode(token[1] + b"=="))["pubkey"] if token else None
 
 
 async def serve(
@@ -46,6 +54,7 @@ async def serve(
         answer = answer[: len(answer) // 2]
     await asyncio.sleep(front.latency)
     if method == b"PUT" and answer[9:12] in (b"200", b"201"):
-        world.log("file_ack", dev=device, relay=front.index, hash=name, stored=lie != "discard")
+        seen = dict(by=uploader(head), in_clear=PLAIN in head + body, size=len(body))
+        world.log("file_ack", dev=device, relay=front.index, hash=name, stored=lie != "discard", **seen)
     writer.write(answer)
     await writer.drain()

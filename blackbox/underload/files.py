@@ -10,6 +10,7 @@ from types import SimpleNamespace as Line
 from typing import Any
 
 import ws
+from front_files import PLAIN
 
 from .client import Client
 from .facts import EVER, Facts, meets
@@ -68,7 +69,7 @@ class Sharing:
         stage, asked = self.stage, self.stage.now()
         self.count += 1
         # The first bytes are no picture's or video's, so the file must come back exactly.
-        name, contents = f"f{self.count}", b"a plain file" + stage.noise.randbytes(stage.noise.choice(SIZES))
+        name, contents = f"f{self.count}", PLAIN + stage.noise.randbytes(stage.noise.choice(SIZES))
         if not (answer := await request(client, f"name={name}", contents)):
             return
         if not answer[0]:
@@ -168,10 +169,32 @@ def file_moved(f: Facts) -> Iterator[object]:
                 yield not acks & set(move.to) and f"{line.t} {line.dev}: {line.hash[:8]} was left on {old}"
 
 
+def file_refilled(f: Facts) -> Iterator[object]:
+    """A posted file that lost a copy to a wipe has three again by the last reads. A liar may claim copies, or stall the search."""
+    end = f.phase["last reads"]
+    if f.moves or any(f.lying.values()) or meets(f.blind, f.phase["healed"], end):
+        return
+    for file in {line.hash for line in f.lines["download"]}:
+        had = {ack.relay for ack in f.lines["file_ack"] if ack.hash == file and ack.t <= f.phase["healed"]}
+        if (has := keepers(f, file, end, end)) and any(f.lost[relay] for relay in had):
+            yield len(has) < min(COPIES, len(serving(f, end))) and f"{file[:8]} was on {had}, and is left on {has}"
+
+
+def file_privacy(f: Facts) -> Iterator[object]:
+    """A server sees no plaintext and no size under 1 KiB, and no key that is a member's or that links two files."""
+    files: dict[str, str] = {}
+    for ack in (ack for ack in f.lines["file_ack"] if hasattr(ack, "by")):
+        yield (ack.in_clear or ack.size < 1024) and f"{ack.t} {ack.dev}: {ack.hash[:8]} was not encrypted and padded"
+        is_linked = files.setdefault(ack.by, ack.hash) != ack.hash or ack.by.startswith(tuple(f.end.keys.values()))
+        yield is_linked and f"{ack.t} {ack.dev}: the key that uploaded {ack.hash[:8]} is used elsewhere"
+
+
 CHECKS: list[Callable[[Facts], Iterator[object]]] = [
     file_sent_at_three,
     file_upload,
     file_as_sent,
     file_fetched,
     file_moved,
+    file_refilled,
+    file_privacy,
 ]

@@ -36,3 +36,21 @@ class Doctor(Tools):
 
     def file_moved(self) -> None:
         self.drop(ack for ack in self.all("file_ack", hash=self.first("download")["hash"]) if ack["relay"] >= 8)
+
+
+class DoctorOfARefill(Tools):
+    """For a record with files, a wiped relay and no move."""
+
+    def file_refilled(self) -> None:
+        wiped = self.last("relay_down", how="wipe")["t"]
+        old = {line["hash"] for line in self.all("upload") if line["t"] < wiped}
+        self.drop(ack for ack in self.all("file_ack") if ack["hash"] in old and ack["t"] > wiped)
+
+    def file_privacy(self) -> None:
+        self.last("file_ack")["in_clear"] = True
+
+    def file_privacy__one_key_for_two_files(self) -> None:
+        self.add(self.last("file_ack"), hash="other")
+
+    def file_privacy__a_members_key(self) -> None:
+        self.last("file_ack")["by"] = self.f.end.keys["m0"] + "00"

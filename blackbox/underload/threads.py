@@ -1,6 +1,7 @@
 """The extra in which members talk in threads, and its check. The replies themselves are judged like any other posts."""
 
 from asyncio import sleep
+from collections import Counter
 from collections.abc import Callable, Iterator
 from random import Random
 from typing import Any
@@ -65,6 +66,8 @@ def whole_thread(f: Facts) -> Iterator[object]:
         own = {line.text for line in f.lines["threaded"] if line.root == read.root}
         strays = [post[0] for post in read.posts if post[0] not in own]
         yield strays and f"{at(read)}: a thread has {some(strays)}, which are not its own"
+        twice = [text for text, count in Counter(post[0] for post in read.posts).items() if count > 1]
+        yield twice and f"{at(read)}: the pages of a thread have {some(twice)} twice"
         if read.whole:
             lacks = [m.text for m in missing(f, read, f.saved) if m.text in own and was_in_reach(f, read, m)]
             yield lacks and f"{at(read)}: a whole read of a thread lacks {some(lacks)}"

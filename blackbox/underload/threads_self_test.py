@@ -14,3 +14,9 @@ class Doctor(Tools):
 
     def whole_thread__with_another_post(self) -> None:
         self.last("thread")["posts"].append([self.m.text])
+
+    def whole_thread__with_a_reply_twice(self) -> None:
+        self.last("thread")["posts"] *= 2
+
+    def as_written__in_a_thread(self) -> None:
+        self.last("thread")["posts"][0][1] = self.f.end.keys["v0"]
