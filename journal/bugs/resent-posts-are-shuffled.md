@@ -4,7 +4,7 @@
 
 **Cause.** A message that is not yet saved at a rotation is sealed again, with a later date. Its first copy may have reached some relays too. A reader kept the date of whichever copy came first, and the copies in a page come in any order.
 
-**Fix.** An earlier copy gives its date to the stored post, and screens are told with `Update::Moved`. Two limits keep that safe. Once a page of the channel has been read, its stored dates are fixed, so a post never appears on two pages. A post that was shown live moves by at most 15 s, so its author cannot move it out of sight.
+**Fix.** An earlier copy gives its date to the stored post, and screens are told with `Update::Moved`. Two limits keep that safe. Once a page has gone back as far as a post, its date is fixed, so it never appears on two pages. A post that was shown live moves by at most 15 s, so its author cannot move it out of sight.
 
 Keeping the first date when sealing again was at first dropped, because the rules about restrictions and resuming rely on a date being fresh.
 
@@ -22,6 +22,18 @@ The test for that found another cause. A message that had timed out was behind l
 | Move a post though its page has been read | It then appears on two pages. `read --before` keeps no state by which to leave it out |
 | Pull an author's earlier-written posts back to before a later one | A range scan for each post that is stored, and yesterday's queue on another device would be pulled into yesterday |
 
-**What is left.** A message that is sealed again over 5 s after its date has two true dates. A device that reads a page between the two copies keeps the later. One whose first copy reached nobody is placed where it was sent again, as a queued message is.
+**Fixing fewer dates.** A page used to fix the date of every stored post of its channel. But a fetch brings more than its page shows, and the posts whose first copies are still to come lie at the fetch's far end.
+So the store now notes how far back pages have gone, and a post before that can still move. The test is `a_post_that_no_page_has_reached`. A page that goes further back than any before is read twice, since another process may have moved a post meanwhile.
+
+**What is left, and why it must be.** A message that is sealed again over 5 s after its date has two true dates. A device that has shown it at the later one keeps that. Either there is one date, or the post moves, and neither can be had.
+
+- **One date** would have to be the first, since the first copy cannot know of the second. But a sender with no acknowledgement cannot tell whether her first copy reached somebody or nobody, and after a crash not even whether there was one.
+  So whatever she wrote on a dead connection would be put hours back in the channel, where nobody looks. And a reader cannot tell such a copy from a member's lie, by which he could notify people with a post that moderators never see.
+  Any bound on that leaves two dates beyond the bound.
+- **Moving it** leaves the store with two callers that it cannot tell apart. Each asks for the page before the same post, which lies between the two dates. One read the page above before the move, and has seen the post. The other read it afterwards, and has not.
+  The answer shows it to the first twice, or to the second never, against promises 17 and 12. An anchor is any post's id and date, so it cannot say when it was read.
+  A new kind of anchor could, but programs that follow the present documents would still need the fixed date.
+
+`a_post_moves_neither` asserts what happens. No promise is narrower for it: the post is shown once, at a time at which its author did send it.
 
 **Cost.** One more statement for each repeated message, and a new kind of `Update`.

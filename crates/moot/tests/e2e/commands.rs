@@ -44,6 +44,15 @@ fn mistakes_get_a_reason_and_change_nothing() {
 }
 
 #[test]
+fn setting_up_and_inviting_say_what_stays_unprotected() {
+    let world = World::on(Kind::Ours, 1);
+    let said = world.home("ana").start(["init", "--name", "ana"]).exits(0).errors();
+    assert!(said.contains("Messages are stored unencrypted"), "{said}");
+    let said = world.owner.start(["invite"]).exits(0).errors();
+    assert!(said.contains("can see for ever which keys are members"), "{said}");
+}
+
+#[test]
 fn replies_reactions_edits_deletions_and_search() {
     let world = World::on(Kind::Ours, 3);
     let (olive, [ana]) = (&world.owner, world.admit(["ana"]));
