@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use folkmoot_client::{Accepted, Command, Event, Setting, StaffCommand};
+use folkmoot_feeds::Request;
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::message::Body;
@@ -10,7 +11,7 @@ use rand::Rng;
 
 use crate::catching_up::{Cost, grow_old, rotate, with_channels};
 use crate::moot::*;
-use crate::moves::stop;
+use crate::moves::{Move, OLD, stop};
 
 const CHANNELS: usize = 1_200;
 
@@ -213,4 +214,51 @@ fn a_mark_for_more_edits_than_are_read_through_goes_for_good_once_the_channel_wa
         assert!(!is_marked(&moot, channel));
         moot.restart_with_records(YUL);
     }
+}
+
+fn answers_a_look(passing: &Passing<'_>) -> bool {
+    passing.member == YUL
+        && matches!(passing.cause, Asked::Record(Request::List { filter, .. }) if !filter.write_keys.is_empty())
+}
+
+#[test]
+fn three_relays_that_hang_do_not_hold_up_a_returning_members_marks() {
+    let (mut moot, channels) = with_channels(true, 1);
+    let read_ms = moot.now().unix_ms;
+    stop(&mut moot, [YUL]);
+    moot.wait(2);
+    say(&mut moot, OWNER, channels[0]);
+    moot.tamper = Box::new(|passing| {
+        Vec::from_iter((passing.relay >= 3 || !answers_a_look(&passing)).then_some(passing.frame))
+    });
+    moot.restart_with_records(YUL);
+    watch(&mut moot, &channels, read_ms);
+    moot.wait(15);
+    assert!(is_marked(&moot, channels[0]));
+}
+
+/// The old relays do not answer her, and the new ones are asked before they have been filled.
+#[test]
+fn a_relay_that_had_nothing_before_a_move_is_asked_again_after_it() {
+    let mut moot = Moot::on(3, true);
+    let (channel, read_ms) = (moot.general(), moot.now().unix_ms);
+    moot.wait(2);
+    say(&mut moot, OWNER, channel);
+    moot.wait(60);
+    moot.tamper = Box::new(|passing| {
+        let is_hidden = answers_a_look(&passing)
+            && (OLD.contains(&passing.relay) || passing.frame.offers_events());
+        Vec::from_iter((!is_hidden).then_some(passing.frame))
+    });
+    Move::new(&mut moot).begin();
+    watch(&mut moot, &[channel], read_ms);
+    moot.wait(200);
+    assert!(!is_marked(&moot, channel));
+    moot.tamper = Box::new(|passing| {
+        let is_hidden = answers_a_look(&passing) && OLD.contains(&passing.relay);
+        Vec::from_iter((!is_hidden).then_some(passing.frame))
+    });
+    assert_eq!(Move::new(&mut moot).retire(), []);
+    moot.wait(200);
+    assert!(is_marked(&moot, channel));
 }

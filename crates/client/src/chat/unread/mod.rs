@@ -10,8 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_protocol::codec_struct;
-use folkmoot_protocol::ids::{ChannelId, Scope};
-use folkmoot_protocol::wire::Received;
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 
 use self::look::{Look, Progress};
 use self::tally::Watch;
@@ -20,6 +19,7 @@ use crate::core::Core;
 use crate::keys::address_use::{self, AddressUse};
 use crate::keys::epochs::Epochs;
 use crate::limits::*;
+use crate::net::{Incoming, RelayId, RelaySet};
 use crate::record::Key;
 
 type Secrets = BTreeMap<Scope, Vec<AddressUse>>;
@@ -30,11 +30,11 @@ pub struct Quiet {
     /// It had no unread post in these channels, which are in order, from before this Unix second.
     channels: Vec<ChannelId>,
     before: u64,
-    /// How many address secrets of that time we knew. If another turns up, the answer has left it out.
-    secrets: u64,
+    /// See [`premises`]. It no longer counts once they differ.
+    premises: u64,
 }
 
-codec_struct!(Quiet { channels, before, secrets });
+codec_struct!(Quiet { channels, before, premises });
 
 #[derive(Debug)]
 struct Asking {
@@ -54,7 +54,11 @@ pub struct Unread {
     /// By the relays' URLs, as is the time at which each is next stored.
     quiet: BTreeMap<String, Quiet>,
     next_record: BTreeMap<String, Duration>,
-    asking: Option<Asking>,
+    /// More than one only in the first round, which asks every relay without waiting for any.
+    asking: BTreeMap<RelayId, Asking>,
+    /// The list of relays in use, and those of them that have been asked in this run.
+    list: Option<EventId>,
+    asked: RelaySet,
     turn: usize,
     due: Duration,
 }
@@ -69,7 +73,7 @@ impl Unread {
         let has_moved_back = |channel: &ChannelId| {
             self.watched.get(channel).is_some_and(|read| Some(read) < earlier.get(channel))
         };
-        let asked = self.asking.iter_mut().map(|asking| &mut asking.quiet);
+        let asked = self.asking.values_mut().map(|asking| &mut asking.quiet);
         for quiet in self.quiet.values_mut().chain(asked) {
             quiet.channels.retain(|channel| !has_moved_back(channel));
         }
@@ -84,45 +88,73 @@ impl Unread {
         self.passed_on.extend(self.reported.remove_entry(&channel));
     }
 
-    pub fn receive(&mut self, core: &Core, event: Received) {
-        if let Some(asking) = &mut self.asking {
-            asking.look.receive(core, event);
+    pub fn receive(&mut self, core: &Core, incoming: Incoming) {
+        if let Some(asking) = self.asking.get_mut(&incoming.receipt.relay) {
+            asking.look.receive(core, incoming.event);
         }
     }
 
     pub fn drive(&mut self, core: &mut Core, epochs: &Epochs) {
+        if std::mem::replace(&mut self.list, core.net.list_edit()) != self.list {
+            self.asked = RelaySet::default();
+        }
         // A key that is about to open may lead to more addresses.
         let may_ask = !self.watched.is_empty() && core.is_settled() && !epochs.is_opening();
-        if self.asking.is_none() && may_ask && core.io.due(self.due) {
-            self.asking = self.ask(core);
+        if may_ask
+            && core.io.due(self.due)
+            && let Some(relay) = self.next_relay(core)
+            && let Some(asking) = self.ask(core, relay)
+        {
+            self.asking.insert(relay, asking);
+            self.asked.insert(relay);
+            self.turn += 1;
+            self.rest(core);
         }
-        let Some(Asking { look, .. }) = &mut self.asking else { return };
-        let progress = look.drive(core, epochs);
-        for (channel, sent_ms) in look.take_news() {
-            if self.watched.get(&channel).is_some_and(|&read_ms| read_ms < sent_ms) {
-                self.watched.remove(&channel);
-                self.reported.insert(channel, sent_ms.min(core.io.unix_ms()));
-                core.io.emit(Event::Unread(channel));
+        for (relay, mut asking) in std::mem::take(&mut self.asking) {
+            let progress = asking.look.drive(core, epochs);
+            for (channel, sent_ms) in asking.look.take_news() {
+                if self.watched.get(&channel).is_some_and(|&read_ms| read_ms < sent_ms) {
+                    self.watched.remove(&channel);
+                    self.reported.insert(channel, sent_ms.min(core.io.unix_ms()));
+                    core.io.emit(Event::Unread(channel));
+                }
+            }
+            match progress {
+                Progress::Running => _ = self.asking.insert(relay, asking),
+                Progress::Whole => self.record(core, asking),
+                Progress::Failed => {}
+            }
+            if progress != Progress::Running && self.unasked(core).is_empty() {
+                self.rest(core);
             }
         }
-        let Some(asking) = self.asking.take_if(|_| progress != Progress::Running) else { return };
-        if progress == Progress::Whole {
-            self.record(core, asking);
-        }
-        (self.due, self.turn) = (core.io.now + UNREAD_EVERY, self.turn + 1);
+    }
+
+    fn unasked(&self, core: &Core) -> RelaySet {
+        core.net.reachable() - self.asked
+    }
+
+    fn rest(&mut self, core: &mut Core) {
+        let wait = if self.unasked(core).is_empty() { UNREAD_EVERY } else { UNREAD_FIRST_ROUND };
+        self.due = core.io.now + wait;
         core.io.wake_at(self.due);
     }
 
-    fn ask(&self, core: &Core) -> Option<Asking> {
+    fn next_relay(&self, core: &Core) -> Option<RelayId> {
         let reachable = core.net.reachable();
-        let mut relays = core.net.all_urls().filter(|&(relay, _)| reachable.contains(relay));
-        let (relay, url) = relays.nth(self.turn.checked_rem(reachable.len())?)?;
+        let in_turn = || reachable.iter().nth(self.turn.checked_rem(reachable.len())?);
+        let unasked = self.unasked(core).iter().find(|relay| !self.asking.contains_key(relay));
+        unasked.or_else(|| in_turn().filter(|_| self.asking.is_empty()))
+    }
+
+    fn ask(&self, core: &Core, relay: RelayId) -> Option<Asking> {
+        let (_, url) = core.net.all_urls().find(|&(each, _)| each == relay)?;
         let secrets: Secrets =
             core.scopes.iter().map(|&scope| (scope, address_use::of(core, scope))).collect();
         let now = core.io.unix_s();
         // One from the future was noted by a fast clock.
         let earlier = self.quiet.get(&url).filter(|quiet| {
-            quiet.before <= now && quiet.secrets == count_before(core, &secrets, quiet.before)
+            quiet.before <= now && quiet.premises == premises(core, &secrets, quiet.before)
         });
         let located = self.watched.iter().filter(|(channel, _)| {
             let epoch = core.authority.epoch(channel.scope());
@@ -136,7 +168,7 @@ impl Unread {
         }));
         let slack = if core.net.tells_time() { RESUME_SLACK_S } else { UNCORRECTED_SLACK_S };
         let (channels, before) = (watches.keys().copied().collect(), now.saturating_sub(slack));
-        let quiet = Quiet { channels, before, secrets: count_before(core, &secrets, before) };
+        let quiet = Quiet { channels, before, premises: premises(core, &secrets, before) };
         Some(Asking { url, look: Look::new(core, relay, watches, &secrets), quiet })
     }
 
@@ -155,8 +187,12 @@ impl Unread {
     }
 }
 
-/// How many of `secrets` claim to have come into use before this Unix second.
-fn count_before(core: &Core, secrets: &Secrets, before: u64) -> u64 {
+/// Stands for the list of relays, and for how many of `secrets` claim to have come into use before this Unix second.
+///
+/// If another secret turns up, an answer has left it out. If the list changes, the relay may have been given what others held.
+fn premises(core: &Core, secrets: &Secrets, before: u64) -> u64 {
     let first = secrets.values().flatten().filter_map(|used| core.authority.event(used.epochs[0]));
+    let list = core.relay_list_edit().and_then(|edit| edit.0.first_chunk().copied());
     first.filter(|rotation| rotation.at() < before).count() as u64
+        ^ list.map_or(0, u64::from_le_bytes)
 }
