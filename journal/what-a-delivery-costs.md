@@ -4,7 +4,7 @@
 
 Tidewater makes about 575,000 deliveries a second, and the readers were its largest cost. The goals were 5 µs for a delivery to a
 reader who shares (from 12), 80 µs for one who shares nothing (from 122), and 250 µs for sending a message (from 600).
-**None of them was reached.**
+**None of them was reached,** in the first attempt or in [the second](#the-second-attempt).
 
 ## The method
 
@@ -56,3 +56,71 @@ For a reader who shares nothing, the author's signature is about 40%.
 
 We expected the lookups of ids to stay cheap once the newest were in small tables, which an earlier change had done. Small for one
 reader is still megabytes for the hundred on a core. What helps is reading in sequence.
+
+## The second attempt
+
+`scripts/reader-cost` now plays two cuts, `scenarios/bench/deliveries.toml` and `sends.toml`, and prints the three figures. Each is all that
+the members' threads used, so it includes the kernel, sending, folding and the lab. The figure for those who share nothing also carries the
+idle ones among them, and the stewards. These runs took turns on 12 cores of an EPYC whose other 20 were compiling, built with frame pointers
+and without LTO across crates.
+
+| µs of processor time, three runs each | Before | After the first seven changes below | After all but the last | Goal |
+| --- | --- | --- | --- | --- |
+| A delivery to a reader who shares | 15.6, 15.2, 17.4 | 14.6, 14.4, 14.4 | 13.4, 13.7, 12.7 | 5 |
+| … to one who shares nothing | 147, 144, 165 | 136, 139, 136 | 99, 101, 95 | 80 |
+| … of which its store | 53, 50, 62 | 47, 46, 46 | 44, 45, 42 | |
+
+The third column also has the quicker signature check and the relays' deferred OKs, which were separate work. The first of those is about 30 of
+the 38 µs that a reader who shares nothing gained there. One more run of each, under `perf` and not in turns, gave 15.7, 15.0 and 15.0 µs, and 149, 143 and 114.
+
+A send cost 848 µs before and 872 after, in one run each under `perf`, so **it gained nothing that could be measured.** Eight socket writes
+are 130 µs of it, the threads' sleeping and waking 120, the lab's recorder about 100, and sealing with its two signatures about 65.
+
+### What each change gained
+
+Only the groups were timed. A single change is judged by its share of the profile, in one run each. One percent of a sharing reader is 0.15 µs.
+
+| Change | Whose time | Before | After |
+| --- | --- | --- | --- |
+| Relays, streams and subscriptions are in `SmallMap`s, not B-trees | A sharing reader's flush | 7.4% | 5.9% |
+| A thread's sockets read into one buffer, and a whole frame is not copied | Its WebSockets | 3.8% | 1.3% |
+| The relay that sends envelopes whole is read first | Its announced ids | 2.1% | 2.0%. It is meant for readers who lag, and these did not |
+| A new envelope's id is looked for only in the index | Its log of ids | 1.7% | 1.4% |
+| An id's text is built in one buffer, and short inputs are hashed in one call | Its ids and key masks | 7.2% | 6.1% |
+| Speakers are noted in batches, and a kind of field that nobody has set is not looked up | Its judging | 5.1% | 4.1% |
+| The archive takes whole batches, caches names, tests a mark before it inserts, and lets its log start again | The archive's writer, in samples | 5,992 | 5,121 |
+| … of which writing pages, with the longer checkpoints | | 1,650 | 1,180 |
+| … of which the mark | | 335 | 118 |
+| A flush visits only the subscriptions that a frame concerned (`pool/relay/stirred.rs`) | The relays' flushes: an idle member's, a reader's | 11.8%, 4.2% | 6.8%, 3.0% |
+| Fresh chat skips the test for old chat, calls have a bell, and a message is encoded in one allocation | Allocations for a delivery | 12.4 | 8.4 |
+| The status lists attesters only while a move lacks keys | A reader's status, with 20 epochs | 2.0% | 1.2% |
+| Silenced messages are gone through only if an admission is of someone who was removed | | See below | Not measured |
+
+The last was found in the whole peak, and not in the cut. There, lookups in the roster grew from 2% of the readers' time to 6.5% as the wave went
+on, and the reader's own turn from nothing to 1.6%. Each admission had every reader look up the authors of as many as 4,096 silenced messages.
+
+`hostile::chat_costs` bounds the signature checks and allocations of a delivery and of a send.
+
+### What failed
+
+- **Letting a relay rest through frames of live chat** ([the patch](trials/resting-through-chat.patch)). Flushing subscriptions stayed at 2%.
+  It also took one of the pool's tests over its bound, at 608 bytes a message against 600. It was taken out.
+- **Sizing each second's set of shown messages like the last** changed nothing, at 1.4%, and was taken out.
+- **A wrong guess:** that the archive's writer often committed the first message of a frame alone, and made the rest wait. Handing it whole
+  batches rules that out, but the median latency did not move.
+
+### What is left
+
+Of a sharing reader's time, the lab itself is about 22% (the recorder, the shared results, the simulated line and the threads' sleep) and socket calls 14%.
+Then come the parts' turns with sealing 9%, judging 6%, decoding 5%, the envelope's id 5%, the log of ids 5% and the pool's flush 5%.
+So the lab and the kernel alone take about the goal of 5 µs.
+
+These were weighed and not built:
+
+| Option | At most | Why not |
+| --- | --- | --- |
+| A cache of freed blocks in front of mimalloc, whose free lists are cold | 4% | An allocator of our own, in unsafe code |
+| Decoding envelopes by hand, and borrowing their content | 4% | A second copy of the wire format |
+| Joining SQLite's writes to its log into one call | 18% of the archive's writer | It takes a VFS of our own, which must flush before a commit is visible |
+| Appending messages to a table without indexes, and filing them later | Perhaps half of the store | Every process on a home would have to file them before each read |
+| One signature for a send | 3% of a send | Readers would have to download and check the envelope's, and it changes the message format |

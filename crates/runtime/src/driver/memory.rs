@@ -38,12 +38,7 @@ impl Storage for Memory {
     fn keep(&mut self, arrival: Arrival) -> Option<Arrival> {
         let (id, second) = (arrival.message.id, arrival.message.content.written_ms / 1000);
         let key = self.hasher.hash_one(id);
-        // The next second is probably as busy as the last.
-        let last = self.shown.last_key_value().filter(|(last, _)| **last + 1 == second);
-        let expected = last.map_or(0, |(_, shown)| shown.len());
-        let empty = || HashSet::with_capacity_and_hasher(expected, Default::default());
-        let new =
-            arrival.hidden.is_none() && self.shown.entry(second).or_insert_with(empty).insert(key);
+        let new = arrival.hidden.is_none() && self.shown.entry(second).or_default().insert(key);
         new.then_some(arrival)
     }
 }
