@@ -1,11 +1,11 @@
 import { Search, SearchX } from "lucide-react";
-import { use, useEffect, useEffectEvent, useState } from "react";
+import { use, useEffect, useEffectEvent, useRef, useState } from "react";
 import { create } from "zustand";
 import { onPush } from "../api/connection";
 import type { Channel, Gap, Post, Push } from "../api/types";
 import { placeName, useConversation } from "../direct/conversations";
 import { CommunityId, useAsk, useQuery, useSeat } from "../state/community";
-import { roomForPanel, setPanel } from "../state/overlays";
+import { complain, roomForPanel, setPanel } from "../state/overlays";
 import { go } from "../state/route";
 import { useSettled } from "../state/time";
 import { Boundary } from "../ui/Boundary";
@@ -14,10 +14,13 @@ import { SearchField, Segments } from "../ui/Form";
 import { count, moment } from "../ui/format";
 import { PersonLine } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
+import { type Backfill, Backfilling, backfill, canBeFetched } from "./backfill";
 import { plain } from "./markup";
 import { unshowable } from "./PostRow";
 
 const PAGE = 30;
+/** How often the results are brought up to date while history is being fetched. */
+const AGAIN_MS = 3000;
 const EXCERPT = { before: 80, length: 280 };
 
 /** Outlives the panel, which is drawn anew when a result leads to another channel. */
@@ -57,16 +60,33 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
   const community = use(CommunityId);
   const seat = useSeat((seat) => seat);
   const [limit, setLimit] = useState(PAGE);
-  const results = useQuery("search", { text, channel, limit });
+  const [fetching, setFetching] = useState<{ stop: AbortController; progress?: Backfill }>();
+  const results = useQuery("search", { text, channel, limit }, fetching && AGAIN_MS);
+  // The words may change during a long fetch.
+  const latest = useRef({ text, limit, found: results.data });
+  latest.current = { text, limit, found: results.data };
   const unsearched = useQuery("unsearched", { channel, fetch: false });
   const ask = useAsk();
   // More may have been said by the next search, so what a fetch has left holds only for this one.
   const [further, setFurther] = useState<{ text: string; gaps: Gap[]; posts: Post[]; replaces?: Post[] }>();
   const searchFurther = async () => {
-    const gaps = await ask("unsearched", { channel, fetch: true });
-    setFurther({ text, gaps, posts: await ask("search", { text, channel, limit }), replaces: results.data });
+    const stop = new AbortController();
+    setFetching({ stop });
+    try {
+      const lacking = new Set((await ask("unsearched", { channel, fetch: false })).map((gap) => gap.channel));
+      const gaps = await backfill(ask, [...lacking], stop.signal, (progress) => setFetching({ stop, progress }));
+      const { text, limit } = latest.current;
+      const posts = await ask("search", { text, channel, limit });
+      setFurther({ text, gaps, posts, replaces: latest.current.found });
+    } catch (error) {
+      if (!stop.signal.aborted) complain(error);
+    }
+    setFetching((now) => (now?.stop === stop ? undefined : now));
     results.retry();
+    unsearched.retry();
   };
+  const stop = fetching?.stop;
+  useEffect(() => () => stop?.abort(), [stop]);
   const fetched = further?.text === text ? further : undefined;
   const gaps = fetched?.gaps ?? unsearched.data;
   const found = fetched && fetched.replaces === results.data ? fetched.posts : results.data;
@@ -80,12 +100,21 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
     }
   });
   useEffect(() => onPush(recheck), []);
+  const rest = (gaps: Gap[]) =>
+    fetching ? (
+      <>
+        {fetching.progress && <Backfilling progress={fetching.progress} />}
+        <Button onPress={() => setFetching(undefined)}>Stop</Button>
+      </>
+    ) : (
+      <Unsearched searchFurther={searchFurther} gaps={gaps} />
+    );
   return (
     <Loaded query={query}>
       {({ posts, gaps }) =>
         posts.length === 0 ? (
           <Empty icon={SearchX} title={gaps.length === 0 ? "Nothing found" : "No match on this device"}>
-            <Unsearched gaps={gaps} searchFurther={searchFurther} />
+            {rest(gaps)}
           </Empty>
         ) : (
           <div className="results">
@@ -110,7 +139,7 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
               </button>
             ))}
             {posts.length >= limit && <Button onPress={() => setLimit(limit + PAGE)}>Show older results</Button>}
-            <Unsearched gaps={gaps} searchFurther={searchFurther} />
+            {rest(gaps)}
           </div>
         )
       }
@@ -119,7 +148,7 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
 }
 
 function Unsearched({ gaps, searchFurther }: { gaps: Gap[]; searchFurther(): Promise<void> }) {
-  const open = gaps.filter(({ cause }) => cause !== "lost" && cause !== "expired");
+  const open = gaps.filter(canBeFetched);
   const channels = new Set(open.map(({ channel }) => channel));
   if (gaps.length === 0) return null;
   if (channels.size === 0) return <p className="help">Messages that the relays no longer have cannot be searched.</p>;

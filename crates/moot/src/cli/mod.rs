@@ -17,6 +17,7 @@ mod read;
 mod relays;
 mod roles;
 mod roster;
+mod search;
 mod session;
 mod settings;
 mod status;
@@ -51,6 +52,8 @@ pub enum Inside {
     Outbox(outbox::Args),
     #[command(flatten)]
     Read(read::Command),
+    /// Fetch the messages that this device lacks, and search them all, newest first
+    Search(search::Args),
     #[command(flatten)]
     Threads(threads::Command),
     #[command(flatten)]
@@ -99,6 +102,7 @@ impl Inside {
             Self::Dms(args) => args.run(session).await,
             Self::Outbox(args) => args.run(session).await,
             Self::Read(command) => command.run(session).await,
+            Self::Search(args) => args.run(session).await,
             Self::Threads(command) => command.run(session).await,
             Self::Files(command) => command.run(session).await,
             Self::Status(command) => command.run(session).await,

@@ -34,7 +34,12 @@ fn a_search_finds_what_this_device_has_never_read_or_says_that_it_could_not_look
     assert_eq!(bo.list(["search", "kraken"], "text"), ["a kraken"]);
     olive.say("another kraken");
     assert_eq!(bo.list(["search", "kraken"], "text"), ["another kraken", "a kraken"]);
+    assert_eq!(bo.list(["search", "kraken", "--channel", "log"], "text"), ["a kraken"]);
+    assert_eq!(olive.list(["search", "kraken", "--all"], "text").len(), 2);
 
     world.only(0..5);
+    assert!(
+        bo.start(["search", "mermaid", "--all"]).exits(4).errors().contains("was not searched")
+    );
     assert!(bo.start(["search", "mermaid"]).exits(4).errors().contains("was not searched"));
 }
