@@ -46,7 +46,7 @@ thread: string | null,
 /**
  * Only the posts that are in no thread.
  */
-withoutThreads: boolean | null, limit: number, fetch: boolean, } | { "method": "post", channel: string, post: Cursor, } | { "method": "threads", channel: string, limit: number, } | { "method": "pins", channel: string, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "members", channel: string | null, 
+withoutThreads: boolean | null, limit: number, fetch: boolean, } | { "method": "post", channel: string, post: Cursor, } | { "method": "threads", channel: string, limit: number, } | { "method": "pins", channel: string, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "exportIndex", channel: string | null, } | { "method": "exportPage", channel: string, after: Cursor | null, files: boolean, } | { "method": "members", channel: string | null, 
 /**
  * Only the holders of this member role.
  */
@@ -626,6 +626,22 @@ usedAt: number, };
 export type ConversationState = "request" | "open" | "closed" | "blocked";
 
 export type Stance = "open" | "closed" | "blocked";
+
+export type ExportIndex = { community: string, name: string, channels: Array<ExportedChannel>, };
+
+export type ExportedChannel = { id: string, name: string, topic: string, path: string, };
+
+export type ExportPage = { 
+/**
+ * One post on each, oldest first.
+ */
+lines: string, posts: number, files: Array<ExportedFile>, 
+/**
+ * Absent on the last page.
+ */
+next: Cursor | null, };
+
+export type ExportedFile = { post: string, index: number, path: string, };
 
 export type AuditEntry = { id: string, 
 /**

@@ -61,6 +61,13 @@ export function usePicture({ community, post, index }: Place, part: "preview" | 
 /** Files that are being saved. That goes on when their post scrolls away. */
 export const useSaving = create<Record<string, { done: number; stop: AbortController } | undefined>>(() => ({}));
 
+/** Has the browser save it among the downloads. */
+export function offer(blob: Blob, name: string) {
+  const href = URL.createObjectURL(blob);
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), SAVING_MS);
+}
+
 export async function save(place: Place, name: string) {
   const [key, stop] = [keyOf(place), new AbortController()];
   if (useSaving.getState()[key]) return;
@@ -69,9 +76,7 @@ export async function save(place: Place, name: string) {
   try {
     const { community, post, index } = place;
     const blob = await download(community, { post, index, part: "file" }, { signal: stop.signal, onProgress });
-    const href = URL.createObjectURL(blob);
-    Object.assign(document.createElement("a"), { href, download: name }).click();
-    setTimeout(() => URL.revokeObjectURL(href), SAVING_MS);
+    offer(blob, name);
   } catch (error) {
     if (!stop.signal.aborted) complain(`Cannot download ${name}. ${messageOf(error)}`);
   } finally {

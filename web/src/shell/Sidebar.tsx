@@ -1,7 +1,20 @@
-import { ArrowLeft, Bell, CheckCheck, ChevronDown, DoorOpen, Plus, Search, UserCog, UserPlus, X } from "lucide-react";
+import {
+  ArrowLeft,
+  Bell,
+  CheckCheck,
+  ChevronDown,
+  DoorOpen,
+  Download,
+  Plus,
+  Search,
+  UserCog,
+  UserPlus,
+  X,
+} from "lucide-react";
 import { useState } from "react";
 import { Button, Separator } from "react-aria-components";
 import { DirectList } from "../direct/DirectList";
+import { ExportDialog } from "../export/ExportDialog";
 import { ChannelDialog } from "../manage/ChannelDialog";
 import { InviteDialog } from "../manage/InviteDialog";
 import { type ManagePage, pagesFor } from "../manage/pages";
@@ -156,6 +169,9 @@ function CommunityMenu() {
       )}
       <MenuItem icon={CheckCheck} onAction={markAllRead}>
         Mark all as read
+      </MenuItem>
+      <MenuItem icon={Download} onAction={() => openDialog(<ExportDialog />)}>
+        Export messages
       </MenuItem>
       <Separator />
       {pagesFor(community).map(({ slug, title, icon }) => (

@@ -5,6 +5,7 @@ mod channels;
 mod chat;
 mod communities;
 mod direct;
+mod export;
 mod files;
 mod identity;
 mod invites;
@@ -54,6 +55,8 @@ pub enum Inside {
     Read(read::Command),
     /// Fetch the messages that this device lacks, and search them all, newest first
     Search(search::Args),
+    /// Write the messages of every channel that you can read to a folder, as JSON lines, with their files
+    ExportHistory(export::Args),
     #[command(flatten)]
     Threads(threads::Command),
     #[command(flatten)]
@@ -103,6 +106,7 @@ impl Inside {
             Self::Outbox(args) => args.run(session).await,
             Self::Read(command) => command.run(session).await,
             Self::Search(args) => args.run(session).await,
+            Self::ExportHistory(args) => args.run(session).await,
             Self::Threads(command) => command.run(session).await,
             Self::Files(command) => command.run(session).await,
             Self::Status(command) => command.run(session).await,

@@ -3,6 +3,7 @@
 mod bad_day;
 mod commands;
 mod direct;
+mod export;
 mod files;
 mod following;
 mod gaps;

@@ -216,6 +216,16 @@ pub enum ReadCall {
         channel: Option<Id<ChannelId>>,
         fetch: bool,
     },
+    /// What an export of one channel or conversation has, or else one of all the channels that the member is in.
+    ExportIndex {
+        channel: Option<Id<ChannelId>>,
+    },
+    /// The next of a channel's stored posts, as an export has them. With `files` they name the paths of theirs.
+    ExportPage {
+        channel: Id<ChannelId>,
+        after: Option<Cursor>,
+        files: bool,
+    },
     /// Members by role and then by name: those who can read `channel`, and whose name or key matches `query`.
     Members {
         channel: Option<Id<ChannelId>>,

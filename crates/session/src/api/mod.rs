@@ -5,6 +5,7 @@ mod calls;
 mod chat;
 mod community;
 mod direct;
+mod export;
 mod files;
 mod gaps;
 mod pushes;
@@ -14,6 +15,7 @@ pub use calls::*;
 pub use chat::*;
 pub use community::*;
 pub use direct::*;
+pub use export::*;
 pub use files::*;
 pub use gaps::*;
 pub use pushes::*;
@@ -69,7 +71,7 @@ mod tests {
             Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery, Change,
             Gap, GapCause, Replies, Thread, Pins, Attached, Pixels, Upload, Uploaded, Download, FilePart, FileServers,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
-            Conversations, Conversation, ConversationState, Stance,
+            Conversations, Conversation, ConversationState, Stance, ExportIndex, ExportedChannel, ExportPage, ExportedFile,
             AuditEntry, Grant, UndoPlan, RecoveryPlan, Lockout, KeyReach, QueuedWork, VoidAction
         );
         let text = format!("// Generated from crates/session/src/api. Do not edit.\n\n{types}");

@@ -1,0 +1,59 @@
+//! Exporting history to a folder.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Kind, World};
+
+/// The index, and the posts of each channel in it.
+fn read(folder: &str) -> (Value, Vec<Vec<Value>>) {
+    let text = |path: &str| fs::read_to_string(Path::new(folder).join(path)).unwrap();
+    let index: Value = text("index.json").parse().unwrap();
+    let posts = index["channels"].as_array().unwrap().iter().map(|channel| {
+        text(channel["path"].as_str().unwrap()).lines().map(|line| line.parse().unwrap()).collect()
+    });
+    (index.clone(), posts.collect())
+}
+
+#[test]
+fn an_export_has_what_a_reader_is_shown_with_its_files_or_says_what_it_lacks() {
+    let mut world = World::on(Kind::Ours, 3);
+    let ([ann, bo], olive) = (world.admit(["ann", "bo"]), world.owner.clone());
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name: &str| folder.path().join(name).display().to_string();
+    let numbers = Vec::from_iter((0..1_100).map(|number| number.to_string()));
+    ann.start(["send", "general", "-", "--lines"]).input(&numbers.join("\n")).exits(0);
+    fs::write(path("plans.txt"), "the plans").unwrap();
+    let edited = ann.field(["send", "general", "draft", "--file", &path("plans.txt")], "id");
+    let [deleted, removed] =
+        ["oops", "rude"].map(|text| ann.field(["send", "general", text], "id"));
+    ann.ok(["dm", "bo", "between us"]);
+    bo.ok(["dms", "accept", "ann"]);
+    bo.ok(["read", "general", "--limit", "3"]);
+    olive.ok(["read", "general", "--limit", "3"]);
+    ann.ok(["edit", &edited, "two\nlines"]);
+    ann.ok(["delete", &deleted]);
+    olive.ok(["remove", &removed]);
+
+    let counts = bo.json(["export-history", &path("all")]);
+    assert_eq!(counts, json!({ "channels": 1, "messages": 1_101, "files": 1 }));
+    let (index, channels) = read(&path("all"));
+    let (last, earlier) = channels[0].split_last().unwrap();
+    assert!(earlier.iter().map(|post| &post["text"]).eq(&numbers) && last["text"] == "two\nlines");
+    let file = path(&format!("all/{}", last["files"][0]["path"].as_str().unwrap()));
+    assert!(fs::read(file).unwrap() == b"the plans" && index["incomplete"] == json!([]));
+    bo.fails(["export-history", &path("all")], "is not empty");
+    bo.fails(["export-history", &path("plans.txt")], "cannot make");
+
+    bo.ok(["export-history", &path("direct"), "--dm", "ann"]);
+    assert_eq!(read(&path("direct")).1.concat()[0]["text"], "between us");
+
+    world.only([]);
+    bo.start(["export-history", &path("offline")]).exits(4);
+    let (index, channels) = read(&path("offline"));
+    let reasons = index["incomplete"].to_string();
+    assert!(reasons.contains("could not be fetched") && reasons.contains("plans.txt is missing"));
+    assert_eq!(channels[0].len(), 1_101);
+}
