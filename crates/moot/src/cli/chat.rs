@@ -108,7 +108,9 @@ impl Command {
                 return words.send(session, channel).await;
             }
             Self::Dm { who, words } => {
-                return words.send(session, super::direct::to_write(session, &who).await?).await;
+                return words
+                    .send(session, super::direct::conversation(session, &who).await?)
+                    .await;
             }
             Self::Reply { message, text, attach, thread } => {
                 let to = find(session, &message).await?;

@@ -59,7 +59,7 @@ impl Args {
 }
 
 /// A member, or a former one with whom there is a conversation. It first waits for what the member's other devices have decided.
-pub async fn account(session: &Session<'_>, who: &str) -> Result<MemberKey> {
+async fn account(session: &Session<'_>, who: &str) -> Result<MemberKey> {
     let community = &session.community;
     session
         .wait(session.patience(), community.until_conversations_are_known())
@@ -71,14 +71,8 @@ pub async fn account(session: &Session<'_>, who: &str) -> Result<MemberKey> {
     Ok(community.resolve_stored("member", &accounts, &[who.into()]).await?[0])
 }
 
-/// The conversation to write to. A new one gets the same care over namesakes as a ban does.
-pub async fn to_write(session: &Session<'_>, who: &str) -> Result<ChannelId> {
-    let mut peer = account(session, who).await?;
-    let known = session.community.latest_view().await?.conversation_with(peer);
-    if known.is_none_or(|known| known.used_ms == 0) {
-        peer = session.members(&[who.into()]).await?[0];
-    }
-    Ok(session.community.conversation(peer).await?)
+pub async fn conversation(session: &Session<'_>, who: &str) -> Result<ChannelId> {
+    Ok(session.community.conversation(account(session, who).await?).await?)
 }
 
 async fn list(session: &Session<'_>) -> Result<()> {
