@@ -53,9 +53,7 @@ fn report(what: &str, mut times: Vec<Duration>) {
 
 /// Inserts events, and asks what a client asks after each change.
 fn take_in(authority: &mut Authority, events: impl IntoIterator<Item = Event>) {
-    for event in events {
-        authority.insert(event).unwrap();
-    }
+    assert!(authority.insert_all(events).dropped.is_empty());
     black_box((authority.sendable(ALL).is_ok(), authority.fingerprint(), authority.held()));
 }
 

@@ -22,14 +22,42 @@ fn span(depth: u32) -> u64 {
     LEAF_BITS * u64::from(leaves(depth))
 }
 
+/// The leaves before an edge. If there are none, they do not count as full.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Before(u32);
+
+impl Before {
+    fn new(leaves: u32, are_full: bool) -> Self {
+        Self(leaves << 1 | u32::from(are_full && leaves > 0))
+    }
+
+    fn leaves(self) -> u32 {
+        self.0 >> 1
+    }
+
+    fn are_full(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    fn slots(self) -> u64 {
+        u64::from(self.leaves()) * LEAF_BITS
+    }
+
+    /// Each of their words.
+    fn word(self) -> u64 {
+        if self.are_full() { !0 } else { 0 }
+    }
+}
+
 /// Only `Empty` is wholly empty, and only `Full` wholly full.
 #[derive(Debug, Clone, Default)]
 enum Block {
     #[default]
     Empty,
     Full,
-    /// So many full leaves, then this one, which is neither full nor empty, then nothing: the usual shape of a past.
-    Edge(u32, Arc<[u64; FAN]>),
+    /// Some leaves that are all alike, then this one, which is neither full nor empty, then nothing. That is the usual shape
+    /// of a past, and of a few recent events.
+    Edge(Before, Arc<[u64; FAN]>),
     Split(Arc<[Block; FAN]>),
 }
 
@@ -49,17 +77,27 @@ impl Block {
 
     fn from_words(words: [u64; FAN]) -> Self {
         let uniform = [0, !0].into_iter().find(|&word| words == [word; FAN]);
-        uniform.map_or_else(|| Self::Edge(0, Arc::new(words)), Self::filled)
+        uniform.map_or_else(|| Self::Edge(Before::new(0, false), Arc::new(words)), Self::filled)
     }
 
     fn from_parts(parts: [Self; FAN], depth: u32) -> Self {
         let full = parts.iter().take_while(|part| matches!(part, Self::Full)).count();
         let empty = parts.iter().rev().take_while(|part| matches!(part, Self::Empty)).count();
+        let are_empty = |parts: &[Self]| parts.iter().all(|part| matches!(part, Self::Empty));
+        let edge = |before: &Before, are_full, words: &Arc<[u64; FAN]>| {
+            let leaves = (FAN - empty - 1) as u32 * leaves(depth - 1) + before.leaves();
+            Self::Edge(Before::new(leaves, are_full), words.clone())
+        };
         match &parts[full..FAN - empty] {
             [] if full == 0 => Self::Empty,
             [] if empty == 0 => Self::Full,
-            [Self::Edge(before, words)] => {
-                Self::Edge(full as u32 * leaves(depth - 1) + before, words.clone())
+            [Self::Edge(before, words)] if before.are_full() || before.leaves() == 0 => {
+                edge(before, true, words)
+            }
+            [earlier @ .., Self::Edge(before, words)]
+                if full == 0 && !before.are_full() && are_empty(earlier) =>
+            {
+                edge(before, false, words)
             }
             _ => Self::Split(Arc::new(parts)),
         }
@@ -80,12 +118,40 @@ impl Block {
             Self::Empty | Self::Full => Cow::Borrowed(self),
             Self::Split(parts) => Cow::Borrowed(&parts[index]),
             Self::Edge(before, words) => {
-                Cow::Owned(match before.checked_sub(index as u32 * leaves(depth - 1)) {
+                Cow::Owned(match before.leaves().checked_sub(index as u32 * leaves(depth - 1)) {
                     None => Self::Empty,
-                    Some(before) if before < leaves(depth - 1) => Self::Edge(before, words.clone()),
-                    Some(_) => Self::Full,
+                    Some(left) if left < leaves(depth - 1) => {
+                        Self::Edge(Before::new(left, before.are_full()), words.clone())
+                    }
+                    Some(_) => Self::filled(before.word()),
                 })
             }
+        }
+    }
+
+    /// Copies only what is shared, and takes the block apart only if its shape changes.
+    fn toggle(&mut self, depth: u32, slot: u64) {
+        let (leaf, word, bit) =
+            ((slot / LEAF_BITS) as u32, slot as usize / 64 % FAN, 1 << (slot % 64));
+        match self {
+            Self::Empty => {
+                let words = std::array::from_fn(|i| if i == word { bit } else { 0 });
+                *self = Self::Edge(Before::new(leaf, false), Arc::new(words));
+            }
+            Self::Edge(before, words)
+                if before.leaves() == leaf && ![0, !0].contains(&(words[word] ^ bit)) =>
+            {
+                Arc::make_mut(words)[word] ^= bit;
+            }
+            Self::Split(parts) => {
+                let (parts, span) = (Arc::make_mut(parts), span(depth - 1));
+                let part = &mut parts[(slot / span) as usize];
+                part.toggle(depth - 1, slot % span);
+                if are_nearly_alike(parts) {
+                    *self = Self::from_parts(std::mem::take(parts), depth);
+                }
+            }
+            _ => *self = self.toggled(depth, slot),
         }
     }
 
@@ -96,8 +162,8 @@ impl Block {
             return Self::from_words(words);
         }
         let (index, within) = ((slot / span(depth - 1)) as usize, slot % span(depth - 1));
-        let mut parts = std::array::from_fn(|i| self.part(i, depth).into_owned());
-        parts[index] = parts[index].toggled(depth - 1, within);
+        let mut parts: [Self; FAN] = std::array::from_fn(|i| self.part(i, depth).into_owned());
+        parts[index].toggle(depth - 1, within);
         Self::from_parts(parts, depth)
     }
 
@@ -118,6 +184,18 @@ impl Block {
             _ => {}
         }
         let mut sides = [self, other].into_iter();
+        if let (Self::Edge(i, a), Self::Edge(j, b)) = (self, other)
+            && i.leaves() == j.leaves()
+        {
+            let before = Before::new(i.leaves(), op(i.word(), j.word()) != 0);
+            let words = std::array::from_fn(|at| op(a[at], b[at]));
+            if words == [0; FAN] && !before.are_full() {
+                return Self::Empty;
+            } else if words != [0; FAN] && words != [!0; FAN] {
+                let reused = [a, b].into_iter().find(|side| ***side == words);
+                return Self::Edge(before, reused.cloned().unwrap_or_else(|| Arc::new(words)));
+            }
+        }
         if depth == 0 {
             let (a, b) = (self.words(), other.words());
             let words = std::array::from_fn(|i| op(a[i], b[i]));
@@ -137,13 +215,15 @@ impl Block {
             Self::Empty => None,
             Self::Full => Some(last),
             Self::Edge(before, words) => {
-                let start = u64::from(*before) * LEAF_BITS;
-                let Some(last) = last.checked_sub(start) else { return Some(last) };
+                let start = before.slots();
+                let Some(last) = last.checked_sub(start) else {
+                    return before.are_full().then_some(last);
+                };
                 let in_leaf = (0..=last.min(LEAF_BITS - 1) / 64).rev().find_map(|i| {
                     let mask = !0 >> (63 - (last - i * 64).min(63));
                     Some(start + i * 64 + u64::from((words[i as usize] & mask).checked_ilog2()?))
                 });
-                in_leaf.or(start.checked_sub(1))
+                in_leaf.or(before.are_full().then(|| start - 1))
             }
             Self::Split(parts) => {
                 let span = span(depth - 1);
@@ -153,6 +233,11 @@ impl Block {
             }
         }
     }
+}
+
+/// Whether at most one is neither full nor empty, so that together they may be an edge.
+fn are_nearly_alike(parts: &[Block; FAN]) -> bool {
+    parts.iter().filter(|part| !matches!(part, Block::Empty | Block::Full)).count() <= 1
 }
 
 #[derive(Debug, Clone, Default)]
@@ -176,8 +261,8 @@ impl EventSet {
                 Block::Empty => return false,
                 Block::Full => return true,
                 Block::Edge(before, words) => {
-                    let Some(bit) = slot.checked_sub(u64::from(*before) * LEAF_BITS) else {
-                        return true;
+                    let Some(bit) = slot.checked_sub(before.slots()) else {
+                        return before.are_full();
                     };
                     return words
                         .get(bit as usize / 64)
@@ -196,7 +281,7 @@ impl EventSet {
             while u64::from(slot) >= span(self.depth) {
                 *self = Self { root: self.root_at(self.depth + 1), depth: self.depth + 1 };
             }
-            self.root = self.root.toggled(self.depth, slot.into());
+            self.root.toggle(self.depth, slot.into());
         }
     }
 
@@ -270,7 +355,13 @@ mod tests {
 
     /// Runs of slots switched on or off, long enough to fill whole blocks.
     fn sets() -> impl Strategy<Value = (EventSet, BTreeSet<Slot>)> {
-        let start = prop_oneof![Just(0), 0..5_000u32, 0..40_000u32, Just(Slot::MAX - 5_000)];
+        let start = prop_oneof![
+            Just(0),
+            0..5_000u32,
+            4_500..4_700u32,
+            0..40_000u32,
+            Just(Slot::MAX - 5_000)
+        ];
         prop::collection::vec((start, prop_oneof![1..4u32, 1..5_000u32], any::<bool>()), 0..6)
             .prop_map(|runs| {
                 let (mut set, mut model) = (EventSet::default(), BTreeSet::new());

@@ -1,5 +1,6 @@
 //! Finding a few placed events without going through them all. A large community has tens of thousands, and every start asks.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Authority;
@@ -56,9 +57,20 @@ impl Authority {
         signers: &[MemberKey],
     ) -> impl Iterator<Item = &'a Arc<ControlEvent>> + use<'a> {
         let terms = signers.iter().flat_map(|&signer| self.graph.grants(signer));
-        let acts = terms.fold(EventSet::default(), |all, &grant| all.or(&self.graph.acts(grant)));
+        // A caller may want only the first few, so the acts are merged one at a time.
+        let mut acts = Vec::from_iter(terms.map(|&grant| self.graph.acts(grant).iter()));
+        let firsts =
+            acts.iter_mut().enumerate().filter_map(|(term, acts)| Some((acts.next()?, term)));
+        let mut next = BTreeMap::from_iter(firsts);
+        let slots = std::iter::from_fn(move || {
+            let (slot, term) = next.pop_last()?;
+            next.extend(acts[term].next().map(|slot| (slot, term)));
+            Some(slot)
+        });
         // A succession acts under itself, but is not its heir's.
-        self.events_in(&acts.minus(&self.graph.reigns.minus(&EventSet::from_iter([0]))))
+        slots
+            .filter(|&slot| slot == 0 || !self.graph.reigns.contains(slot))
+            .map(|slot| &self.graph[slot].event)
     }
 
     /// The placed events that claim this Unix second or a later one, in the order of placing.

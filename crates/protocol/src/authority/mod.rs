@@ -61,6 +61,7 @@ pub struct Authority {
     entries: roster::Entries,
     editions: editions::Editions,
     heads: heads::Heads,
+    request_keys: Arc<request_keys::Answers>,
     fingerprint: OnceLock<[u8; 32]>,
     exposed: OnceLock<usize>,
 }
@@ -91,6 +92,7 @@ impl Authority {
             entries: Default::default(),
             editions: Default::default(),
             heads: Default::default(),
+            request_keys: Default::default(),
             fingerprint: OnceLock::new(),
             exposed: OnceLock::new(),
         }
@@ -130,7 +132,7 @@ impl Authority {
 
     /// Whether the event is placed or waiting.
     pub fn holds(&self, id: EventId) -> bool {
-        self.event(id).is_some()
+        self.is_placed(id) || self.parking.events.contains(&id.0)
     }
 
     /// Whether the event and all its past are held.

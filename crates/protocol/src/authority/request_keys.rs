@@ -2,12 +2,23 @@
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
+use std::sync::OnceLock;
 
 use super::Authority;
 use super::event_set::{EventSet, Slot};
 use crate::control::Action;
 use crate::ids::{EventId, PublicKey};
 use crate::keys::Renewal;
+
+/// In a log of up to this many events, a debug build checks what is kept.
+const CHECKED_UP_TO: usize = 256;
+
+/// Each goes through all the grants or rotations. So it is kept, for all snapshots alike, until an event bears on a term.
+#[derive(Debug, Default)]
+pub(super) struct Answers {
+    last_renewal: OnceLock<Option<Slot>>,
+    is_stale: OnceLock<bool>,
+}
 
 impl Authority {
     /// The genesis's, which stays in use for all that is not about joining.
@@ -35,6 +46,14 @@ impl Authority {
 
     /// Whether someone who has no powers now was given the current request key.
     pub fn is_request_key_stale(&self) -> bool {
+        let is_stale = *self.request_keys.is_stale.get_or_init(|| self.has_powerless_holder());
+        debug_assert!(
+            self.events().len() > CHECKED_UP_TO || is_stale == self.has_powerless_holder()
+        );
+        is_stale
+    }
+
+    fn has_powerless_holder(&self) -> bool {
         let (graph, nothing) = (&self.graph, EventSet::default());
         let past = self.last_renewal().map_or(&nothing, |slot| &graph[slot].past);
         let then = LazyCell::new(|| self.terms.as_of(graph, past).0);
@@ -60,7 +79,9 @@ impl Authority {
     }
 
     fn last_renewal(&self) -> Option<Slot> {
-        let counting = self.graph.renewals.minus(&self.terms.void_rotations);
-        counting.iter().max_by_key(|&slot| self.precedence(slot))
+        *self.request_keys.last_renewal.get_or_init(|| {
+            let counting = self.graph.renewals.minus(&self.terms.void_rotations);
+            counting.iter().max_by_key(|&slot| self.precedence(slot))
+        })
     }
 }

@@ -3,12 +3,14 @@
 //! Its shape depends on its keys alone, so equal sets hash equally however they came about. Keys that were ground
 //! to share a prefix only lengthen their own path, to at most one step a hex digit.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use crate::crypto;
 
 const LEAF_KEYS: usize = 24;
+const LEAF_GROWTH: usize = 4;
 
 type Entry<V, const N: usize> = ([u8; N], V);
 
@@ -45,6 +47,17 @@ fn digit(key: &[u8], depth: usize) -> usize {
     usize::from(key[depth / 2] >> (4 - depth % 2 * 4) & 15)
 }
 
+/// Where a key is in a leaf, or belongs. The first eight bytes nearly always decide, and take one instruction to compare.
+fn search<V, const N: usize>(entries: &[Entry<V, N>], key: &[u8; N]) -> Result<usize, usize> {
+    let start = |key: &[u8; N]| key.first_chunk().copied().map(u64::from_be_bytes);
+    let below = |entry: &&Entry<V, N>| match start(&entry.0).cmp(&start(key)) {
+        Ordering::Equal => entry.0 != *key && entry.0 < *key,
+        order => order.is_lt(),
+    };
+    let at = entries.iter().take_while(below).count();
+    if entries.get(at).is_some_and(|entry| entry.0 == *key) { Ok(at) } else { Err(at) }
+}
+
 impl<V: Clone, const N: usize> Node<V, N> {
     fn len(&self) -> usize {
         match self {
@@ -71,12 +84,14 @@ impl<V: Clone, const N: usize> Node<V, N> {
             Self::Empty => *self = Self::build(value.map(|value| (key, value)).as_slice(), depth),
             Self::Leaf(leaf) => {
                 let entries = Hashed::edit(leaf);
-                match (entries.binary_search_by(|entry| entry.0.cmp(&key)), value) {
+                match (search(entries, &key), value) {
                     (Ok(at), Some(value)) => entries[at].1 = value,
                     (Ok(at), None) => drop(entries.remove(at)),
                     (Err(at), Some(value)) => {
                         // Doubling would waste a third of the roster's memory.
-                        entries.reserve_exact(1);
+                        if entries.len() == entries.capacity() {
+                            entries.reserve_exact(LEAF_GROWTH);
+                        }
                         entries.insert(at, (key, value));
                     }
                     (Err(_), None) => {}
@@ -158,7 +173,7 @@ impl<V: Clone, const N: usize> Trie<V, N> {
             match node {
                 Node::Empty => return None,
                 Node::Leaf(leaf) => {
-                    return leaf.content.iter().find(|entry| entry.0 == *key).map(|entry| &entry.1);
+                    return search(&leaf.content, key).ok().map(|at| &leaf.content[at].1);
                 }
                 Node::Branch(_, children) => node = &children.content[digit(key, depth)],
             }

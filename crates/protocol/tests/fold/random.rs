@@ -250,6 +250,25 @@ fn effects<'a>(
     events.map(|event| fold.event_rank(event.id()).map(|_| reached(event))).collect()
 }
 
+fn check_in_batches(log: &Log, order: &[usize], size: usize) {
+    let (mut fold, mut held) = (Authority::new(log.community()), BTreeSet::<usize>::new());
+    for batch in order.chunks(size) {
+        let before = fold.clone();
+        let inserted = fold.insert_all(batch.iter().map(|&e| log.events[e].clone()));
+        held.extend(batch);
+        assert!(inserted.placed.iter().eq(fold.events().skip(before.events().len())));
+        let is_revised = effects(&before, before.events()) != effects(&fold, before.events());
+        assert!(inserted.revised || !is_revised, "a verdict may also change and change back");
+        if !inserted.placed.is_empty() {
+            let reference = Reference::new(held.iter().map(|&e| &log.events[e]));
+            check_events(&fold, &reference);
+            check_accounts(&fold, &reference);
+            SCOPES.into_iter().for_each(|scope| check_scope(&fold, &reference, scope));
+        }
+    }
+    assert_eq!(choices(&fold, log), choices(&log.fold(), log));
+}
+
 /// Returns the kinds of verdict and of sendability that came up.
 fn check_history(seed: u64) -> BTreeSet<String> {
     let log = history(seed);
@@ -270,6 +289,7 @@ fn check_history(seed: u64) -> BTreeSet<String> {
         order.sort_by_key(|&e| due[&log.events[e].id()]);
     }
 
+    check_in_batches(&log, &order, seed as usize % 16 + 2);
     let mut fold = Authority::new(log.community());
     let (mut held, mut seen) = (BTreeSet::new(), BTreeSet::new());
     for e in order {

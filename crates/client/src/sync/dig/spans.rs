@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec_struct;
-use folkmoot_protocol::control::{Action, ControlEvent, Permissions};
+use folkmoot_protocol::control::{Action, ControlEvent, Permissions, Rank};
 use folkmoot_protocol::ids::MemberKey;
 
 use crate::limits::{FEW_REMOVALS, RACE_S, UNCORRECTED_SLACK_S};
@@ -38,20 +38,27 @@ impl Marks {
             }
         }
         let powers = Permissions::UNBAN | Permissions::ADMIT | Permissions::CHANNELS;
-        let overrules = |senior, junior| {
-            authority.rank(senior) > authority.rank(junior) && rules::may(authority, senior, powers)
-        };
-        Self::new(rules::rank_tiers(authority).concat(), &latest, overrules)
+        let overrules = |senior| rules::may(authority, senior, powers);
+        Self::new(
+            rules::rank_tiers(authority).concat(),
+            &latest,
+            |key| authority.rank(key),
+            overrules,
+        )
     }
 
     fn new(
         staff: Vec<MemberKey>,
         latest: &BTreeMap<MemberKey, u64>,
-        overrules: impl Fn(MemberKey, MemberKey) -> bool,
+        rank: impl Fn(MemberKey) -> Rank,
+        overrules_juniors: impl Fn(MemberKey) -> bool,
     ) -> Self {
+        let seniors = latest.iter().filter(|&(&by, _)| overrules_juniors(by));
+        let seniors = Vec::from_iter(seniors.map(|(&by, date)| (rank(by), date)));
         let known_until = |key| {
-            let speaking = latest.iter().filter(|&(&by, _)| by == key || overrules(by, key));
-            speaking.map(|(_, &date)| date).max().unwrap_or(0)
+            let own = rank(key);
+            let speaking = seniors.iter().filter(|&&(senior, _)| senior > own);
+            speaking.map(|&(_, date)| date).chain(latest.get(&key)).copied().max().unwrap_or(0)
         };
         Self(staff.into_iter().map(|key| (key, known_until(key))).collect())
     }
@@ -133,9 +140,7 @@ mod tests {
     }
 
     fn marks<const N: usize>(latest: [(MemberKey, u64); N]) -> Marks {
-        Marks::new(vec![OWNER, ANN, ABE, MEG], &latest.into(), |senior, junior| {
-            senior.0[0] > junior.0[0]
-        })
+        Marks::new(vec![OWNER, ANN, ABE, MEG], &latest.into(), |key| Rank(key.0[0]), |_| true)
     }
 
     fn between(staff: &[MemberKey], mark: u64, next: u64) -> Span {
