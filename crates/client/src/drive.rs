@@ -40,6 +40,11 @@ impl Client {
     pub(crate) fn drive(&mut self) {
         self.receive();
         self.signer.log.fold_packs(&mut self.core);
+        if self.signer.log.end_slice(&self.core) {
+            // No part may take the packs that are left for a gap.
+            self.core.io.raise(Change::Folded);
+            return self.core.io.pause();
+        }
         let early_until = self.signer.log.early_until(&self.core);
         let early_until =
             early_until.filter(|&until| until > self.core.io.now && self.is_at_rest());
@@ -186,7 +191,9 @@ impl Client {
         ignored.extend(self.catch_up.outgoing_flooders(&self.core));
         self.catch_up.drive(&mut self.core, &mut self.signer.log, &ignored, ends_a_term);
         self.epochs.unjudged = self.catch_up.unjudged_scopes().collect();
-        self.epochs.is_resuming = self.catch_up.is_resuming(&self.core);
+        self.epochs.is_likely_current = self.catch_up.has_likely_epoch(&self.core);
+        self.epochs.is_recovering =
+            self.catch_up.awaits_first_packs() && self.standing.wish.is_none();
         self.listen_to_staff(&ignored);
         self.floods.clear_line(&mut self.core);
         self.successions.drive(&mut self.core);

@@ -10,7 +10,7 @@ use folkmoot_protocol::wire::ShortId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::limits::{ABSENCE, CLOCK_JUMP_MS};
+use crate::limits::{ABSENCE, CLOCK_JUMP_MS, PAUSE};
 use crate::record::Key;
 use crate::wake::{Agenda, Change};
 use crate::{Event, Now, Output, Write};
@@ -160,7 +160,7 @@ impl Io {
     /// Does nothing more until the driver has carried out what is queued, because long work is about to start.
     pub fn pause(&mut self) {
         self.paused = true;
-        self.wake_at(self.now + Duration::from_millis(1));
+        self.wake_at(self.now + PAUSE);
     }
 
     pub fn is_paused(&self) -> bool {

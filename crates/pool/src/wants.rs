@@ -249,8 +249,9 @@ impl Wants {
     }
 
     /// The fetch is overdue. If large envelopes have been arriving meanwhile, its answer is probably behind them.
-    pub fn give_up(&mut self, arrivals: &mut Arrivals) {
+    pub fn give_up(&mut self, arrivals: &mut Arrivals, context: &Context) {
         if arrivals.large_at > self.asked_at {
+            self.took = context.now - self.asked_at;
             self.asked_elsewhere.extend(self.asked.drain(..));
         }
         self.release(arrivals);

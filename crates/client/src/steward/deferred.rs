@@ -6,12 +6,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::ids::{InviteId, MemberKey, Scope};
 use folkmoot_protocol::request::{Ask, Request, Unsealed};
 
 use crate::Joining;
 use crate::core::Core;
-use crate::limits::{DEFERRED_REQUEST_WAIT, DEFERRED_REQUESTS};
+use crate::io::Recent;
+use crate::limits::{DEFERRED_REQUEST_WAIT, DEFERRED_REQUESTS, KEPT_REQUESTS, RACE_S};
 use crate::log::invites;
 use crate::net::Incoming;
 
@@ -22,13 +24,23 @@ pub struct Waiting {
     pub seen: Duration,
 }
 
-/// The oldest first.
-#[derive(Debug, Default)]
-pub struct Deferred(VecDeque<Waiting>);
+#[derive(Debug)]
+pub struct Deferred {
+    /// The oldest first.
+    waiting: VecDeque<Waiting>,
+    /// The accounts whose requests have been dropped unchecked.
+    answered: Recent<MemberKey, ()>,
+}
+
+impl Default for Deferred {
+    fn default() -> Self {
+        Self { waiting: VecDeque::new(), answered: Recent::new(KEPT_REQUESTS) }
+    }
+}
 
 impl Deferred {
     pub fn has(&self, member: MemberKey) -> bool {
-        self.0.iter().any(|waiting| waiting.request.claims().member == member)
+        self.waiting.iter().any(|waiting| waiting.request.claims().member == member)
     }
 
     /// Whether any steward would grant it unasked, if it is genuine. Only one for each account may wait, so that forgeries in
@@ -39,26 +51,39 @@ impl Deferred {
             return false;
         };
         let (id, now) = (InviteId::of(invite.key), core.io.unix_s());
+        // Requests come in longer batches than control events, so the admission is often here first.
+        let is_recent = |admission: &ControlEvent| admission.at().abs_diff(now) <= RACE_S;
+        let is_routine = || match core.authority.is_member(Scope::Community, member) {
+            true => core
+                .authority
+                .admissions(Scope::Community, member)
+                .last()
+                .is_some_and(|last| is_recent(last)),
+            false => {
+                invites::joining(&core.authority, member, id, at, now) == Joining::AwaitingSteward
+            }
+        };
         incoming.live
             && incoming.event.write_key() == Some(invite.key)
-            && self.0.len() < DEFERRED_REQUESTS
+            && self.waiting.len() < DEFERRED_REQUESTS
             && !self.has(member)
-            && !core.authority.is_member(Scope::Community, member)
-            && invites::joining(&core.authority, member, id, at, now) == Joining::AwaitingSteward
+            && self.answered.get(&member).is_none()
+            && is_routine()
     }
 
     pub fn push(&mut self, waiting: Waiting) {
-        self.0.push_back(waiting);
+        self.waiting.push_back(waiting);
     }
 
     /// Gives the next one that has waited long enough and is still unanswered.
     pub fn pop_unanswered(&mut self, core: &mut Core, is_in_reserve: bool) -> Option<Waiting> {
         loop {
-            let first = self.0.front()?;
+            let first = self.waiting.front()?;
             if core.authority.is_member(Scope::Community, first.request.claims().member) {
-                self.0.pop_front();
+                self.answered.insert(first.request.claims().member, ());
+                self.waiting.pop_front();
             } else if !is_in_reserve || core.io.due(first.seen + DEFERRED_REQUEST_WAIT) {
-                return self.0.pop_front();
+                return self.waiting.pop_front();
             } else {
                 return None;
             }

@@ -5,12 +5,14 @@ use std::collections::BTreeSet;
 
 use folkmoot_client::{Command, Frame, Setting, StaffCommand};
 use folkmoot_feeds::{Request, decode};
-use folkmoot_protocol::control::{Action, Field, Permissions, Rank, Unverified};
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, Draft, Field, Permissions, Rank, Unverified};
 use folkmoot_protocol::crypto::{self, SecretKey};
 use folkmoot_protocol::direct::Stance;
 use folkmoot_protocol::ids::{ChannelId, PublicKey, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::pack::pack;
+use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::roles::Crowd;
 use folkmoot_protocol::wire::{Payload, Place};
 use folkmoot_session::staff::MemberRoleFields;
@@ -276,7 +278,7 @@ fn a_restart_after_five_seconds_of_a_wave() {
         moot.restart_with_records(YUL);
         assert_caught_up(moot, YUL);
     });
-    assert!(cost.requests() <= 220 && cost.bytes_in + cost.bytes_out < 400_000);
+    assert!(cost.requests() <= 220 && cost.bytes_in + cost.bytes_out < 320_000);
 }
 
 #[test]
@@ -288,7 +290,7 @@ fn a_first_join_after_two_thousand_events() {
     let newcomer = moot.arrive(&invite);
     moot.members[newcomer].lag = TICK;
     let cost = cost_of("join", &mut moot, newcomer, |moot| assert_caught_up(moot, newcomer));
-    assert!(cost.requests() <= 230 && cost.bytes_in + cost.bytes_out < 610_000);
+    assert!(cost.requests() <= 230 && cost.bytes_in + cost.bytes_out < 530_000);
     assert!(cost.checks < 60, "a batch counts as one");
 }
 
@@ -373,7 +375,7 @@ fn ten_seconds_of_joins_for_a_steward_in_reserve() {
         asked.iter().all(|&key| moot.fold(MEG).is_member(Scope::Community, key))
     };
     assert!(are_in(&moot, &asked));
-    assert!(cost.frames_in < 160 && cost.checks < 50);
+    assert!(cost.frames_in < 135 && cost.checks < 30);
 
     // She still takes her turn when all the others stop without a word.
     only_run(&mut moot, &[MEG]);
@@ -419,4 +421,78 @@ fn comparing_the_relays_among_many_channels() {
     };
     assert!(chat_on(0).len() > POSTS && chat_on(0) == chat_on(2));
     assert!(cost.lists < 180 && cost.bytes_out < 720_000);
+}
+
+/// The owner's newest events are nearly all of the log.
+#[test]
+fn a_new_device_downloads_the_log_once() {
+    let mut moot = Moot::on(8, true);
+    only_run(&mut moot, &[OWNER]);
+    for _ in 0..16 {
+        let targets = strangers(&mut moot, 400);
+        sign(&mut moot, OWNER, Action::Unban { targets });
+        moot.wait(1);
+    }
+    let log: usize = moot.fold(OWNER).events().map(|event| event.size()).sum();
+    let device = moot.second_device(YUL);
+    moot.members[device].lag = TICK;
+    let cost = cost_of("new device", &mut moot, device, |moot| assert_caught_up(moot, device));
+    assert!(cost.bytes_in < log * 4 / 3, "for a log of {log} bytes");
+}
+
+#[test]
+fn a_long_log_is_folded_in_slices() {
+    let mut moot = Moot::on(3, true);
+    only_run(&mut moot, &[]);
+    let (mut fold, key) = (Authority::clone(&moot.fold(OWNER)), moot.secret_key(OWNER));
+    for _ in 0..8_000 {
+        let draft = moot.draft(OWNER, Action::Merge { packed: false });
+        let event = Draft { parents: fold.heads().collect(), ..draft }.sign(&key).unwrap();
+        fold.insert(event.into()).unwrap();
+    }
+    // The first pack is the oldest, so it is fetched last.
+    for pack in pack(&Vec::from_iter(fold.events().cloned())) {
+        let payload = Payload::Pack(pack.bytes.into());
+        moot.publish(OWNER, |publisher, rng| publisher.payload(&payload, &[Place::Packs(0)], rng));
+        moot.wait(1);
+    }
+    let device = moot.second_device(YUL);
+    let sizes = Vec::from_iter((0..100).map(|_| {
+        let size = moot.fold(device).events().len();
+        moot.tick();
+        size
+    }));
+    assert_eq!(sizes[99], fold.events().len());
+    assert!(sizes.windows(2).all(|pair| pair[1] - pair[0] < 4_000), "{sizes:?}");
+}
+
+/// Only the owner has the first epoch's key, and she is away. The first two stewards want it for newcomers.
+#[test]
+fn a_key_that_no_steward_has_is_not_asked_for_by_those_further_back() {
+    let mut moot = Moot::on(3, true);
+    for member in [XAN, YUL] {
+        let (to, rank, permissions) = (moot.key(member), Rank::ADMIN, Permissions::ADMIN);
+        moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
+    }
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    only_run(&mut moot, &[]);
+    for member in [ANN, XAN, YUL, MEG] {
+        moot.members[member].is_steward = true;
+        moot.restart(member);
+        moot.wait(5);
+    }
+    let genesis = moot.address.community.genesis();
+    let mut minute = |name, asks| {
+        cost_of(name, &mut moot, MEG, |moot| {
+            for second in 0..60 {
+                if second < asks {
+                    moot.ask(ANN, Ask::Keys { epochs: vec![genesis], rubbish: false });
+                }
+                moot.wait(1);
+            }
+        })
+    };
+    let (asked, quiet) = (minute("asked", 6), minute("quiet", 0));
+    assert!(moot.members[MEG].client.view().keyring().secret(genesis).is_none());
+    assert!(asked.bytes_out < quiet.bytes_out + 6_000);
 }

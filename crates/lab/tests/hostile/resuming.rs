@@ -102,6 +102,8 @@ fn a_mention_on_two_relays_that_were_down_for_a_whole_run_comes_in_the_next() {
     moot.members[OWNER].running = false;
     let others = moot.relays.split_off(2);
     mention_yul(&mut moot, "@Yul");
+    // So would any member, sooner or later.
+    moot.members.iter_mut().for_each(|member| member.running = false);
     moot.relays.extend(others);
     moot.wait(600);
     let down: Vec<_> = (0..2).map(|relay| moot.stop_relay(relay)).collect();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_client::StaffCommand;
-use folkmoot_feeds::{Envelope, Request};
+use folkmoot_feeds::{Envelope, Priority, Request};
 use folkmoot_protocol::control::{Action, Draft, Unverified};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{PublicKey, Scope};
@@ -91,6 +91,12 @@ fn a_returner_who_is_too_busy_to_read_downloads_no_more_for_it() {
     let (socket, fetches_packs, mut first) = (unread.clone(), pack_fetches(&moot), None);
     // One relay's share of the packs stays in its socket.
     moot.tamper = Box::new(move |passing| {
+        // Any member may compare the relays from 5 s after connecting, which the usual return does not last until.
+        if let Asked::Record(Request::List { priority: Priority::Refill, .. }) = passing.cause
+            && passing.member == YUL
+        {
+            return Vec::new();
+        }
         if fetches_packs(&passing) && *first.get_or_insert(passing.relay) == passing.relay {
             socket.borrow_mut().push((passing.relay, passing.frame));
             return Vec::new();

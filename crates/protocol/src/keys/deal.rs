@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 
 use super::plan::{Making, Plan, Planned};
-use super::{Child, Children, Cohort, Contents, Dealer, Piece, PieceName, Prefix, Wrap, WrapKey};
+use super::{
+    Child, Children, Cohort, Contents, Dealer, Groundwork, Piece, PieceName, Prefix, Wrap, WrapKey,
+};
 use crate::crypto::{Secret, SecretKey};
 use crate::ids::PublicKey;
 use crate::limits::{
@@ -21,8 +23,7 @@ pub(super) fn broadcast_room(members: usize) -> usize {
 }
 
 pub(super) struct Deal<'a> {
-    maker: &'a SecretKey,
-    salt: [u8; 16],
+    groundwork: &'a Groundwork,
     dealer: Dealer,
     ephemeral: SecretKey,
     broadcast_room: usize,
@@ -33,12 +34,11 @@ impl<'a> Deal<'a> {
     pub fn run(
         top: &Making<'_>,
         broadcast_room: usize,
-        maker: &'a SecretKey,
-        salt: [u8; 16],
+        groundwork: &'a Groundwork,
     ) -> (PieceName, Vec<(Prefix, Piece)>) {
-        let dealer = Dealer::new(maker, &salt);
+        let dealer = Dealer::new(&groundwork.maker, &groundwork.salt);
         let ephemeral = dealer.ephemeral();
-        Self { maker, salt, dealer, ephemeral, broadcast_room }.piece(Prefix::TOP, top)
+        Self { groundwork, dealer, ephemeral, broadcast_room }.piece(Prefix::TOP, top)
     }
 
     /// Puts all the new cohorts under `prefix` in one piece if they fit, or else those above the next route. Returns its
@@ -58,15 +58,15 @@ impl<'a> Deal<'a> {
         };
         let homes = below.iter().zip(&dealt).map(|((place, _), (name, _))| (*place, *name));
         let mut contents = Contents {
-            maker: self.maker.public(),
-            salt: self.salt,
+            maker: self.groundwork.maker.public(),
+            salt: self.groundwork.salt,
             ephemeral: self.ephemeral.public(),
             names: Vec::new(),
             cohorts: Vec::new(),
         };
         self.cohort(prefix, making, &homes.collect(), &mut contents);
         contents.cohorts.sort_unstable_by_key(|cohort| cohort.prefix);
-        let piece = contents.sign(self.maker);
+        let piece = contents.sign(&self.groundwork.maker);
         let below = dealt.into_iter().flat_map(|(_, pieces)| pieces);
         (piece.name(), below.chain([(prefix.route(), piece)]).collect())
     }
@@ -112,12 +112,16 @@ impl<'a> Deal<'a> {
                 Children::Cohorts(plans.iter().map(child).collect())
             }
         };
-        let public = SecretKey::from_seed(&secret).public();
+        let public = self.groundwork.publics.get(&prefix).copied();
+        let public = public.unwrap_or_else(|| SecretKey::from_seed(&secret).public());
         contents.cohorts.push(Cohort { prefix, public, children });
     }
 
     /// Staff can admit a key that is not on the curve. Nobody holds it, so it gets zeros and holds nothing up.
     fn wrap_to(&self, child: &PublicKey, parent: Prefix, secret: &Secret) -> Wrap {
+        if let Some(key) = self.groundwork.agreed.get(child) {
+            return key.wrap(parent, secret);
+        }
         WrapKey::to(child, &self.ephemeral).map_or([0; 32], |key| key.wrap(parent, secret))
     }
 }

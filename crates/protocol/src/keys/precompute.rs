@@ -7,8 +7,8 @@ use foldhash::HashMap;
 use rand::CryptoRng;
 
 use super::deal::Deal;
-use super::{Forest, Piece, Prefix, Repairs, Roster};
-use crate::crypto::{self, SecretKey};
+use super::{Forest, Groundwork, Piece, Prefix, Repairs, Roster};
+use crate::crypto::SecretKey;
 use crate::limits::ROUTE_DEPTHS;
 
 /// Cohorts that no epoch has yet.
@@ -41,7 +41,7 @@ impl Forest {
             let route = |index: usize| changes[index].at.prefix(ROUTE_DEPTHS[1]);
             (most.max(1)..changes.len()).find(|&next| route(next) != route(next - 1))
         });
-        let (top, mut pieces) = Deal::run(&plan, 0, maker, crypto::random(rng));
+        let (top, mut pieces) = Deal::run(&plan, 0, &Groundwork::new(maker, rng));
         let by_name: HashMap<_, _> =
             pieces.iter().map(|(_, piece)| (piece.name(), piece.clone())).collect();
         let mut forest = self.clone();

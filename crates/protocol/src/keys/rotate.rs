@@ -4,8 +4,8 @@ use rand::CryptoRng;
 
 use super::deal::{Deal, broadcast_room};
 use super::{
-    Dealer, EpochSecret, Estimate, Forest, Header, Piece, PieceName, Prefix, Repairs, Roster,
-    TextKey,
+    Dealer, EpochSecret, Estimate, Forest, Groundwork, Header, Piece, PieceName, Prefix, Repairs,
+    Roster, TextKey,
 };
 use crate::codec::Codec;
 use crate::control::KeyHeader;
@@ -71,12 +71,24 @@ impl Forest {
         inheritance: &Inheritance,
         rng: &mut impl CryptoRng,
     ) -> Result<NewEpoch, RotateError> {
+        self.rotate_after(Groundwork::new(maker, rng), roster, repairs, inheritance, rng)
+    }
+
+    /// The same with some of the work done.
+    pub fn rotate_after(
+        &self,
+        groundwork: Groundwork,
+        roster: &impl Roster,
+        repairs: &Repairs,
+        inheritance: &Inheritance,
+        rng: &mut impl CryptoRng,
+    ) -> Result<NewEpoch, RotateError> {
+        let (maker, salt) = (&groundwork.maker, groundwork.salt);
         if !roster.contains(&maker.public()) {
             return Err(RotateError::MakerNotOnRoster);
         }
         let plan = self.plan(roster, repairs);
-        let salt = crypto::random(rng);
-        let (top, pieces) = Deal::run(&plan, broadcast_room(roster.count()), maker, salt);
+        let (top, pieces) = Deal::run(&plan, broadcast_room(roster.count()), &groundwork);
         let (header, secret) = header(maker, roster.scope(), salt, Some(top), inheritance, rng);
         Ok(NewEpoch { header, pieces, secret, cost: plan.cost })
     }

@@ -22,6 +22,11 @@ const LONGEST_CROWD_MS: Millis = 500;
 /// A feed that asks for an interval this long is in no hurry, and waits for its tick even if it has been quiet.
 const UNHURRIED_MS: Millis = 5_000;
 
+/// An interval this long that is not round is its client's own choice. Its ticks have no phase, so they fall together on all
+/// of that client's relays, and apart from those of other clients.
+const LEAST_CHOSEN_MS: Millis = 2_000;
+const ROUND_MS: Millis = 25;
+
 #[derive(Debug, Default)]
 pub struct Ticks {
     alarms: BTreeMap<Millis, Vec<ConnectionKey>>,
@@ -54,6 +59,8 @@ impl Ticks {
     }
 
     pub fn timing(&mut self, feed: FeedMode, phase: Millis, now: Millis) -> Timing {
+        let is_chosen = feed.interval >= LEAST_CHOSEN_MS && !feed.interval.is_multiple_of(ROUND_MS);
+        let phase = if is_chosen { 0 } else { phase };
         let tick = now
             + now
                 .wrapping_add(phase)
@@ -123,6 +130,17 @@ mod tests {
         let due =
             |interval| Ticks::default().timing(quiet(Priority::Rotation, interval), 1, NOW).due;
         assert_eq!([4_000, 5_000].map(due), [NOW, NOW + 4_999]);
+    }
+
+    #[test]
+    fn an_interval_of_a_clients_own_ticks_alike_on_all_its_connections() {
+        let due = |interval, phase| {
+            let busy = FeedMode { priority: Priority::Control, interval, last_sent_at: NOW };
+            Ticks::default().timing(busy, phase, NOW).due
+        };
+        assert_eq!(due(5_806, 1), due(5_806, 977));
+        assert!(due(5_806, 1).abs_diff(due(2_903, 400)).is_multiple_of(2_903));
+        assert_ne!(due(6_000, 1), due(6_000, 977));
     }
 
     #[test]
