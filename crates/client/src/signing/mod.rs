@@ -137,7 +137,11 @@ impl Signer {
     }
 
     pub fn is_saved(&self, id: EventId) -> bool {
-        self.unsaved.iter().all(|unsaved| unsaved.event.id() != id)
+        self.unsaved_ids().all(|unsaved| unsaved != id)
+    }
+
+    pub fn unsaved_ids(&self) -> impl Iterator<Item = EventId> {
+        self.unsaved.iter().map(|unsaved| unsaved.event.id())
     }
 
     pub fn unsaved(&self) -> usize {

@@ -1,9 +1,9 @@
-//! Which queued kicks and bans can be signed as one event, and how one is divided.
+//! Which queued kicks, bans and unbans can be signed as one event, and how one is divided.
 
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
 
-use crate::StaffCommand::{self, Ban, Kick};
+use crate::StaffCommand::{self, Ban, Kick, Unban};
 use crate::core::Core;
 use crate::signing::actions::ended_terms;
 
@@ -22,14 +22,15 @@ pub fn fits(shared: &StaffCommand, next: &StaffCommand) -> bool {
         (Kick { scope, targets, reason }, Kick { scope: from, targets: more, reason: why }) => {
             (scope, reason) == (from, why) && targets.len() + more.len() <= MAX_BATCH
         }
+        (Unban(targets), Unban(more)) => targets.len() + more.len() <= MAX_BATCH,
         _ => false,
     }
 }
 
 /// Adds the targets of a removal that [`fits`].
 pub fn add(shared: &mut StaffCommand, next: &StaffCommand) {
-    if let Ban { targets, .. } | Kick { targets, .. } = shared
-        && let Ban { targets: more, .. } | Kick { targets: more, .. } = next
+    if let Ban { targets, .. } | Kick { targets, .. } | Unban(targets) = shared
+        && let Ban { targets: more, .. } | Kick { targets: more, .. } | Unban(more) = next
     {
         targets.extend(more);
     }

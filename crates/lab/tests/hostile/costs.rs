@@ -496,3 +496,23 @@ fn a_key_that_no_steward_has_is_not_asked_for_by_those_further_back() {
     assert!(moot.members[MEG].client.view().keyring().secret(genesis).is_none());
     assert!(asked.bytes_out < quiet.bytes_out + 6_000);
 }
+
+#[test]
+fn three_hundred_pardons_in_three_seconds_share_a_few_events() {
+    let mut moot = Moot::on(3, true);
+    only_run(&mut moot, &[OWNER]);
+    let targets = strangers(&mut moot, 300);
+    let ban = |targets| StaffCommand::Ban { targets, purge: false, reason: String::new() };
+    moot.order(OWNER, ban(targets.clone()));
+    for pair in targets.chunks(2) {
+        for &target in pair {
+            moot.command(OWNER, Command::Staff(StaffCommand::Unban(vec![target])));
+        }
+        moot.tick();
+    }
+    moot.order(OWNER, ban(vec![targets[299]]));
+    let fold = moot.fold(OWNER);
+    assert_eq!(Vec::from_iter(fold.banned()), [targets[299]], "commands keep their order");
+    let pardons = fold.events().filter(|event| matches!(event.action(), Action::Unban { .. }));
+    assert!(pardons.count() <= 5);
+}
