@@ -178,7 +178,7 @@ fn thirty_direct_conversations_for_an_idle_member() {
         assert_caught_up(moot, YUL);
     });
     assert!(rotation.requests() <= 32);
-    moot.wait(900);
+    moot.wait(840);
     go_offline(&mut moot);
     wave(&mut moot, 5);
     let reconnection = cost_of("reconnection with conversations", &mut moot, YUL, |moot| {
