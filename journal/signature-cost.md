@@ -40,3 +40,31 @@ Schnorr signatures can be batched too, and [packs now are](what-the-control-plan
 
 **Wrong guesses.** We expected Ed25519 to be faster even singly, and it was not. Keeping parsed keys would save about 7%, which
 is within the noise.
+
+## Known signers
+
+**The problem.** Signatures were 1.05 of the relays' 6.3 cores with 5,000 connected, 44 µs each on the full machine, and a third of what a member who shares nothing spends.
+Nearly all are by keys that have signed before: a sender keeps one envelope key for an epoch, and one member key for good.
+
+| Option | |
+| --- | --- |
+| Batches, as packs use | A shard reads three messages in a turn, and a batch pays from 48 |
+| Eight signatures at once, one in each lane of AVX-512 | Five lanes would be empty on a relay, and seven in a quiet channel |
+| Trust a connection that has proved its key | Its owner could store a bad signature, and so frame an honest relay |
+| A library that keeps multiples of a key | We know of none. libsecp256k1 keeps only the generator's, and does not expose its points. `k256` does, but with half the work it would by our estimate only match libsecp256k1 |
+| One signature spread over eight lanes, from multiples of its key | Chosen. Nothing waits, and every caller gains |
+
+Only the last was built. It is 400 lines of our own curve arithmetic, in `crates/feeds/src/verify`. Three things keep that risk small. It uses complete formulas, so a signer has no special case to aim at.
+It sees nothing secret. And its tests compare whole points with libsecp256k1's, on factors chosen so that lanes meet as equal or opposite points, and the field with plain arithmetic at the edges of its limbs.
+
+`cargo bench -p folkmoot-feeds` checks one signature by each of 1,000 keys, eight times over. This is one run on an EPYC core, while the machine's other cores were full.
+
+| A key's | µs | libsecp256k1 in the same round |
+| --- | --- | --- |
+| Third signature | 35 | 46 |
+| Fourth, which makes its comb | 43 | 32 |
+| Fifth to eighth | 11 to 14 | 32 to 46 |
+
+In the relays, at 10,000 connected, signatures went from 1.0 cores to 0.35. A thread keeps 2 KB for each known key, and at most 9 MB. Browsers and processors without IFMA gain nothing.
+
+A third of what is left is the one inversion, in `crypto-bigint`. That of libsecp256k1 takes a third as long, but cannot be called. We did not think 2.5 µs worth more arithmetic of our own.
