@@ -97,3 +97,12 @@ test("a blocked member and a banned one get no more through, and staff have no p
   await expect(dm(xan, ada, "Let me back")).rejects.toThrow("banned");
   expect(bede.bot.directs.map(({ text }) => text)).toEqual(["Buy my coin"]);
 });
+
+// About one in ten is stored before its conversation is.
+test("every first message is announced", async ({ world }) => {
+  const all = await world.community("Ada", "Bede", "Cyn", "Dot", "Edda");
+  for (const [index, to] of all.entries()) {
+    await Promise.all(all.slice(0, index).map((from) => dm(from, to, "Hello")));
+    await expect.poll(() => to.bot.directs.length).toBe(index);
+  }
+});

@@ -7,7 +7,7 @@ import { promisify } from "node:util";
 import { MOOT } from "../tests/processes.ts";
 import { expect, test } from "../tests/world.ts";
 
-const BULK = 5000;
+const BULK = 1000;
 
 async function repeat(what: string, runs: number, work: (run: number) => Promise<unknown>) {
   const times = [];

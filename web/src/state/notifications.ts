@@ -37,7 +37,7 @@ export function notify(push: Push) {
   const seat = useStore.getState().seats[community];
   const channel = seat?.layout.channels.find(({ id }) => id === post.channel);
   const direct = conversationIn(seat, post.channel);
-  const isRequest = direct !== undefined && direct.state !== "open";
+  const isRequest = push.event === "direct" && direct?.state !== "open";
   const title = isRequest
     ? "A request for a conversation"
     : direct
