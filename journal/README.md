@@ -35,7 +35,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [How often channel addresses move](channel-addresses.md)
 - [Refilling a relay](refilling-a-relay.md), [refilling each one apart](refilling-each-relay-apart.md), and [checking new relays](checking-new-relays.md)
 - [Relays that push on a tick](relays-that-push-on-a-tick.md)
-- [Signature cost](signature-cost.md), [naming sets of authors](naming-sets-of-authors.md), and [what the control plane costs](what-the-control-plane-costs.md)
+- [Signature cost](signature-cost.md), [naming sets of authors](naming-sets-of-authors.md), [what the control plane costs](what-the-control-plane-costs.md), and [the same by its profile](the-control-plane-by-its-profile.md)
 
 ## The relay
 

@@ -64,3 +64,5 @@ Comparing the relays over 3,000 posts took 288 lists and 1.6 MB of requests. Wit
 **Wrong guesses.** We expected lockouts of minutes when some stewards are slow, restarting or demoted. They took 38 to 41 s, and only slowness of all of them at once matters.
 A first version of that allowance let a moderator put a ban's rotation off for ever, by rotating without it every 28 s. An older test caught it.
 Letting a connection carry two requests of one priority sped up a start, but it starved a slow line, and was dropped.
+
+[A second round](the-control-plane-by-its-profile.md) went on from a profile.

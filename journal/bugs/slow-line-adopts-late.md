@@ -9,3 +9,5 @@
 **Test.** `hostile::peak::a_new_device_downloads_no_more`. The device downloads 520 KB on a fast line. On the slow one it downloaded 784 KB, and now 621 KB.
 
 **Cost.** Liars who keep sending large envelopes can hold up a pack or a page that they have named by 16 s more. The line alone needs 16 s for this log, so a new device on it still adopts later than a connected member must.
+
+**Later.** A log of 0.4 MB at 300 kbit/s now [comes in time](../the-control-plane-by-its-profile.md#a-new-device-on-a-thin-line).
