@@ -61,6 +61,11 @@ Each unban was an event of its own, for a thousand members to read. Their signer
 Unbans now share events as bans do. Members also spent 8% of their time looking for flooding staff among a banned admin's waiting events, which they now do only while there is a gap.
 On six cores `pardon-at-once` then kept every promise, in one run of a debug build. The slowest adoption took 2.6 s, and the slowest readmission about 65 s.
 
+## Lockouts
+
+With every answer taking 5 s, beside liars and restarts, another random stream gave a lockout of 62.5 s. A steward who had just started counted the next batch from the signing of the last rotation, ten seconds after its keys were dealt.
+She now allows for that, by at most the 7 s that keep two batches 31 s apart, and the same run takes 54.5 s. In it a restarted steward took 25 to 75 s to catch up, which is not traced.
+
 ## Long steps
 
 Packs are checked and folded in slices of about 2,000 events. A rotation's operations on the curve depend only on its salt, so they are done 384 at a time beforehand, and the roster may change meanwhile. Loading the stored log is still one step.

@@ -212,6 +212,9 @@ fn liars_who_serve_their_junk_slowly_do_not_starve_a_backlog() {
 /// How long each member takes to connect again once a relay is back, with `others` away too.
 fn reconnections(others: usize) -> Vec<Duration> {
     let mut moot = Moot::on(8, true);
+    // Five random waits fall within one second too often.
+    (0..10).for_each(|_| _ = moot.second_device(YUL));
+    moot.wait(2);
     let away = moot.stop_relay(0);
     moot.wait(60);
     (1..=others).for_each(|relay| _ = moot.stop_relay(relay));
@@ -231,7 +234,7 @@ fn members_return_to_a_relay_promptly_but_not_all_at_once() {
     for others in [0, 1] {
         let waits = reconnections(others);
         assert!(waits.iter().all(|&wait| wait <= Duration::from_millis(4_100)), "{waits:?}");
-        assert!(waits[waits.len() - 1] > waits[0] + Duration::from_secs(1), "{waits:?}");
+        assert!(waits[waits.len() - 1] > waits[0] + Duration::from_millis(1_500), "{waits:?}");
     }
 }
 
