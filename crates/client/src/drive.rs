@@ -186,6 +186,7 @@ impl Client {
         let ends_a_term = self.staff.ends_a_term(&self.core);
         for (author, bytes) in self.core.net.take_odd_events() {
             Floods::count_signed(&self.core, &mut self.ledger, author, bytes, true);
+            self.narrowing.note(&mut self.core, author, bytes);
         }
         let mut ignored = self.floods.ignored(&mut self.core, &self.ledger, ends_a_term);
         ignored.extend(self.catch_up.outgoing_flooders(&self.core));
@@ -207,7 +208,7 @@ impl Client {
         let core = &mut self.core;
         let wants_history = self.history.is_wanted() || self.moving.wants_history();
         let since = if wants_history { 0 } else { self.following.earliest() };
-        self.void_search.drive(core, since);
+        self.void_search.drive(core, since, wants_history || self.following.has_backlog());
         let is_comparing =
             self.replication.upkeep.is_looking() || self.replication.comparisons.awaits_addresses();
         if (wants_history || is_comparing) && core.is_informed() {

@@ -83,6 +83,11 @@ impl Primary {
         self.current
     }
 
+    /// The current one, unless it has dropped envelopes and is about to be replaced.
+    pub fn unconvicted(&self) -> Option<RelayId> {
+        self.current.filter(|_| !self.is_convicted)
+    }
+
     /// The primary, if it was there to deliver what another relay announced at this time.
     pub fn owing(&self, announced: Duration) -> Option<RelayId> {
         self.current.filter(|_| announced >= self.responsible_from)

@@ -28,6 +28,8 @@ pub struct Heard {
     /// What the relays' answers were when we last looked.
     answers: Vec<(RelayId, Duration)>,
     until: Option<u64>,
+    /// See [`Self::unread_since`].
+    unread_since: u64,
     /// For each followed channel, the relays that an earlier run left lagging.
     lagging: BTreeMap<ChannelId, Stored>,
     /// For each followed channel, the Unix second from which this run reads it.
@@ -44,6 +46,11 @@ impl Heard {
     /// The Unix second up to which every followed channel has been read, on all relays but those that are stored as lagging.
     pub fn until(&self) -> Option<u64> {
         self.until
+    }
+
+    /// A Unix second before which nothing is unread. Unlike [`Self::until`], it is known just after a new follow too.
+    pub fn unread_since(&self) -> u64 {
+        self.unread_since
     }
 
     /// The relays that owe a channel from before its mark.
@@ -74,6 +81,8 @@ impl Heard {
         let stored = self.stored.get(&channel).filter(|_| resumes).cloned().unwrap_or_default();
         let unread_from = stored.iter().map(|(url, from)| (url.clone(), since.min(*from)));
         self.unread_from.insert(channel, unread_from.collect());
+        let earliest = stored.iter().map(|&(_, from)| from).fold(since, u64::min);
+        self.unread_since = self.unread_since.min(earliest);
         self.lagging.insert(channel, stored);
         self.began.insert(channel, since);
         self.resumed.extend(resumes.then_some(channel));
@@ -127,7 +136,7 @@ impl Heard {
         if has_gap {
             core.io.emit(Event::skipped(None, 0, core.io.unix_s()));
         }
-        self.until = Some(until);
+        (self.until, self.unread_since) = (Some(until), until);
     }
 }
 

@@ -50,22 +50,25 @@ pub fn began(core: &Core, rotation: &ControlEvent) -> u64 {
     core.arrivals.backdated.get(&rotation.id()).copied().unwrap_or(rotation.at())
 }
 
-/// The latest date among the counting rotations of each height.
-struct Dates(BTreeMap<u32, u64>);
+/// The latest date among the counting rotations of each height, the lowest first.
+struct Dates(Vec<(u32, u64)>);
 
 impl Dates {
+    /// The rotations must come in the order of their heights.
     fn of(rotations: impl IntoIterator<Item = (u32, u64)>) -> Self {
-        let mut latest = BTreeMap::new();
+        let mut latest = Vec::<(u32, u64)>::new();
         for (height, date) in rotations {
-            latest.entry(height).and_modify(|other| *other = date.max(*other)).or_insert(date);
+            let rival = latest.pop_if(|(other, _)| *other == height);
+            latest.push((height, rival.map_or(date, |(_, other)| date.max(other))));
         }
         Self(latest)
     }
 
     /// When every sender had left the epochs of this height. Whoever made a rival had not yet heard of the others.
     fn replaced(&self, height: u32) -> Option<u64> {
-        let (_, next) = self.0.range(height + 1..).next()?;
-        self.0.get(&height).max(Some(next)).copied()
+        let (lower, higher) = self.0.split_at(self.0.partition_point(|each| each.0 <= height));
+        let own = lower.last().filter(|each| each.0 == height);
+        Some(own.map_or(0, |each| each.1).max(higher.first()?.1))
     }
 }
 

@@ -106,7 +106,8 @@ fn idle_members_of_a_large_community_do_not_all_react_to_a_demotion_at_once() {
             Asked::Record(Request::Open { filter, .. }) => filter.authors.contains(&demoted.into()),
             _ => false,
         };
-        (0..160).find(|_| {
+        // The wait is at most 5 ms for each member, which is a quarter of a tick.
+        (0..moot.fold(YUL).member_count(Scope::Community) / 4 + 10).find(|_| {
             moot.tick();
             !moot.requests(0, YUL).any(names_them)
         })

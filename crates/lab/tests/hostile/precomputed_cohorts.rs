@@ -16,7 +16,7 @@ use folkmoot_protocol::wire::{ControlKey, Payload, Place, Received};
 
 use crate::moot::*;
 
-fn admit(moot: &mut Moot, count: usize) {
+pub fn admit(moot: &mut Moot, count: usize) {
     let keys: BTreeSet<_> = (0..count).map(|_| SecretKey::random(&mut moot.rng).public()).collect();
     let members = keys.into_iter().map(|member| Admission { member, identity: None }).collect();
     let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };

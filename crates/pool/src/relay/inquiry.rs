@@ -23,25 +23,31 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
-    /// Asks, if any doubts about this relay are due.
+    /// Asks, if any doubts about this relay are due, or if the ids that it is holding are [wanted](crate::trust).
     pub fn begin(
         relay: RelayId,
         reading: &mut Reading,
         channel: &mut Channel,
         context: &mut Context,
     ) -> Option<Self> {
-        let oldest =
-            reading.drops.oldest(relay, &reading.arrivals).filter(|_| channel.has_feeds())?;
-        let benefit = reading.primary.benefit_of_the_doubt(context);
-        // A little longer, or a liar would be asked about each one by itself.
-        let at = oldest + benefit + GATHERING;
-        if at > context.now {
-            context.timers.set(Timer::Inquiry, at);
+        if !channel.has_feeds() {
             return None;
+        }
+        let benefit = reading.primary.benefit_of_the_doubt(context);
+        if context.trust.probed.take_if(|probed| *probed == relay).is_none() {
+            // A little longer, or a liar would be asked about each one by itself.
+            let at = reading.drops.oldest(relay, &reading.arrivals)? + benefit + GATHERING;
+            if at > context.now {
+                context.timers.set(Timer::Inquiry, at);
+                return None;
+            }
         }
         let request = channel.take_number();
         channel.send(Request::Sync { request, priority: PRIORITY }, context);
-        Some(Self { request, doubts: reading.drops.take_until(relay, context.now - benefit) })
+        Some(Self {
+            request,
+            doubts: reading.drops.take_until(relay, context.now.saturating_sub(benefit)),
+        })
     }
 
     /// The relay has answered, so it has sent all that it had when it was asked.

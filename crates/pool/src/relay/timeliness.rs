@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::drops::Drops;
 use crate::primary::Primary;
 use crate::stream::Queue;
-use crate::{RelayId, Stream};
+use crate::{RelayId, RelaySet, Stream};
 
 /// A reader who lets the primary gather envelopes for this long has no chat to judge it by.
 const IDLE_BATCH: Duration = Duration::from_secs(1);
@@ -26,6 +26,7 @@ pub struct FirstCopy {
     pub has_feeds: bool,
     /// When a feed first announced it.
     pub announced: Option<Duration>,
+    pub listed_by: RelaySet,
     /// The primary is asked to send such envelopes whole.
     pub was_owed: bool,
 }
@@ -44,6 +45,9 @@ impl FirstCopy {
         let is_fetched = self.route != Route::Feed;
         let judged_at = if is_fetched { now } else { context.looks.before };
         let is_prompt = lag_at(judged_at) < stream.grace(context);
+        if class.is_chat() && matches!(self.route, Route::Feed | Route::Request(Queue::Late)) {
+            context.trust.note_chat(!is_fetched, now);
+        }
         match self.route {
             _ if !class.is_chat() || !self.has_feeds => {}
             Route::Feed => context.pacing.note_pushed(lag_at(context.looks.last), is_prompt, now),
@@ -70,6 +74,7 @@ impl FirstCopy {
             primary: owing,
             is_counted,
             has_scored: is_counted && primary.count_late(owing, now),
+            was_listed: self.listed_by.contains(owing),
             class,
             is_rare: stream.batch.is_some_and(|batch| batch.whole >= IDLE_BATCH),
         })

@@ -31,6 +31,16 @@ pub fn added(old: &Filter, new: &Filter) -> Vec<Filter> {
     parts
 }
 
+/// Whether a part that [`added`] gave is just what has been written under a key that is still open.
+pub fn is_only_a_new_key(part: &Filter, old: &Filter) -> bool {
+    let is_new = |(key, state): (_, &WriteKey)| {
+        *state == WriteKey::Open && !old.write_keys.contains_key(key)
+    };
+    !part.write_keys.is_empty()
+        && part.write_keys.iter().all(is_new)
+        && part.addresses.is_subset(&old.addresses)
+}
+
 /// Whether `wide` matches everything that `narrow` does.
 pub fn covers(wide: &Filter, narrow: &Filter) -> bool {
     added(wide, narrow).is_empty()

@@ -1,9 +1,11 @@
 //! What lateness costs a reader, whom it is blamed on, and how soon its effects end.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
 
-use folkmoot_feeds::{Envelope, NostrId};
+use folkmoot_feeds::{Envelope, Filter, NostrId, Reply};
 use folkmoot_pool::{Batch, Stream};
 
 use crate::world::*;
@@ -148,4 +150,81 @@ fn a_reader_who_is_slow_to_look_blames_nobody_and_fetches_nothing() {
     world.run(secs(1));
     assert!(said.iter().all(|(id, _)| world.has(id)));
     assert_eq!((world.primary(), requests(&world)), (primary, before));
+}
+
+/// How many announcements come in a second of `play`, which lasts four.
+fn announcements(world: &mut World, play: impl FnOnce(&mut World, Duration)) -> usize {
+    let count = Rc::new(Cell::new(0));
+    for relay in &mut world.relays {
+        let count = count.clone();
+        relay.tamper = Box::new(move |reply| {
+            count.update(|count| count + usize::from(matches!(reply, Reply::Ids { .. })));
+            vec![reply]
+        });
+    }
+    play(world, secs(4));
+    count.get() / 4
+}
+
+fn say_every(world: &mut World, gap: Duration, time: Duration) {
+    for _ in 0..time.as_millis() / gap.as_millis() {
+        world.say();
+        world.run(gap);
+    }
+}
+
+#[test]
+fn busy_chat_from_a_sound_primary_is_announced_once_a_second_and_light_chat_four_times() {
+    let mut world = World::chatting(8);
+    let rates = [ms(10), ms(100)].map(|gap| {
+        say_every(&mut world, gap, secs(5));
+        announcements(&mut world, |world, time| say_every(world, gap, time))
+    });
+    assert!(rates[0] <= 8 && rates[1] >= 21, "{rates:?}");
+}
+
+#[test]
+fn a_stall_is_covered_for_though_announcements_are_rare() {
+    let mut world = World::chatting(8);
+    let primary = world.primary();
+    let said = talk(&mut world, 0, secs(12), |world, tick| {
+        world.relays[primary].bytes_per_second = (tick % 730 >= 660).then_some(0);
+    });
+    world.run(secs(1));
+    let slowest = said.iter().map(|(id, at)| world.reader().delivered[id] - *at).max();
+    assert!(slowest < Some(ms(250)), "{slowest:?}");
+}
+
+#[test]
+fn a_trusted_primary_that_begins_to_drop_delays_nothing_by_much_over_a_second() {
+    let mut world = World::chatting(8);
+    talk(&mut world, 0, secs(5), |_, _| {});
+    let (liar, mut said) = (world.primary(), Vec::new());
+    for _ in 0..400 {
+        said.push((world.say_on((0..8).filter(|&relay| relay != liar)), world.now));
+        world.say();
+        world.run(TICK);
+    }
+    assert_ne!(world.primary(), liar);
+    world.run(secs(1));
+    assert!(said.iter().all(|(id, at)| world.reader().delivered[id] - *at < ms(1_300)));
+}
+
+/// The primary takes each message in just before a wider filter reaches it, and the other relays just after.
+#[test]
+fn a_primary_that_lists_what_the_others_announce_has_dropped_nothing() {
+    let mut world = World::chatting(8);
+    let primary = world.primary();
+    world.relays[primary].drops = Some(Box::new(|request| request.starts_with("Fetch")));
+    let envelopes = [(); 12].map(|()| world.envelope(OTHER_CHANNEL));
+    envelopes.iter().for_each(|envelope| _ = world.put(envelope, [primary]));
+    let filter = Filter::at([CHANNEL, OTHER_CHANNEL]).into();
+    world.pool().listen(CHAT, Stream { filter, ..chat() }).unwrap();
+    world.run(2 * ONE_WAY);
+    envelopes
+        .iter()
+        .for_each(|envelope| _ = world.put(envelope, (0..8).filter(|&relay| relay != primary)));
+    world.run(secs(3));
+    assert!(envelopes.iter().all(|envelope| world.has(&envelope.id())));
+    assert_eq!(world.primary(), primary);
 }
