@@ -130,6 +130,7 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 - [Four large envelopes kept the owner's line full](heap-keeps-the-owners-line-full.md)
 - [Forty equals hid a buried ban from a member who started](many-equals-hide-a-ban.md)
 - [A sync missed a rotation among two hundred](long-burst-of-rotations.md)
+- [A private channel's void key is not passed on](void-channel-key-is-not-passed-on.md)
 - [A burst of large rotations holds sends on a slow line](large-burst-holds-sends.md)
 - [An equal's junk hid a rotation from a sync](buried-at-sync.md)
 - [A steady stream from a moderator put off her ban on a slow line](steady-stream.md)

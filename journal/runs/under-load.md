@@ -797,3 +797,17 @@ One more play of 9109 did not end, because the check could not yet open a dealt 
 | 9116 | 10adf759 | stock 0, rate 3, calamity all-wiped, owner_outside, edits, restrictions, replays, aged, returning, old-edits, two-devices, two-put-out | 15 s | held |  |
 | 9117 | 10adf759 | stock 3, roaming, replaced 2, rate 3, calamity junk, owner_outside, edits, timeouts, two-devices, two-put-out | 10 s | held |  |
 | 9118 | 10adf759 | stock 0, rate 6, owner_outside, former-staff, hostile-staff, mentions, timeouts, aged, returning, two-devices | 22 s | broke prompt_catch_up | Three messages under one of 15 quick rotations came after 15.2 s, where 15 are allowed. Not traced |
+
+## Changes of owner, from seed 11000
+
+Seeds 11000 to 11003 were played on a draft, and 11004 to 11009 at 4961969e, all with a test build on twelve quiet cores.
+
+| Seeds | Play | Result |
+| --- | --- | --- |
+| 11003, 11008 | A hand-over | Held |
+| 11001, 11004, 11006 | A lost key | Held |
+| 11002 | A stolen key | Held |
+| 11000, 11005 | A stolen key | Broke `recovery`: [a private channel's void key is not passed on](../bugs/void-channel-key-is-not-passed-on.md) |
+| 11007, 11009 | A stolen key | Broke `secrecy` as it stood. Moderators whom the thief had banned and then appointed again read what followed their appointment. The check took no grant for a readmission. It does now, and the same records hold |
+
+The four checks of a change of owner held in all ten. `succession_spreads` had cases in only two. It needs five sound relays for 15 s.
