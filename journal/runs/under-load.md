@@ -811,3 +811,77 @@ Seeds 11000 to 11003 were played on a draft, and 11004 to 11009 at 4961969e, all
 | 11007, 11009 | A stolen key | Broke `secrecy` as it stood. Moderators whom the thief had banned and then appointed again read what followed their appointment. The check took no grant for a readmission. It does now, and the same records hold |
 
 The four checks of a change of owner held in all ten. `succession_spreads` had cases in only two. It needs five sound relays for 15 s.
+
+## From seed 10100, with files and threads
+
+44 new seeds were played two at a time, on six cores of a machine with a load of 120 to 370, and 41 held. From the second play of 9102 on, they had priority over other work.
+Plays of 10101 and 10103 were stopped halfway for that, with no verdict. From 10113 on the check also had `file_refilled`, `file_privacy` and more on threads. `file_refilled` had 28 cases, since nearly every seed has a liar or a move, and 21 more in a calm run.
+
+| Seed | Commit | Plan | Too busy for | Result | Cause |
+| --- | --- | --- | --- | --- | --- |
+| 9102 | 6f06e1b5 |  |  | not played to the end | The proxy was up to 5 s behind, and the run passed its time limit in the last reads |
+| 9114 | 6f06e1b5 | stock 0, liars 3, replaced 2, rate 15, owner_outside, mentions, timeouts, aged, returning, default-invite, two-put-out | 300 s | broke move_completes | Lateness. The mention was reported. The proxy was 0.2 to 1.6 s behind all through the move, and copies were still arriving when the owner gave up |
+| 10100 | 6f06e1b5 | stock 0, liars 1, replaced 2, rate 3, calamity junk, edits, former-staff, hostile-staff, mentions, two-devices | 30 s | held |  |
+| 9118 | 6f06e1b5 | stock 0, rate 6, owner_outside, former-staff, hostile-staff, mentions, timeouts, aged, returning, two-devices | 22 s | held |  |
+| 10102 | 6f06e1b5 | stock 3, liars 3, rate 3, edits, restrictions, timeouts, returning, default-invite, files, threads | 10 s | held |  |
+| 10101 | 6f06e1b5 | stock 0, replaced 2, rate 6, edits, restrictions, small-quorum, timeouts, aged, returning, old-edits, two-devices | 2 s | held |  |
+| 9102 | 6f06e1b5 | stock 0, liars 3, replaced 2, rate 15, calamity all-wiped, restrictions, replays, flooding-staff, aged, returning, two-devices, default-invite, two-put-out | 24 s | held | Played again, with priority |
+| 10103 | 6f06e1b5 | stock 0, liars 3, lie_to_the_end, rate 15, owner_outside, former-staff, small-quorum, timeouts, two-devices, files, threads |  | held |  |
+| 10104 | 6f06e1b5 | stock 0, roaming, rate 6, calamity junk, owner_outside, edits, flooding-staff, mentions, aged, returning, old-edits, files, threads | 2 s | held |  |
+| 10105 | 6f06e1b5 | stock 0, liars 2, rate 6, calamity all-wiped, owner_outside, replays, returning, old-edits, two-put-out, files, threads |  | held |  |
+| 10106 | 6f06e1b5 | stock 0, liars 2, rate 3, calamity all-wiped, owner_outside, edits, restrictions, former-staff, hostile-staff, default-invite, two-put-out, files |  | held |  |
+| 10107 | 6f06e1b5 | stock 3, roaming, replaced 8, rate 6, calamity junk, owner_outside, edits, replays, mentions, timeouts, returning, old-edits, two-devices, two-put-out, files | 10 s | held |  |
+| 10108 | 6f06e1b5 | stock 0, liars 3, rate 3, calamity junk, hostile-staff, mentions, timeouts, old-edits, two-devices, threads |  | held |  |
+| 10109 | 6f06e1b5 | stock 0, liars 3, replaced 8, rate 6, edits, replays, returning, old-edits, default-invite, threads |  | held |  |
+| 10110 | 6f06e1b5 | stock 3, roaming, rate 6, edits, timeouts, aged, returning, two-devices, default-invite, files |  | held |  |
+| 10111 | 6f06e1b5 | stock 0, liars 3, replaced 2, rate 6, edits, restrictions, hostile-staff, small-quorum, timeouts, default-invite, threads |  | held |  |
+| 10112 | 6f06e1b5 | stock 0, rate 3, calamity junk, owner_outside, edits, hostile-staff, flooding-staff, timeouts, old-edits, two-devices, threads |  | held |  |
+| 10113 | 59a1b75f, before a rebase | stock 0, liars 1, roaming, rate 3, owner_outside, edits, former-staff, hostile-staff, replays, timeouts, aged, returning, two-devices, files | 30 s | held |  |
+| 10115 | 59a1b75f, before a rebase | stock 0, liars 3, roaming, lie_to_the_end, rate 15, calamity all-wiped, edits, restrictions, two-devices, two-put-out, files |  | held |  |
+| 10114 | 59a1b75f, before a rebase | stock 1, liars 3, lie_to_the_end, replaced 8, rate 15, calamity junk, hostile-staff, replays, aged, returning, files | 208 s | broke move_completes, unread_marks | **[The mark was a wrong answer](../bugs/unread-mark-waits-for-liars.md).** The move was late: it listed the new relays at about 288 s, after the owner had stopped asking |
+| 10116 | 59a1b75f, before a rebase | stock 0, liars 3, replaced 2, rate 6, calamity junk, owner_outside, edits, restrictions, old-edits, default-invite |  | held |  |
+| 10117 | 59a1b75f, before a rebase | stock 3, liars 3, replaced 2, rate 6, calamity junk, edits, former-staff, mentions, timeouts, old-edits |  | held |  |
+| 10118 | 59a1b75f, before a rebase | stock 8, liars 1, replaced 2, rate 3, owner_outside, restrictions, small-quorum, replays, aged, returning, default-invite, files | 2 s | held |  |
+| 10119 | 59a1b75f, before a rebase | stock 8, liars 1, roaming, lie_to_the_end, rate 15, owner_outside, edits, restrictions, flooding-staff, mentions, timeouts, returning, threads |  | held |  |
+| 10120 | 59a1b75f, before a rebase | stock 0, liars 2, lie_to_the_end, rate 6, calamity junk, owner_outside, restrictions, flooding-staff, aged, returning, old-edits, default-invite, files, threads | 30 s | held |  |
+| 10121 | 59a1b75f, before a rebase | stock 0, liars 3, roaming, lie_to_the_end, replaced 8, rate 15, small-quorum, mentions, timeouts, returning, old-edits, default-invite, two-put-out, threads | 3 s | held |  |
+| 10122 | 59a1b75f, before a rebase | stock 3, liars 3, rate 15, calamity all-wiped, hostile-staff, small-quorum, mentions, timeouts, returning, two-put-out |  | held |  |
+| 10123 | 59a1b75f, before a rebase | stock 1, liars 3, lie_to_the_end, rate 6, calamity junk, edits, restrictions, replays, timeouts, old-edits, files, threads |  | held |  |
+| 10124 | 59a1b75f, before a rebase | stock 0, liars 3, rate 6, edits, former-staff, hostile-staff, replays, timeouts, old-edits, two-devices, default-invite |  | held |  |
+| 10125 | 59a1b75f, before a rebase | stock 0, liars 3, lie_to_the_end, rate 6, owner_outside, former-staff, timeouts, aged, returning, old-edits, two-devices, default-invite, threads | 12 s | held |  |
+| 10126 | 59a1b75f, before a rebase | stock 0, roaming, rate 6, owner_outside, edits, restrictions, former-staff, timeouts, aged, returning, old-edits, default-invite, two-put-out, files, threads | 2 s | held |  |
+| 10127 | 59a1b75f, before a rebase | stock 0, liars 3, roaming, lie_to_the_end, replaced 8, rate 6, calamity all-wiped, edits, restrictions, hostile-staff, small-quorum, replays, flooding-staff, mentions, default-invite, files |  | held |  |
+| 10128 | 59a1b75f, before a rebase | stock 3, liars 3, rate 6, edits, mentions, old-edits, two-devices, default-invite, files | 10 s | held |  |
+| 10129 | 59a1b75f, before a rebase | stock 0, liars 2, lie_to_the_end, rate 3, owner_outside, restrictions, former-staff, hostile-staff, mentions, timeouts, old-edits, two-put-out, threads |  | held |  |
+| 10130 | 59a1b75f, before a rebase | stock 1, liars 1, roaming, lie_to_the_end, rate 15, calamity junk, owner_outside, edits, restrictions, timeouts, returning, default-invite, threads |  | held |  |
+| 10131 | 59a1b75f, before a rebase | stock 8, rate 6, owner_outside, edits, restrictions, former-staff, hostile-staff, small-quorum, mentions, timeouts, aged, returning, two-devices, default-invite, two-put-out, threads | 2 s | held |  |
+| 10132 | 59a1b75f, before a rebase | stock 0, liars 3, roaming, lie_to_the_end, rate 15, calamity junk, edits, former-staff, small-quorum, flooding-staff, mentions, returning, old-edits, default-invite, two-put-out, files, threads |  | held |  |
+| 10133 | 59a1b75f, before a rebase | stock 0, lie_to_the_end, rate 6, owner_outside, edits, former-staff, hostile-staff, replays, timeouts, aged, returning, old-edits, two-devices, default-invite, two-put-out | 2 s | held |  |
+| 10134 | 59a1b75f, before a rebase | stock 1, liars 3, roaming, lie_to_the_end, replaced 2, rate 6, owner_outside, edits, restrictions, hostile-staff, flooding-staff, mentions, two-devices, default-invite, files |  | held |  |
+| 10135 | 59a1b75f, before a rebase | stock 8, liars 1, rate 6, restrictions, hostile-staff, timeouts, old-edits, default-invite, two-put-out, threads | 10 s | broke prompt_read | An alarm, and not the machine: [below](#two-that-are-open) |
+| 10136 | 59a1b75f, before a rebase | stock 0, liars 3, rate 6, edits, mentions, aged, returning, old-edits, two-devices, files, threads | 3 s | broke prompt_send | A stall of 16 s, where 15 are allowed: [below](#two-that-are-open) |
+| 10137 | 59a1b75f, before a rebase | stock 0, liars 1, roaming, rate 6, calamity junk, restrictions, mentions, old-edits, two-devices, two-put-out, files, threads |  | held |  |
+| 10138 | 59a1b75f, before a rebase | stock 3, liars 3, rate 15, calamity all-wiped, restrictions, former-staff, mentions, returning, old-edits, two-devices, two-put-out | 10 s | held |  |
+| 10139 | 59a1b75f, before a rebase | stock 0, liars 3, roaming, rate 3, calamity junk, restrictions, former-staff, hostile-staff, replays, mentions, returning, two-devices |  | held |  |
+| 10140 | 59a1b75f, before a rebase | stock 3, liars 3, replaced 2, rate 6, edits, timeouts, files | 10 s | held |  |
+| 10114 | d081268d | stock 1, liars 3, lie_to_the_end, replaced 8, rate 15, calamity junk, hostile-staff, replays, aged, returning, files | 167 s | broke move_completes | Played again after that fix. The mark came, and the move was as late as before |
+| 9114 | d081268d | stock 0, liars 3, replaced 2, rate 15, owner_outside, mentions, timeouts, aged, returning, default-invite, two-put-out | 46 s | held | Played again, with priority |
+| 10141 | d081268d | stock 0, liars 3, rate 15, edits, restrictions, mentions, timeouts, old-edits, files, threads |  | held |  |
+| 10142 | d081268d | stock 8, liars 1, replaced 8, rate 6, mentions, aged, returning, old-edits, two-devices, files | 2 s | held |  |
+| 10143 | d081268d | stock 0, liars 3, roaming, replaced 2, rate 6, calamity all-wiped, owner_outside, edits, small-quorum, mentions, old-edits |  | held |  |
+
+**The late moves** all had three liars, 15 messages a second and 300 rotations. In each the proxy falls behind just as the copying begins, and the copying never stops. Once the owner's copy is late, members start their own, so a new relay is offered each envelope two to four times, which makes it later still.
+9102 ended in time when it had the processor. 9118's late messages did not come back, so they remain untraced.
+
+### Two other failures on a loaded machine
+
+- **`strict-relays`** had 21 of 200 members not caught up at the start. Members connect over the first 60% of a warm-up of 7 or 8 s, so the last have about 3 s, of which round trips to the farthest relay take most.
+  On 6f06e1b5 it passed on 12 reserved cores, and just afterwards failed in the same way, with 159 of 200, on cores with a load of about 190. The slowest returners took 4.5 s in one and 7.0 s in the other. So it needs idle cores. Its warm-up was left as it is.
+- **`moved_with_everything`** failed once, and that output was not kept. It passed 6 of 6 plays on 6f06e1b5, and 10 of 10 on 59a1b75f, six at a time on loaded cores. So the cause is not known.
+
+### Two that are open
+
+- **Seed 10135,** on eight stock relays, with a hostile moderator and a void rotation. From 60 to 164 s, every read of a thread on two devices called itself partial, most after 25 to 50 s, and so did their later reads of its channel. A third device read the same threads in 1 to 4 s.
+  Their reads of the channel were whole as soon as no others overlapped them. The likely cause, from the code and not from a test: all pages of `history/amendments.rs` share one set of received envelopes, so one that awaits a key holds every page until none is running.
+- **Seed 10136.** A member restarted at 83 s, was partitioned from 87 to 94 s, and had requests swallowed by three relays until then. She was still catching up at 106 s, when three others went down, and she ended 3.5 s after they were back.
+  So she probably waited for an answer from a former liar for 30 s. Why she did not ask again was not traced.
