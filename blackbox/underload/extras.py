@@ -12,7 +12,7 @@ import wire
 import ws
 from stories.security.insider import merge, rotate
 
-from . import everyday, files, owners, threads, rogue
+from . import direct, everyday, files, owners, threads, rogue
 from .client import ASIDE, NOTES
 
 # How often a seed plays each. Seeds below FIRST_SEED play none unless asked to, so that they keep the plans they had.
@@ -42,6 +42,7 @@ class Extras:
         last = self.last_plan = random.Random(f"last extras {args.seed}")
         drawn += [name for name, share in LAST_EXTRAS.items() if last.random() < share and args.seed >= FIRST_LAST_SEED]
         drawn += everyday.draw(args.seed) + files.draw(args.seed) + threads.draw(args.seed)
+        drawn += direct.draw(args.seed)
         self.chosen = owners.draw(args.seed) or drawn if args.also is None else args.also
         self.notes, self.numbers = [], itertools.count(1)
 

@@ -89,7 +89,7 @@ class Rogue(Insider):
         self.read_log()
         epochs = {e.id[:ID]: e for e in self.events.values() if e.kind in ("genesis", "rotate")}
         secrets = decode.Secrets(epochs, self.w.identities())
-        for envelope in reversed(self.w.hoard):
+        for envelope in reversed([e for e in self.w.hoard if not decode.conversation_of(self.w, e)]):
             if len(envelope["content"]) < 1000 and any(tag[0] == "w" for tag in envelope["tags"]):
                 message = decode.open_message(base64.b64decode(envelope["content"]), self.control_key, secrets)
                 if message and message["channel"] == self.w.channels[NOTES][:ID]:
