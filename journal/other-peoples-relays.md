@@ -63,3 +63,9 @@ A native client whose clock is over 15 minutes slow, on relays that send no `Dat
   Reporting a gap instead would mean one at every reconnection.
 
 `where_relays_take_any_date` asserts what happens. And `read --follow` prints nothing that is dated before the oldest post of a full first page.
+
+**An independent check** by a model that wrote none of this accepts the limit for its worst case: a sender who is alone, on relays without NIP-77. Nothing that reaches her depends on the true time, and the follower's only question is by date.
+Two narrower cases are not impossible, only not built:
+
+- On a relay with NIP-77, a follower who stored every id could compare the whole channel for little more traffic than what it missed. The work at both ends would still grow with the channel.
+- While the owner is online, her signed answer to a fresh number would tell the time, and she is trusted already. The objection to a moderator's dates does not apply to her.

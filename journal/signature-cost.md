@@ -68,3 +68,21 @@ It sees nothing secret. And its tests compare whole points with libsecp256k1's, 
 In the relays, at 10,000 connected, signatures went from 1.0 cores to 0.35. A thread keeps 2 KB for each known key, and at most 9 MB. Browsers and processors without IFMA gain nothing.
 
 A third of what is left is the one inversion, in `crypto-bigint`. That of libsecp256k1 takes a third as long, but cannot be called. We did not think 2.5 µs worth more arithmetic of our own.
+
+## An independent review of the comb
+
+A model that wrote none of it worked through `feeds/src/verify` by reading, and found no input on which it differs from libsecp256k1. That is no audit.
+
+| Question | Finding |
+| --- | --- |
+| Limbs of a product | A column has at most 9 terms under 2^52, and the reduction adds just over one. Its carry is at most 18, so that times 16·`WRAP` loses no bits |
+| The largest loose limb | 63·z² in `double`, about 631 · 2^52, and 21·xz in `add`, about 421 · 2^52. The limit is 1,024 · 2^52 |
+| `tight` | The top limb ends within 2^11 of the range 2^48 to 2^49, so it is never negative or over 52 bits |
+| `lane` | It always gives the least residue, so parity and equality are right |
+| The formulas | They are the complete ones for a = 0, term by term. The curve has prime order, so no sum is (0, 0, 0) |
+| r at or above p | It is compared unreduced with a reduced x, so it is refused |
+| s or e at or above n | s is refused, and e is reduced, as in the library |
+| s or e of 0 | The digits come to n or -n, which gives infinity for that term. The library does not refuse s = 0 either |
+| A nonce at infinity | z reduces to 0 and has no inverse, so it is refused |
+
+The inversion is `crypto-bigint`'s, and was not reviewed. The tests of the lanes pass without checking anything on a processor that lacks IFMA, and BIP-340's own vectors are not played through the comb.

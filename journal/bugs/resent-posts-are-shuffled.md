@@ -36,4 +36,8 @@ So the store now notes how far back pages have gone, and a post before that can 
 
 `a_post_moves_neither` asserts what happens. No promise is narrower for it: the post is shown once, at a time at which its author did send it.
 
+**An independent check** by a model that wrote none of this accepts the first half: no rule gives one date without burying what was written offline.
+The second half shows less than "must be". It holds for today's anchors, and a new kind would let the app, and any program that adopts it, move the post safely. So this is a trade against a change of interface.
+What it costs is that two devices can show two orders for good, and one of them may have an answer above its question. No promise covers the order of posts.
+
 **Cost.** One more statement for each repeated message, and a new kind of `Update`.

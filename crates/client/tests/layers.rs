@@ -1,4 +1,4 @@
-//! No module of the client imports one above it.
+//! No module of the client imports one above it, or changes what another has lent it.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -79,6 +79,30 @@ fn no_module_imports_one_above_it() {
             if layer(used) > Some(own) || (module, used) == ("log", "keys") {
                 faults.push(format!("{file} uses {used}"));
             }
+        }
+    }
+    assert!(faults.is_empty(), "{faults:#?}");
+}
+
+/// `Lent` has the compiler check the rest. It cannot stop a part from putting a default in a field's place.
+#[test]
+fn only_its_owner_changes_what_is_lent() {
+    let core = fs::read_to_string(root().join("core.rs")).unwrap();
+    let lent = core.lines().filter(|line| line.contains(": Lent<"));
+    let fields = Vec::from_iter(lent.filter_map(|line| words(line).find(|&word| word != "pub")));
+    assert!(fields.contains(&"authority"), "{fields:?}");
+    let mut faults = Vec::new();
+    for (file, source) in sources(&root()) {
+        let source = source.replace("mut self.", "mut ");
+        for field in &fields {
+            let changes = [format!("&mut core.{field}"), format!("core.{field} = ")];
+            let source = source.replace(&format!("core.{field}.edit("), "");
+            if changes.iter().any(|change| source.contains(change)) {
+                faults.push(format!("{file} replaces {field}"));
+            }
+        }
+        if source.contains("LogState") && source.contains(".enter(") && !file.starts_with("sync") {
+            faults.push(format!("{file} changes log_state"));
         }
     }
     assert!(faults.is_empty(), "{faults:#?}");

@@ -193,8 +193,10 @@ impl Sending {
     /// Returns what the event gives away, if anything.
     fn published(&mut self, context: &Context<'_>, json: &str) -> Option<&'static str> {
         let Ok(event) = Received::parse(json) else {
-            return (!is_clock_probe(context.stage, json))
-                .then_some("an event that is no envelope");
+            return match is_clock_probe(context.stage, json) {
+                true => self.telltales.in_bytes(json.as_bytes()),
+                false => Some("an event that is no envelope"),
+            };
         };
         let (mut payload_kind, mut anonymous, mut leak) = (PayloadKind::Other, true, None);
         match context.stage.script().address.control.open(&event.content) {

@@ -79,9 +79,17 @@ fn the_key_is_fetched_while_the_packs_are_on_their_way() {
     assert!(asked.get());
 }
 
+/// Any member may compare the relays from 5 s after connecting, which only the busy return lasts until. Both go without it.
+fn answers_upkeep(passing: &Passing<'_>) -> bool {
+    passing.member == YUL
+        && matches!(passing.cause, Asked::Record(Request::List { priority: Priority::Refill, .. }))
+}
+
 #[test]
 fn a_returner_who_is_too_busy_to_read_downloads_no_more_for_it() {
     let mut moot = after_a_wave();
+    moot.tamper =
+        Box::new(|passing| Vec::from_iter((!answers_upkeep(&passing)).then_some(passing.frame)));
     let before = moot.members[YUL].received_bytes;
     moot.restart(YUL);
     let usual = cost(&mut moot, before);
@@ -91,10 +99,7 @@ fn a_returner_who_is_too_busy_to_read_downloads_no_more_for_it() {
     let (socket, fetches_packs, mut first) = (unread.clone(), pack_fetches(&moot), None);
     // One relay's share of the packs stays in its socket.
     moot.tamper = Box::new(move |passing| {
-        // Any member may compare the relays from 5 s after connecting, which the usual return does not last until.
-        if let Asked::Record(Request::List { priority: Priority::Refill, .. }) = passing.cause
-            && passing.member == YUL
-        {
+        if answers_upkeep(&passing) {
             return Vec::new();
         }
         if fetches_packs(&passing) && *first.get_or_insert(passing.relay) == passing.relay {
