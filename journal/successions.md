@@ -42,6 +42,6 @@ A longer genesis changes every key and id of a test's community. That showed the
 | A start beside one relay that ends pages early | Doing without a relay needs the others as witnesses, which were asked only once read: 60 ticks | They are asked at the start, at a free priority: 50 ticks. The test still rests on which relay is asked for an envelope, since that costs it a round trip too |
 | A lockout by stewards whose answers take 5 s: 74.5 s, against 56.5 s with the old keys | Two of the three had drawn a lying primary. It dropped one moderator's bans, a conviction took six authors, and a steward signs nothing across a gap. They stayed on it for a minute | For staff, any two dropped control events convict: 65 s. A restart also spent three round trips asking who holds a rotation before it had read the log. That now waits: 57.5 s |
 | Two tests of a first page beside a late relay | The request for successions had the priority of history, and a connection takes one of each | It has that of late chat |
-| The requests of a reconnection, 114 against 106 | Each connection asked for successions | A later one asks only if something came among the rotations meanwhile |
+| The requests of a reconnection, 114 against 106 | Each connection asked for successions | A later one asks only if two envelopes came among the rotations meanwhile, which is what burying takes. Asking after one still cost an idle member 8 requests |
 
 An idle minute in a ban wave costs 402,168 bytes in and 2,784 out, with and without all this (`hostile::costs`). A start costs one more request and 64 bytes for each relay.

@@ -1,25 +1,26 @@
 //! Asking each relay for successions.
 //!
 //! A new one comes live among the rotations, where a thief can bury it before we return. So each relay is asked at the start, and
-//! on a later connection if there is anything to bury one under. Listening to the recovery key in the owner's tier would cost each
+//! on a later connection if there is enough to bury one under. Listening to the recovery key in the owner's tier would cost each
 //! start a round trip, since a full page by one of two authors is listed again for the other.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::wire::Place;
+use folkmoot_protocol::wire::{NostrId, Place};
 
 use crate::Connection;
 use crate::core::Core;
-use crate::limits::{NEWEST_SUCCESSIONS, POSTDATED_S};
+use crate::limits::{MISSED_TOGETHER, NEWEST_ROTATIONS, NEWEST_SUCCESSIONS, POSTDATED_S};
 use crate::net::{Incoming, Purpose, RelayId, RelaySet, Search};
 use crate::wake::{Change, Part};
 
 #[derive(Debug, Default)]
 pub struct Successions {
     asked: BTreeMap<RelayId, Option<Connection>>,
-    /// Something came among the rotations while we were away.
-    may_be_buried: bool,
+    /// What has lately turned out to have come among the rotations while we were away. It takes a page of that to bury one.
+    missed: BTreeMap<NostrId, Duration>,
     /// Something there is dated ahead, and so would lie on top of whatever comes while we are away.
     has_postdated: bool,
 }
@@ -28,15 +29,22 @@ impl Successions {
     pub fn note(&mut self, core: &mut Core, incoming: &Incoming) {
         if incoming.event.addresses.contains(&core.net.rotations_address()) {
             let is_reading = || core.net.open().iter().any(|relay| !core.net.has_answered(relay));
-            self.may_be_buried |= !incoming.live || is_reading();
+            if !incoming.live || is_reading() {
+                self.missed.retain(|_, &mut at| core.io.now < at + MISSED_TOGETHER);
+                self.missed.insert(incoming.event.id, core.io.now);
+            }
             self.has_postdated |= incoming.event.created_at > core.io.unix_s() + POSTDATED_S;
             core.io.raise(Change::Progress(Part::Sync));
         }
     }
 
     pub fn drive(&mut self, core: &mut Core) {
+        let may_be_buried = self.missed.len() >= NEWEST_ROTATIONS as usize;
+        if may_be_buried {
+            self.missed.clear();
+        }
         let Some(author) = core.authority.recovery_key() else { return };
-        if std::mem::take(&mut self.may_be_buried) || self.has_postdated {
+        if may_be_buried || self.has_postdated {
             self.asked.retain(|&relay, asked_on| core.net.connection(relay) == *asked_on);
         }
         let relays: RelaySet =
