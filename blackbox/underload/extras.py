@@ -12,7 +12,7 @@ import wire
 import ws
 from stories.security.insider import merge, rotate
 
-from . import direct, everyday, files, owners, threads, rogue
+from . import direct, everyday, files, member_roles, owners, threads, rogue
 from .client import ASIDE, NOTES
 
 # How often a seed plays each. Seeds below FIRST_SEED play none unless asked to, so that they keep the plans they had.
@@ -43,7 +43,7 @@ class Extras:
         drawn += [name for name, share in LAST_EXTRAS.items() if last.random() < share and args.seed >= FIRST_LAST_SEED]
         drawn += everyday.draw(args.seed) + files.draw(args.seed) + threads.draw(args.seed)
         drawn += direct.draw(args.seed)
-        self.chosen = owners.draw(args.seed) or drawn if args.also is None else args.also
+        self.chosen = owners.draw(args.seed) or member_roles.draw(args.seed) or drawn if args.also is None else args.also
         self.notes, self.numbers = [], itertools.count(1)
 
     async def set_up(self):

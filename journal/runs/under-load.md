@@ -885,3 +885,15 @@ Plays of 10101 and 10103 were stopped halfway for that, with no verdict. From 10
   Their reads of the channel were whole as soon as no others overlapped them. The likely cause, from the code and not from a test: all pages of `history/amendments.rs` share one set of received envelopes, so one that awaits a key holds every page until none is running.
 - **Seed 10136.** A member restarted at 83 s, was partitioned from 87 to 94 s, and had requests swallowed by three relays until then. She was still catching up at 106 s, when three others went down, and she ended 3.5 s after they were back.
   So she probably waited for an answer from a former liar for 30 s. Why she did not ask again was not traced.
+
+## From seed 11200, with member roles
+
+| Seed | Commit | Plan | Too busy for | Result | Cause |
+| --- | --- | --- | --- | --- | --- |
+| 11200 | bbc14ff0 | stock 0, liars 3, rate 6, calamity junk |  | not played to the end | A paused relay died of SIGHUP, probably because the shell that had started the play exited |
+| 11201 | bbc14ff0 | stock 1, rate 15, calamity all-wiped, owner_outside |  | held |  |
+| 11200 | 708ce370 | stock 0, liars 3, rate 6, calamity junk | 95 s | held |  |
+| 11202 | 708ce370 | stock 3, liars 3, rate 3 | 82 s | held |  |
+| 11203 | 708ce370 | stock 0, liars 3, roaming, lie_to_the_end, replaced 2, rate 3, owner_outside | 101 s | broke no_hang, role_mentions | A `read` took 85 s while the machine was too busy. An `@everyone` from the last second of the move came 26 and 30 s late, though its call was saved at once. That is not explained |
+| 11204 | 708ce370 | stock 0, liars 2, lie_to_the_end, rate 6, calamity junk |  | held |  |
+| 11205 | 708ce370 | stock 0, liars 2, rate 6, calamity junk |  | held |  |
