@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use folkmoot_client::{Command, Frame, Setting, StaffCommand};
-use folkmoot_feeds::{Request, decode};
+use folkmoot_feeds::{Priority, Request, decode};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, Draft, Field, Permissions, Rank, Unverified};
 use folkmoot_protocol::crypto::{self, SecretKey};
@@ -31,6 +31,7 @@ pub struct Cost {
     lists: usize,
     fetches: usize,
     syncs: usize,
+    has_refill_list: bool,
     /// Of signatures. They are right only for a member with some lag, whose frames are all handled in its own turn.
     pub checks: u64,
     /// Counted only once this is set, and like `checks`.
@@ -53,6 +54,8 @@ impl Cost {
         self.bytes_out += frame.size();
         let Frame::Binary(message) = frame else { return };
         for request in decode::<Request>(message).flatten() {
+            self.has_refill_list |=
+                matches!(request, Request::List { priority: Priority::Refill, .. });
             self.opens += usize::from(matches!(request, Request::Open { .. }));
             self.lists += usize::from(matches!(request, Request::List { .. }));
             self.fetches += usize::from(matches!(request, Request::Fetch { .. }));
@@ -166,11 +169,14 @@ fn a_rotation_and_a_demotion_for_an_idle_member() {
 fn thirty_direct_conversations_for_an_idle_member() {
     let mut moot = in_a_wave();
     ADMINS.chain([OWNER]).for_each(|peer| dm(&mut moot, YUL, peer, "hello"));
-    // Every member compares the relays a few times in ten minutes, at random, and that may fall in any of these.
+    wave(&mut moot, 60);
+    // Every member compares the relays a few times in ten minutes, at random. Each minute without that is judged.
     let minutes =
-        [(); 3].map(|()| cost_of("idle with conversations", &mut moot, YUL, |moot| wave(moot, 60)));
-    let idle = minutes.into_iter().min_by_key(Cost::requests).unwrap();
-    assert!(idle.requests() <= 80 && idle.bytes_in < 420_000 && idle.checks < 640);
+        [(); 2].map(|()| cost_of("idle with conversations", &mut moot, YUL, |moot| wave(moot, 60)));
+    assert!(minutes.iter().any(|minute| !minute.has_refill_list));
+    for idle in minutes.iter().filter(|minute| !minute.has_refill_list) {
+        assert!(idle.requests() <= 80 && idle.bytes_in < 420_000 && idle.checks < 640);
+    }
     moot.wait(5);
     assert_caught_up(&mut moot, YUL);
     let rotation = cost_of("rotation with conversations", &mut moot, YUL, |moot| {
@@ -188,6 +194,7 @@ fn thirty_direct_conversations_for_an_idle_member() {
     // At a random time she asks each relay about the rotation that she missed.
     let later = cost_of("and later", &mut moot, YUL, |moot| assert_caught_up(moot, YUL));
     assert!(reconnection.requests() <= 130 && later.requests() <= 8);
+    assert!(reconnection.requests() + later.requests() <= 133);
     assert!(reconnection.bytes_out + later.bytes_out < 11_000);
 }
 
