@@ -57,7 +57,10 @@ impl Picks {
         }
         let given = authority.admissions(role.scope(), me).last().map_or(0, |last| last.at());
         let after = self.dated.get(&role).map_or(0, |earlier| earlier.saturating_add(1));
-        let at = core.io.unix_s().max(after).max(if on { 0 } else { given });
+        let now = core.io.unix_s();
+        // Another process may have picked it in this second, and a pick wins a tie.
+        let gives_up = !on && roles::holds(authority, me, role);
+        let at = after.max(if gives_up { given.max(now + 1) } else { now });
         let wish = Wish { on, round: rules::round_in(authority, role.scope(), me), at };
         core.io.put(Key::Pick(role), &wish);
         self.restore(role, wish);

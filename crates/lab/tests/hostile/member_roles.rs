@@ -259,6 +259,16 @@ fn only_open_roles_can_be_picked_and_nobody_gives_himself_one() {
 }
 
 #[test]
+fn a_role_can_be_given_up_in_the_second_in_which_another_process_picked_it() {
+    let mut moot = audited(3, true);
+    let birders = role(&mut moot, "Birders", true);
+    pick(&mut moot, YUL, birders, true);
+    moot.ask(YUL, Ask::Role { role: birders, on: true });
+    pick(&mut moot, YUL, birders, false);
+    assert!(!view(&moot, YUL).holds(moot.key(YUL), birders));
+}
+
+#[test]
 fn a_member_who_follows_nothing_sees_a_pick_answered_within_a_second() {
     let mut moot = audited(3, true);
     let birders = role(&mut moot, "Birders", true);
