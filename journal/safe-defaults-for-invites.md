@@ -57,6 +57,7 @@ A third steward could have restored the count, but might have thrown out the one
 A claim makes nobody a member, so stopping at any step is safe. Among the claims that end in admissions, the one that was saved last has seen all the others, so together they fit.
 The wrong guess had been that a lock needs a timeout. With one, an admission that is signed and then held up for longer passes the limit again. A claim names its applicants instead, and never lapses.
 Whoever comes next may admit the same applicant, since that is one use however many sign it.
+Claims first named applicants by 8 bytes of their keys, so 2³² tries gave two accounts one place. They now use a whole hash, and are archived so that refills copy them.
 
 If both simply gave way, nobody would get in. So of two approvals the one with the lower name waits for the other's release, and stewards try again after a random wait.
 It costs the same two round trips as before, and one envelope of under 1 KB for each batch. A steward reads the last two minutes' claims for each batch, and all of an invite's once in each run. Invites with no limit pay nothing.

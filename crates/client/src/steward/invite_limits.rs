@@ -20,8 +20,8 @@ use crate::log::{invites, rules};
 use crate::net::{Purpose, Search, SearchId};
 use crate::wake::{Change, Part};
 
-/// The start of an applicant's key.
-type Applicant = [u8; 8];
+/// A hash of an applicant's key. If it were short, two accounts could be made to share a place.
+type Applicant = [u8; 32];
 
 /// Tells one signer's claims apart.
 type Name = [u8; 8];
@@ -29,8 +29,8 @@ type Name = [u8; 8];
 /// Applicants by their invites, the first to ask first.
 pub type Places = BTreeMap<InviteId, Vec<MemberKey>>;
 
-fn short(member: &MemberKey) -> Applicant {
-    std::array::from_fn(|byte| member.0[byte])
+fn hashed(member: &MemberKey) -> Applicant {
+    crypto::hash("folkmoot/1/applicant", &[&member.0])
 }
 
 #[derive(Debug, Default)]
@@ -156,12 +156,13 @@ impl InviteLimits {
         let mut envelopes = Vec::new();
         for (&invite, members) in places {
             for some in members.chunks(PLACES_IN_A_CLAIM) {
-                let applicants = Vec::from_iter(some.iter().map(short));
+                let applicants = Vec::from_iter(some.iter().map(hashed));
                 let book = self.books.entry(invite).or_default();
                 book.note((name, core.key()), core.io.unix_s(), &applicants, held);
                 let claim = Payload::Claim { invite, name, applicants, held };
                 let (publisher, rng) = core.as_staff();
-                envelopes.push(publisher.payload(&claim, &[Place::Claims(invite)], rng));
+                let places = [Place::Claims(invite), Place::Archive];
+                envelopes.push(publisher.payload(&claim, &places, rng));
             }
         }
         envelopes
@@ -185,7 +186,7 @@ impl InviteLimits {
     /// Whether someone holds a place for this applicant, which no other can then have.
     pub fn is_claimed(&self, core: &Core, invite: InviteId, member: &MemberKey) -> bool {
         let mut claims = self.books.get(&invite).into_iter().flat_map(|book| book.standing(core));
-        claims.any(|(_, claim)| claim.held.contains(&short(member)))
+        claims.any(|(_, claim)| claim.held.contains(&hashed(member)))
     }
 
     /// Whether claims have lately left no room.
@@ -210,9 +211,9 @@ impl InviteLimits {
             let mut taken = BTreeSet::from_iter(others.flat_map(|(_, it)| &it.held).copied());
             let claimed = ours.claimed(&invite);
             for member in members {
-                let with_them = taken.len() + usize::from(!taken.contains(&short(member)));
+                let with_them = taken.len() + usize::from(!taken.contains(&hashed(member)));
                 if claimed.contains(member) && with_them as u64 <= left {
-                    taken.insert(short(member));
+                    taken.insert(hashed(member));
                 } else {
                     surplus.entry(invite).or_default().push(*member);
                 }
@@ -301,5 +302,5 @@ fn admitted_by(core: &Core, invite: InviteId) -> BTreeSet<Applicant> {
         }
         _ => &[],
     });
-    admissions.map(|admission| short(&admission.member)).collect()
+    admissions.map(|admission| hashed(&admission.member)).collect()
 }

@@ -112,11 +112,11 @@ pub enum Payload {
     Attestation(Box<Attestation>),
     /// Text keys of a private channel, sealed to the owner.
     Loan(Box<[u8]>),
-    /// Whoever signed the envelope may admit the applicants whose keys begin so. Unless `held`, she gives those places up again.
+    /// Whoever signed the envelope may admit the applicants whose keys have these hashes. Unless `held`, she gives those places up again.
     Claim {
         invite: InviteId,
         name: [u8; 8],
-        applicants: Vec<[u8; 8]>,
+        applicants: Vec<[u8; 32]>,
         held: bool,
     },
 }
