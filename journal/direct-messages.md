@@ -31,7 +31,7 @@ Accepting now starts a fetch at once. `e2e::direct` found that, and the simulato
 - A note was to be left out if either had written in the last day. A sender whose first note was lost would then never send another while she kept writing. Now only the other's post, or a note on a majority, counts, and a post is not saved before its note.
 - A note from someone timed out or locked down was to be dropped. It may have been sent before that, and called saved, so it waits instead.
 - A client was to listen to 100 conversations. No note comes while one is in use, so a bot's 101st would have gone deaf. Those of the last two days are added, up to 1,000.
-- A choice under the member's own key switches requests off, since blocking is no defence against free accounts.
+- A choice under the member's own key switches requests off, since blocking is no defence against free accounts. Notes wait meanwhile. Dropping them, as we first did, lost posts for a day after requests were on again.
 
 ## Costs
 

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::direct::{Choice, Stance};
-use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::wire::{Envelope, KIND, NostrId, Received};
 
 use super::table::{Table, chosen};
 use crate::chat::following::enough_in_reach;
 use crate::core::Core;
-use crate::limits::{CONTROL_LIFETIME, STRAGGLER_WAIT};
+use crate::limits::{CHOICE_AGAIN, CONTROL_LIFETIME, STRAGGLER_WAIT};
 use crate::net::{Purpose, Search, SearchId, Topic};
 use crate::record::Key;
 
@@ -28,6 +28,22 @@ enum Reading {
     Done,
 }
 
+/// A choice that is told again if its epoch turns out to have ended before the relays had it.
+#[derive(Debug)]
+struct Sealed {
+    epoch: Option<EventId>,
+    /// A Unix second.
+    arrived_by: u64,
+    watched_until: Duration,
+}
+
+/// The newest that we hold, of those begun by this Unix second.
+fn epoch_by(core: &Core, second: u64) -> Option<EventId> {
+    let rotations = core.authority.rotations(Scope::Community).rev();
+    let begun = rotations.filter(|it| it.verdict.counts() && it.event.at() <= second);
+    begun.map(|it| it.event.id()).find(|&epoch| core.keyring.text_key(epoch).is_some())
+}
+
 #[derive(Debug, Default)]
 pub struct Choices {
     reading: Reading,
@@ -35,6 +51,7 @@ pub struct Choices {
     untold: BTreeMap<MemberKey, Option<(NostrId, Duration)>>,
     /// The last one for each peer that this run has set out to tell.
     taken_up: BTreeMap<MemberKey, Choice>,
+    sealed: BTreeMap<MemberKey, Sealed>,
 }
 
 impl Choices {
@@ -60,6 +77,7 @@ impl Choices {
         }
         table.adopt(core, choice);
         self.taken_up.insert(choice.peer, choice);
+        self.sealed.remove(&choice.peer);
         if let Some(Some((overruled, _))) = self.untold.insert(choice.peer, None) {
             core.net.withdraw(&overruled);
         }
@@ -110,6 +128,17 @@ impl Choices {
     }
 
     fn tell(&mut self, core: &mut Core) {
+        let (now, second) = (core.io.now, core.io.unix_s());
+        self.sealed.retain(|&peer, sealed| {
+            if self.untold.contains_key(&peer) {
+                sealed.arrived_by = second;
+            }
+            let was_stale = epoch_by(core, sealed.arrived_by) != sealed.epoch;
+            if was_stale && let Some(Some((stale, _))) = self.untold.insert(peer, None) {
+                core.net.withdraw(&stale);
+            }
+            was_stale || now < sealed.watched_until
+        });
         self.untold.retain(|&peer, telling| {
             match *telling {
                 Some((envelope, expires)) if core.net.acks(&envelope) >= core.net.majority() => {
@@ -125,6 +154,10 @@ impl Choices {
             let envelope = chosen(core, peer).and_then(|choice| seal(core, choice));
             *telling = envelope.map(|it| (core.net.publish(Priority::Admission, it), expires));
             core.io.wake_at(expires);
+            let watched_until =
+                self.sealed.get(&peer).map_or(now + CHOICE_AGAIN, |it| it.watched_until);
+            let epoch = epoch_by(core, second);
+            self.sealed.insert(peer, Sealed { epoch, arrived_by: second, watched_until });
             true
         });
     }

@@ -77,7 +77,9 @@ impl Notes {
                 self.waiting.insert(from, waiting);
             }
         }
-        end_deferrals(core, table);
+        if core.conversations.takes_requests() {
+            end_deferrals(core, table);
+        }
     }
 }
 
@@ -90,17 +92,16 @@ fn judge(
 ) {
     let known = core.conversations.with(from);
     let is_new = known.is_none_or(|entry| entry.choice.is_none() && !entry.has_begun());
-    let is_wanted = match known.map_or(ConversationState::Closed, |entry| entry.state()) {
-        ConversationState::Open | ConversationState::Request => true,
-        ConversationState::Closed => core.conversations.takes_requests() && from != core.key(),
-        ConversationState::Blocked => false,
-    };
+    let state = known.map_or(ConversationState::Closed, |entry| entry.state());
+    let is_wanted = state != ConversationState::Blocked && from != core.key();
+    // It is kept for when requests are on again, since no other note may come for a day.
+    let is_shut_out = state == ConversationState::Closed && !core.conversations.takes_requests();
     let Some(channel) = is_wanted.then(|| table.ensure(core, from)).flatten() else { return };
     // By our clock, or backdating would get round it.
     let is_barred = bar_to_beginning(&core.authority, from, core.io.unix_s()).is_some();
     table.update(core, channel, |activity| {
         activity.heard_ms = activity.heard_ms.max(notes.last_ms);
-        activity.is_deferred = is_new && is_barred;
+        activity.is_deferred = is_shut_out || (is_new && is_barred);
     });
     // They may be from before the time that the streams read from, if they have been put back on the relays since.
     keeping.owe(core, table, channel, notes.first_ms / 1000);

@@ -50,7 +50,7 @@ pub struct Activity {
     pub written_ms: u64,
     /// Our latest note that a majority of the relays has taken.
     pub noted_ms: u64,
-    /// Its first note came while its sender was timed out or locked down. It is neither shown nor read until that is over.
+    /// Its first note came while its sender was timed out or locked down, or requests were off. It is neither shown nor read until that is over.
     pub is_deferred: bool,
     /// The Unix second from which it may have envelopes that we have not kept.
     pub unkept_from: Option<u64>,

@@ -271,7 +271,10 @@ fn a_closed_conversation_comes_back_with_the_next_post_unless_requests_are_off()
     moot.wait(1);
     [XAN, MEG].into_iter().for_each(|member| dm(&mut moot, member, YUL, "unwanted"));
     dm(&mut moot, ANN, YUL, "4");
-    assert_eq!((got(&moot, YUL), state(&moot, YUL, MEG)), (vec!["1", "2", "3", "4"], None));
+    assert_eq!(
+        (got(&moot, YUL), state(&moot, YUL, MEG)),
+        (vec!["1", "2", "3", "4"], Some(ConversationState::Closed))
+    );
 }
 
 #[test]
@@ -388,4 +391,41 @@ fn a_crowd_of_requests_is_cut_to_a_hundred_and_pushes_out_no_conversation() {
         (got(&moot, YUL), state(&moot, YUL, 139)),
         (vec!["1", "2"], Some(ConversationState::Request))
     );
+}
+
+#[test]
+fn a_post_after_requests_are_on_again_is_a_request() {
+    let mut moot = Moot::new();
+    moot.command(YUL, Command::TakeRequests(false));
+    moot.wait(1);
+    dm(&mut moot, XAN, YUL, "1");
+    moot.wait(600);
+    moot.command(YUL, Command::TakeRequests(true));
+    moot.wait(5);
+    dm(&mut moot, XAN, YUL, "2");
+    moot.wait(60);
+    assert_eq!(state(&moot, YUL, XAN), Some(ConversationState::Request));
+    assert!(got(&moot, YUL).contains(&"2"));
+}
+
+/// After junk, the phone's filters name only the newest write keys.
+#[test]
+fn a_block_that_is_made_on_waking_with_an_old_key_reaches_a_device_that_has_met_junk() {
+    let mut moot = Moot::on(3, true);
+    let phone = moot.second_device(YUL);
+    dm(&mut moot, XAN, YUL, "1");
+    moot.members[YUL].running = false;
+    let address = pair(&moot, XAN, YUL).address();
+    for _ in 0..40 {
+        moot.publish(99, |by, rng| {
+            let rubbish = crypto::random::<9_000>(rng);
+            Envelope::under(None, by.key, KIND, by.date, &[address], &rubbish)
+        });
+    }
+    (0..2).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
+    moot.wait(25);
+    moot.members[YUL].running = true;
+    decide(&mut moot, YUL, XAN, Stance::Blocked);
+    moot.wait(8);
+    assert_eq!(state(&moot, phone, XAN), Some(ConversationState::Blocked));
 }
