@@ -262,3 +262,37 @@ The model that made the changes below did not judge them. Another did, from the 
 | `disk/name_returns_from_a_private_channel`: the admin who renames the private channel is in it | As strict, says a second reader | A name needs the channel's key. The outsider and the verdict are the same, and the story now asserts that the member saw it as #general |
 | `unattested`: relays also keep the key piece from the owner when they would push it | As strict | The premise is that she cannot get that key, and a new relay pushed her own copy back to her. No assertion changed |
 | `late_writes`: what the page had shown is cleared before its gap is filled | Weaker, and not taken | It no longer looked at the page's messages at all |
+
+## Changes that came with direct messages, roles and the recovery key
+
+A model that wrote none of these changes read the altered lines of existing tests, checkers and the lab from 6f06e1b5 to 0fad5281, and judged from the diffs. No existing scenario changed in that time.
+The first row is older, and had had no verdict.
+
+| Weaker | Why | Now |
+| --- | --- | --- |
+| 3e94d240 cut `shortage` from 13,000 members to 9,000, and from 1,000 messages a second to 750, after it failed | The limits stayed, but the workload was the test. That it fills 11.3 of twelve cores is largely the product's own cost | The first form is back as `shortage-without-room`, and is a known issue. It has not been played again |
+| `costs::thirty_direct_conversations` took the cheapest of three minutes, and allowed a reconnection 138 requests for 130 | One of its failures was real: each relay was asked for successions again | That request is gone. Every minute without a comparison of the relays is judged. **It is still looser by 3:** the bound is 133, since 8 requests that chance had kept out of the window now fall in it. The author of the looser form checked this one |
+| `returning::a_returner_who_is_too_busy` left lists at the lowest priority unanswered in the busy run | The usual run, which sets the limit, still paid for its own | Both runs go without them |
+| `layers.rs` lost `only_its_owner_changes_what_is_lent` to the type `Lent` | Any part could call `LogState::enter`, or put a default in a field's place | The test is back for those two |
+| `relay_privacy` let a clock probe through | The probe was not searched for telltales, so one signed by an identity would have passed | It is searched |
+| `idle.rs` gives members 6.2 s and not 3.2 to drop a demoted moderator from their filters | The policy was changed on purpose | **Accepted.** No promise rests on it, and `spikes.rs` requires a second once the demoted floods |
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `late_writes` lets a cut-off page have its message already | As strict | The page must still be incomplete, and the fill must pass the message on exactly once |
+| `resuming` stops every member, and `unattested` also withholds a pushed key | As strict | Each closes another way for the message or key to arrive. The assertions are the same |
+| `backlog` has 15 devices spread over 1.5 s, for 5 over 1 s | As strict | A jitter of up to 1.5 s now always fails, and three times as many must be prompt |
+| `facts.left_out` takes a grant for a readmission, after seeds 11007 and 11009 failed | As strict | The check had contradicted the fold's rules. The grant must count and follow the removal, and the account must be a member in that epoch's past |
+| The judge and `wire.Fold` learn successions | As strict | With none, the founder's term is the old special case. Ranks now include the owner |
+| The check under load plays files' refills, direct messages, roles and changes of owner | Stricter | Seeds below 11000 keep their plans. A theft excuses deadlines only in a seed that plays one |
+| Members who share in the lab check packs in batches | As strict | They run more of the product's path, and share a pack only if its signatures are those that were checked. The unshared are as before |
+| `direct.rs` expects a closed conversation, and not none, while requests are off | As strict | Nothing of it is shown. Forgetting it had lost later posts |
+| Two of the relay's tests of filters' cost became unit tests | As strict | The inputs and ratios are the same, and the baseline is smaller |
+| `shares.rs` fills with larger small events, and with envelopes that have no proof | As strict | Duplicates had counted as stored. The extra fill is bounded, and one wait became an assertion |
+| `a_burst_of_large_rotations` became a plain assertion, three bounds in `costs.rs` fell, and the fold's random histories are also played in batches | Stricter | The first passes on this random stream, and its bug stays open |
+| The web tests run on both back ends | As strict | On `moot app` every assertion stays. The fake of notifications now forgets closed ones in `reading.spec.ts` too |
+| Fronts pass `DEFER` on, and `overtaking.rs`, `wrong_clocks.rs` and `storage.spec.ts` share their set-up | As strict | The old cases keep their steps |
+| The benchmarks `store_cost` and `fold` work in batches | No verdict | They have no limits. Their figures cannot be compared with earlier ones |
+| [More weight for the lab's threads of readers](trials/weighting-the-labs-threads.mbox) | Not merged | It changes no check, but any gain would be the lab's, and would need the same weights on both sides of a comparison |
+
+The lab's judge does not know what member roles add to the first rule. Only the reference in `protocol/tests/fold` does.
