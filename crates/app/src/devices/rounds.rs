@@ -85,6 +85,10 @@ impl Rounds {
     async fn round(&mut self, account: &Account, tour: Tour) -> Result<()> {
         let devices = self.devices.clone();
         lock(&devices.notes).note_in_use(now_ms());
+        // If a crash lost this device's id after the relays had it, it would pass for a second device, and no backup be asked for.
+        if self.visited.is_empty() {
+            devices.store().await?;
+        }
         self.visited.extend(tour.keys().cloned());
         let mut unserved = BTreeSet::from_iter(tour.values().flatten().copied());
         let visit = async |url: String, communities: Vec<CommunityId>| {
