@@ -10,7 +10,7 @@ CARGO_FUZZ := .tools/bin/cargo-fuzz
 LINTERS := .tools/linters
 export SIMULATED_SUITES := hostile simulate
 # Longest first.
-STAGES := test-blackbox test-rust test-simulated test-web test-site test-cluster test-wasm test-checker test-nostr-tools test-nostr-rs-relay
+STAGES := test-blackbox test-site test-rust test-simulated test-web test-cluster test-wasm test-checker test-nostr-tools test-nostr-rs-relay
 PROGRAMS := test-programs browser web $(NOSTR_RS_RELAY)-dev $(CADDY) $(KAFKA)
 # One stage at a time for every eight cores.
 STAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
