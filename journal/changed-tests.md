@@ -296,3 +296,9 @@ The first row is older, and had had no verdict.
 | [More weight for the lab's threads of readers](trials/weighting-the-labs-threads.mbox) | Not merged | It changes no check, but any gain would be the lab's, and would need the same weights on both sides of a comparison |
 
 The lab's judge does not know what member roles add to the first rule. Only the reference in `protocol/tests/fold` does.
+
+## Not yet checked by anyone else
+
+- `history/late_message_in_a_private_channel` took the last of a channel's rotations for its epoch, and stopped when two were rivals. It now takes the one whose write key was used.
+- `direct.spec.ts` reloads before it inspects an ended conversation. The page had once been 878 px too wide after a resize, probably from a tooltip.
+- `large-burst-holds-sends` is an expected failure again. It had passed on one random stream, with no fix.

@@ -48,6 +48,15 @@ Chromium 156, on a busy machine with local relays. The times are from the trial 
 Playwright drives a stock Firefox by WebDriver BiDi, so one story serves both browsers. From 1.65 on it sends a command that ESR 153 lacks, so we stay on 1.64.
 Two failures there looked like ours and were the driver's: `fill` left React's field empty, and the breach of the style policy was its screenshot's `body {}`.
 
+## The app's tests on both back ends
+
+Each member's client is a `Client` of the tests: `moot app`, or a worker in a second tab, through which the test's bot calls. The first run in the browser found four faults that the native one had not.
+
+- `restore` believed the first relay that had a list, however old, and so brought back a community that the member had left.
+- With three relays silent, each older page waited 12 s or more for them, though the others had sent it. Once a reader has been warned, a full stored page is now shown after 2 s.
+- A device's id reached the relays before the disk. After a quick reload the old id passed for a second device, and the app stopped asking for a backup. The test of passphrases met this by chance, and no test forces it.
+- "Your account is only in this browser" stayed after a backup of the key alone.
+
 ## What is left
 
 - The client has one thread. Banning 3,000 stopped it for 3.2 s. scrypt takes 0.6 to 0.9 s, against 0.2 natively, and a module never gives its 64 MB back, so it now runs in a throwaway worker.

@@ -894,6 +894,6 @@ Plays of 10101 and 10103 were stopped halfway for that, with no verdict. From 10
 | 11201 | bbc14ff0 | stock 1, rate 15, calamity all-wiped, owner_outside |  | held |  |
 | 11200 | 708ce370 | stock 0, liars 3, rate 6, calamity junk | 95 s | held |  |
 | 11202 | 708ce370 | stock 3, liars 3, rate 3 | 82 s | held |  |
-| 11203 | 708ce370 | stock 0, liars 3, roaming, lie_to_the_end, replaced 2, rate 3, owner_outside | 101 s | broke no_hang, role_mentions | A `read` took 85 s while the machine was too busy. An `@everyone` from the last second of the move came 26 and 30 s late, though its call was saved at once. That is not explained |
+| 11203 | 708ce370 | stock 0, liars 3, roaming, lie_to_the_end, replaced 2, rate 3, owner_outside | 101 s | broke no_hang, role_mentions | A `read` took 85 s while the machine was too busy. An `@everyone` from the last second of the move came 26 and 30 s late, though its call was saved at once. By reading, a fetch that the move cut short waits 30 s. [A shorter wait](../trials/late-call.mbox) has not been tried on this seed |
 | 11204 | 708ce370 | stock 0, liars 2, lie_to_the_end, rate 6, calamity junk |  | held |  |
 | 11205 | 708ce370 | stock 0, liars 2, rate 6, calamity junk |  | held |  |
