@@ -50,11 +50,13 @@ Two failures there looked like ours and were the driver's: `fill` left React's f
 
 ## The app's tests on both back ends
 
-Each member's client is a `Client` of the tests: `moot app`, or a worker in a second tab, through which the test's bot calls. The first run in the browser found four faults that the native one had not.
+Each member's client is a `Client` of the tests: `moot app`, or a worker in a second tab, through which the test's bot calls. The first run in the browser found six faults that the native one had not.
 
 - `restore` believed the first relay that had a list, however old, and so brought back a community that the member had left.
 - With three relays silent, each older page waited 12 s or more for them, though the others had sent it. Once a reader has been warned, a full stored page is now shown after 2 s.
 - A device's id reached the relays before the disk. After a quick reload the old id passed for a second device, and the app stopped asking for a backup. The test of passphrases met this by chance, and no test forces it.
+- After a move, a backup was still called good if the old relays were dropped after the last round of visits.
+- Completing a mention took the focus back a frame later, which on a slow machine was after the member had moved it.
 - "Your account is only in this browser" stayed after a backup of the key alone.
 
 ## What is left

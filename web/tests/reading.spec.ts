@@ -73,6 +73,7 @@ test("mentions and unread marks come from channels that are not open", async ({ 
     await keyboard.press("Shift+Tab");
     await keyboard.press("ArrowUp");
     await expect(ada.post("Ahoy @Sam")).toBeFocused();
+    await expect(ada.post("Ahoy @Sam").getByRole("toolbar")).toBeVisible();
     for (const key of ["Tab", "Tab", "ArrowRight", "Enter"]) await keyboard.press(key);
     await expect(ada.text("Replying to")).toBeVisible();
     await keyboard.press("Escape");

@@ -106,7 +106,7 @@ function Editor({ channel, feed, onIntent }: Props) {
     area.setRangeText(addition, area.selectionStart - back, area.selectionEnd, "end");
     write(area.value, person ? [...named, person] : named);
     setCaret(area.selectionStart);
-    requestAnimationFrame(() => area.focus());
+    if (document.activeElement !== area) requestAnimationFrame(() => area.focus());
   };
   const complete = (chosen: Person | Crowd) =>
     insert(`${chosen.name} `, query?.length, "key" in chosen ? chosen : undefined);

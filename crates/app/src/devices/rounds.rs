@@ -46,6 +46,8 @@ pub async fn keep_in_step(account: Weak<Account>, devices: Arc<Devices>) {
         if let Err(error) = rounds.step(&account).await {
             tracing::warn!("cannot keep in step with other devices: {error:#}");
         }
+        // What a backup can restore also changes when a community leaves a relay, which begins no round.
+        account.push_summary();
         drop(account);
         _ = timeout(DEVICES_POLL, rounds.devices.wished.notified()).await;
     }
