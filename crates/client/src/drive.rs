@@ -39,17 +39,17 @@ impl Client {
     /// Whatever a part does that an earlier one must see calls for another pass.
     pub(crate) fn drive(&mut self) {
         self.receive();
-        self.signer.log.fold_packs(&mut self.core);
-        if self.signer.log.end_slice(&self.core) {
+        self.signer.log.fold_packs(&mut self.core, &mut self.fold);
+        if self.signer.log.end_slice(&self.fold) {
             // No part may take the packs that are left for a gap.
             self.core.io.raise(Change::Folded);
             return self.core.io.pause();
         }
-        let early_until = self.signer.log.early_until(&self.core);
+        let early_until = self.signer.log.early_until(&self.core, &self.fold);
         let early_until =
             early_until.filter(|&until| until > self.core.io.now && self.is_at_rest());
         if early_until.is_none() {
-            self.signer.log.fold_early(&mut self.core);
+            self.signer.log.fold_early(&mut self.core, &mut self.fold);
         }
         let (mut pass, now) = (Pass::default(), self.core.io.now);
         self.core.io.agenda.expire(now);
@@ -58,7 +58,7 @@ impl Client {
             let core = &mut self.core;
             core.io.agenda.wake(core.net.take_woken());
             // News is there for one pass, so no part may sleep through it.
-            if core.news.in_fold() || core.news.keys {
+            if self.fold.news.in_fold() || self.keys.have_grown {
                 core.io.agenda.wake(Parts::of(&[part]));
             }
             let is_woken = core.io.agenda.begin(part, now);
@@ -79,21 +79,24 @@ impl Client {
     pub(crate) fn hand_over_notices(&mut self) {
         while let Some(notice) = self.core.io.notices.pop_front() {
             match notice {
-                Notice::HeadNamed(event) => self.catch_up.hear_of(&mut self.core, event),
+                Notice::HeadNamed(event) => {
+                    self.catch_up.hear_of(&mut self.core, &self.fold, event)
+                }
                 Notice::KeyWanted(key) => _ = self.epochs.note_wanted(key),
                 Notice::CrowdMentioned(post) => self.calls.note_received(post),
                 Notice::Call(field, call) => {
                     let setting = Setting::Text(call.to_text());
                     self.staff.push(
                         &mut self.core,
+                        &self.fold,
                         None,
                         StaffCommand::Edit(vec![(field, setting)]),
                     );
                     self.core.io.raise(Change::Progress(Part::Staff));
                 }
-                Notice::Said(said) => self.direct.note_said(&mut self.core, said),
+                Notice::Said(said) => self.direct.note_said(&mut self.core, &mut self.fold, said),
                 Notice::Announced(channel, sent_ms) => {
-                    self.direct.note_announced(&mut self.core, channel, sent_ms)
+                    self.direct.note_announced(&mut self.core, &mut self.fold, channel, sent_ms)
                 }
                 Notice::Withdrawn(name) => _ = self.withdrawals.withdrawn.note(name),
             }
@@ -110,32 +113,44 @@ impl Client {
             Part::Net => core.net.drive(&mut core.io),
             Part::Sync => self.drive_sync(pass),
             Part::Epochs => {
-                self.epochs.drive(core, &mut self.pieces);
-                if core.news.in_fold()
+                self.epochs.drive(core, &self.fold, &mut self.keys, &mut self.pieces);
+                if self.fold.news.in_fold()
                     || pass.has_settled_or_ceased_to
                     || self.standing.wish.is_some()
                 {
-                    self.standing.assess(core);
+                    self.standing.assess(core, &self.fold, &self.keys);
                 }
             }
-            Part::Direct => self.direct.drive(core),
-            Part::Following => self.following.drive(core, &self.epochs),
+            Part::Direct => self.direct.drive(core, &mut self.fold, &self.keys),
+            Part::Following => self.following.drive(core, &self.fold, &self.keys, &self.epochs),
             Part::Reader => {
-                self.reader.drive(core, &self.epochs);
-                self.reader.live_guard.drive(core, &self.following);
+                self.reader.drive(core, &self.fold, &self.keys, &self.epochs);
+                self.reader.live_guard.drive(core, &self.fold, &self.keys, &self.following);
             }
             Part::VoidSearch => self.drive_void_search(),
             Part::History => {
                 let log = LogSearches { catch_up: &self.catch_up, void: &self.void_search };
-                self.history.drive(core, log, &mut self.reader, &self.epochs);
+                self.history.drive(
+                    core,
+                    &self.fold,
+                    &mut self.keys,
+                    log,
+                    &mut self.reader,
+                    &self.epochs,
+                );
             }
-            Part::Unread => self.unread.drive(core, &self.epochs),
-            Part::Calls => self.calls.drive(core),
+            Part::Unread => self.unread.drive(core, &self.fold, &self.keys, &self.epochs),
+            Part::Calls => self.calls.drive(core, &self.fold, &self.keys),
             Part::Marks => self.drive_marks(),
             Part::Amendments => {
                 if self.amendments.is_wanted() {
-                    let now_s = core.io.unix_s().min(marks::confirmed_time(core, &self.reader, 0));
-                    self.amendments.drive(core, &mut self.reader, now_s);
+                    let now_s = core.io.unix_s().min(marks::confirmed_time(
+                        core,
+                        &self.fold,
+                        &self.reader,
+                        0,
+                    ));
+                    self.amendments.drive(core, &self.fold, &self.keys, &mut self.reader, now_s);
                 }
             }
             Part::Withdrawals => self.drive_withdrawals(),
@@ -144,20 +159,33 @@ impl Client {
                 let (readiness, hold) = self.readiness(pass);
                 let awaits_rotation = *hold == Some(Hold::AwaitingRotation);
                 let in_doubt = self.withdrawals.is_in_doubt();
-                self.standing.drive(&mut self.core, readiness, awaits_rotation, in_doubt);
-                self.picks.drive(&mut self.core);
+                self.standing.drive(
+                    &mut self.core,
+                    &self.fold,
+                    &self.keys,
+                    readiness,
+                    awaits_rotation,
+                    in_doubt,
+                );
+                self.picks.drive(&mut self.core, &self.fold, &self.keys);
             }
             Part::Steward => self.drive_steward(pass),
             Part::Staff => self.drive_staff(pass),
             Part::Dealer => self.drive_dealer(pass),
-            Part::Signer => self.signer.drive(core),
+            Part::Signer => self.signer.drive(core, &self.fold),
             Part::Pieces => self.pieces.drive(core),
             Part::Replication => self.drive_replication(pass),
             Part::Moving => {
                 self.follow_relay_list();
-                self.moving.drive(&mut self.core, &mut self.replication, &self.void_search);
+                self.moving.drive(
+                    &mut self.core,
+                    &self.fold,
+                    &mut self.keys,
+                    &mut self.replication,
+                    &self.void_search,
+                );
             }
-            Part::Status if core.io.is_paused() && !core.news.in_fold() => {
+            Part::Status if core.io.is_paused() && !self.fold.news.in_fold() => {
                 core.net.flush(&mut core.io)
             }
             Part::Status => {
@@ -172,65 +200,84 @@ impl Client {
     /// With why nothing may be sealed in public channels, short of asking the relays once more.
     fn readiness<'a>(&self, pass: &'a mut Pass) -> &'a (Readiness, Option<Hold>) {
         pass.readiness.get_or_insert_with(|| {
-            let readiness = self.catch_up.readiness(&self.core);
-            let hold = readiness.hold(|scope| self.epochs.hold(&self.core, scope));
+            let readiness = self.catch_up.readiness(&self.core, &self.fold);
+            let hold = readiness.hold(|scope| self.epochs.hold(&self.fold, &self.keys, scope));
             (readiness, hold)
         })
     }
 
     fn drive_sync(&mut self, pass: &mut Pass) {
-        let was_settled = self.core.is_settled();
-        if let Some(epoch) = self.core.awaited_epoch().filter(|_| was_settled) {
-            self.catch_up.hear_of(&mut self.core, epoch);
+        let was_settled = self.fold.is_settled();
+        if let Some(epoch) = self.core.awaited_epoch(&self.fold).filter(|_| was_settled) {
+            self.catch_up.hear_of(&mut self.core, &self.fold, epoch);
         }
-        let ends_a_term = self.staff.ends_a_term(&self.core);
+        let ends_a_term = self.staff.ends_a_term(&self.core, &self.fold, &self.keys);
         for (author, bytes) in self.core.net.take_odd_events() {
-            Floods::count_signed(&self.core, &mut self.ledger, author, bytes, true);
-            self.narrowing.note(&mut self.core, author, bytes);
+            Floods::count_signed(&self.core, &self.fold, &mut self.ledger, author, bytes, true);
+            self.narrowing.note(&mut self.core, &self.fold, author, bytes);
         }
-        let mut ignored = self.floods.ignored(&mut self.core, &self.ledger, ends_a_term);
-        ignored.extend(self.catch_up.outgoing_flooders(&self.core));
-        self.catch_up.drive(&mut self.core, &mut self.signer.log, &ignored, ends_a_term);
+        let mut ignored =
+            self.floods.ignored(&mut self.core, &self.fold, &self.ledger, ends_a_term);
+        ignored.extend(self.catch_up.outgoing_flooders(&self.fold));
+        self.catch_up.drive(
+            &mut self.core,
+            &mut self.fold,
+            &self.keys,
+            &mut self.signer.log,
+            &ignored,
+            ends_a_term,
+        );
         self.epochs.unjudged = self.catch_up.unjudged_scopes().collect();
-        self.epochs.is_likely_current = self.catch_up.has_likely_epoch(&self.core);
+        self.epochs.is_likely_current = self.catch_up.has_likely_epoch(&self.core, &self.fold);
         self.epochs.is_recovering =
             self.catch_up.awaits_first_packs() && self.standing.wish.is_none();
         self.listen_to_staff(&ignored);
-        self.floods.clear_line(&mut self.core);
-        self.successions.drive(&mut self.core);
-        self.busy_staff.drive(&mut self.core);
-        let is_caught_up = self.catch_up.readiness(&self.core).has_heard_all();
-        self.backdated.drive(&mut self.core, is_caught_up);
-        pass.has_settled_or_ceased_to = self.core.is_settled() != was_settled;
+        self.floods.clear_line(&mut self.core, &self.fold);
+        self.successions.drive(&mut self.core, &self.fold);
+        self.busy_staff.drive(&mut self.core, &self.fold);
+        let is_caught_up = self.catch_up.readiness(&self.core, &self.fold).has_heard_all();
+        self.backdated.drive(&mut self.core, &mut self.fold, is_caught_up);
+        pass.has_settled_or_ceased_to = self.fold.is_settled() != was_settled;
     }
 
     fn drive_void_search(&mut self) {
         let core = &mut self.core;
         let wants_history = self.history.is_wanted() || self.moving.wants_history();
         let since = if wants_history { 0 } else { self.following.earliest() };
-        self.void_search.drive(core, since, wants_history || self.following.has_backlog());
+        self.void_search.drive(
+            core,
+            &self.fold,
+            &mut self.keys,
+            since,
+            wants_history || self.following.has_backlog(),
+        );
         let is_comparing =
             self.replication.upkeep.is_looking() || self.replication.comparisons.awaits_addresses();
-        if (wants_history || is_comparing) && core.is_informed() {
-            Unplaced::open(core, &mut self.pieces, &self.void_search);
+        if (wants_history || is_comparing) && self.fold.is_informed() {
+            Unplaced::open(core, &self.fold, &mut self.keys, &mut self.pieces, &self.void_search);
         }
     }
 
     fn drive_marks(&mut self) {
         let (following, reader, void_search) = (&self.following, &self.reader, &self.void_search);
-        self.marks.drive(&mut self.core, Unshown { following, reader, void_search });
+        self.marks.drive(
+            &mut self.core,
+            &self.fold,
+            &mut self.keys,
+            Unshown { following, reader, void_search },
+        );
         self.watch_backlog();
         if self.calls.has_fetched()
             && let Some(until) = self.passed_on_until()
         {
             self.calls.record(&mut self.core, until);
         }
-        if self.following.has_heard_mentions(&mut self.core)
+        if self.following.has_heard_mentions(&mut self.core, &self.fold)
             && self.marks.covers_mentions()
             && self.direct.knows_all()
             && let Some(until) = self.passed_on_until()
         {
-            let confirmed = marks::confirmed_time(&self.core, &self.reader, 0);
+            let confirmed = marks::confirmed_time(&self.core, &self.fold, &self.reader, 0);
             let until =
                 until.min(self.core.io.unix_s()).min(confirmed).min(self.direct.mark_limit());
             self.following.record_mentions(&mut self.core, until);
@@ -242,7 +289,7 @@ impl Client {
         if self.staff.len() > 0 && self.core.net.open().len() < self.core.net.quorum() {
             self.withdrawals.doubt(&mut self.core);
         }
-        if self.withdrawals.drive(&mut self.core) {
+        if self.withdrawals.drive(&mut self.core, &self.fold, &self.keys) {
             let withdrawn = self.withdrawals.withdrawn.clone();
             self.give_up_work(&withdrawals::refusal(), &|name| withdrawn.contains(name));
         }
@@ -250,14 +297,32 @@ impl Client {
 
     fn drive_outbox(&mut self, pass: &mut Pass) {
         let (core, slow_mode) = (&mut self.core, &mut self.outbox.slow_mode);
-        self.reader.own_slow_posts.drain(..).for_each(|post| slow_mode.hear_of(core, post));
-        for post in slow_mode.drive(core, &self.epochs, &self.following, !self.idle.holds_chat()) {
-            self.outbox.yield_turn(core, &post);
+        self.reader
+            .own_slow_posts
+            .drain(..)
+            .for_each(|post| slow_mode.hear_of(core, &self.fold, post));
+        for post in slow_mode.drive(
+            core,
+            &self.fold,
+            &self.keys,
+            &self.epochs,
+            &self.following,
+            !self.idle.holds_chat(),
+        ) {
+            self.outbox.yield_turn(core, &self.fold, &post);
         }
         let ((readiness, _), in_doubt) = (self.readiness(pass), self.withdrawals.is_in_doubt());
         let outside = self.standing.refusal().filter(|_| readiness.has_heard_all());
-        self.outbox.drive(&mut self.core, &self.epochs, readiness, in_doubt, outside);
-        if self.outbox.queued_scopes(&self.core).any(|scope| scope != Scope::Community) {
+        self.outbox.drive(
+            &mut self.core,
+            &self.fold,
+            &self.keys,
+            &self.epochs,
+            readiness,
+            in_doubt,
+            outside,
+        );
+        if self.outbox.queued_scopes(&self.fold).any(|scope| scope != Scope::Community) {
             self.core.io.raise(Change::Progress(Part::Dealer));
         }
     }
@@ -271,26 +336,39 @@ impl Client {
             (&self.catch_up.withholding, self.catch_up.ignores_anyone());
         let tools =
             Tools { signer, epochs, pieces, junk, ready, has_started, ends_a_flood, withholding };
-        self.steward.drive(&mut self.core, tools);
+        self.steward.drive(&mut self.core, &mut self.fold, &mut self.keys, tools);
         // What is signed from here on is news for the next pass.
-        self.core.news = std::mem::take(&mut self.signer.log.signed);
+        self.begin_news();
+    }
+
+    /// Ends the news that the parts have seen. What has been signed meanwhile takes its place.
+    fn begin_news(&mut self) {
+        self.fold.news = std::mem::take(&mut self.signer.log.signed);
+        self.keys.have_grown = false;
     }
 
     fn drive_staff(&mut self, pass: &mut Pass) {
-        if !self.core.news.in_fold() {
+        if !self.fold.news.in_fold() {
             let ready = self.readiness(pass).0.may_sign() && !self.withdrawals.is_in_doubt();
-            self.staff.drive(&mut self.core, &mut self.signer, &mut self.steward, ready);
-            self.core.news = std::mem::take(&mut self.signer.log.signed);
+            self.staff.drive(
+                &mut self.core,
+                &mut self.fold,
+                &self.keys,
+                &mut self.signer,
+                &mut self.steward,
+                ready,
+            );
+            self.begin_news();
         }
-        if !self.core.news.in_fold() {
-            self.rescue.drive(&mut self.core, &self.catch_up, &mut self.signer);
-            if self.ownership.has_work(&self.core) {
+        if !self.fold.news.in_fold() {
+            self.rescue.drive(&mut self.core, &mut self.fold, &self.catch_up, &mut self.signer);
+            if self.ownership.has_work(&self.core, &self.fold) {
                 let may_sign = self.readiness(pass).0.may_sign();
                 self.drive_ownership(may_sign);
             }
-            self.core.news = std::mem::take(&mut self.signer.log.signed);
+            self.begin_news();
         }
-        if self.core.news.in_fold() {
+        if self.fold.news.in_fold() {
             self.core.io.raise(Change::Folded);
         }
     }
@@ -298,11 +376,19 @@ impl Client {
     fn drive_dealer(&mut self, pass: &mut Pass) {
         let wanted = self
             .outbox
-            .queued_scopes(&self.core)
-            .chain(self.staff.awaited_keys(&self.core))
+            .queued_scopes(&self.fold)
+            .chain(self.staff.awaited_keys(&self.fold, &self.keys))
             .collect();
         let is_ready = self.readiness(pass).0.may_sign_unasked();
-        self.dealer.drive(&mut self.core, &self.epochs, &mut self.pieces, wanted, is_ready);
+        self.dealer.drive(
+            &mut self.core,
+            &self.fold,
+            &self.keys,
+            &self.epochs,
+            &mut self.pieces,
+            wanted,
+            is_ready,
+        );
     }
 
     fn drive_replication(&mut self, pass: &mut Pass) {
@@ -310,13 +396,13 @@ impl Client {
         self.replication.comparisons.expects_request = self.moving.is_preparing();
         if self.steward.is_staff() {
             let ready = self.readiness(pass).0.may_sign_unasked();
-            self.replication.refills.note_readiness(&mut self.core, ready);
+            self.replication.refills.note_readiness(&mut self.core, &self.fold, ready);
         }
-        let place = self.steward.place_in_line(&self.core, Scope::Community);
+        let place = self.steward.place_in_line(&self.core, &self.fold, Scope::Community);
         if place.is_some_and(|place| place < 2) {
-            self.catch_up.dig.audit(&mut self.core);
+            self.catch_up.dig.audit(&mut self.core, &self.fold);
         }
-        let line = |core: &_, scope| self.steward.place_in_line(core, scope);
-        self.replication.drive(&mut self.core, &self.epochs, &line);
+        let line = |core: &_, scope| self.steward.place_in_line(core, &self.fold, scope);
+        self.replication.drive(&mut self.core, &self.fold, &mut self.keys, &self.epochs, &line);
     }
 }

@@ -10,8 +10,9 @@ use folkmoot_protocol::recovery::Paper;
 use folkmoot_protocol::request::RequestKey;
 
 use crate::core::Core;
+use crate::log::fold::Fold;
 use crate::log::payload::DecodedPayload;
-use crate::log::succession::{Keys, next_number, sign, thiefs_guests};
+use crate::log::succession::{OwnerKeys, next_number, sign, thiefs_guests};
 use crate::record::Key;
 use crate::signing::Signer;
 use crate::wake::Change;
@@ -34,7 +35,7 @@ enum Stage {
 
 #[derive(Debug)]
 struct Order {
-    keys: Keys,
+    keys: OwnerKeys,
     heir: MemberKey,
     last_good: Option<EventId>,
     bans: Vec<MemberKey>,
@@ -42,33 +43,38 @@ struct Order {
 }
 
 impl Ownership {
-    pub fn take_in_news(&mut self, core: &Core) {
-        self.has_sought_guests &= !core
+    pub fn take_in_news(&mut self, fold: &Fold) {
+        self.has_sought_guests &= !fold
             .news
             .has(|action| matches!(action, Action::Admit { .. } | Action::Succeed { .. }));
     }
 
-    pub fn has_work(&self, core: &Core) -> bool {
-        self.pending.is_some() || self.must_seek_guests(core)
+    pub fn has_work(&self, core: &Core, fold: &Fold) -> bool {
+        self.pending.is_some() || self.must_seek_guests(core, fold)
     }
 
-    fn must_seek_guests(&self, core: &Core) -> bool {
-        !self.has_sought_guests && core.authority.succession().is_some() && core.is_owner()
+    fn must_seek_guests(&self, core: &Core, fold: &Fold) -> bool {
+        !self.has_sought_guests && fold.authority.succession().is_some() && core.is_owner(fold)
     }
 }
 
 impl Order {
-    fn sign(&self, core: &mut Core, signer: &mut Signer) -> Result<EventId, Refusal> {
+    fn sign(
+        &self,
+        core: &mut Core,
+        fold: &mut Fold,
+        signer: &mut Signer,
+    ) -> Result<EventId, Refusal> {
         let Self { keys, heir, last_good, bans, .. } = self;
-        let parents = last_good.map_or_else(|| signer.parents(core), |id| Ok(vec![id]))?;
+        let parents = last_good.map_or_else(|| signer.parents(core, fold), |id| Ok(vec![id]))?;
         let first = RequestKey::of_owner(&keys.founder);
         let request_key =
             RequestKey::for_grant(&[&first], *heir, core.address.community, &mut core.io.rng)
                 .map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let number = next_number(&core.authority);
+        let number = next_number(&fold.authority);
         let action = Action::Succeed { number, heir: *heir, bans: bans.clone(), request_key };
-        let event = sign(&core.authority, &keys.recovery, parents, core.io.unix_s(), action)?;
-        Ok(signer.adopt_succession(core, event, keys.recovery.clone()))
+        let event = sign(&fold.authority, &keys.recovery, parents, core.io.unix_s(), action)?;
+        Ok(signer.adopt_succession(core, fold, event, keys.recovery.clone()))
     }
 }
 
@@ -83,11 +89,11 @@ impl Client {
         self.advance(now);
         if let Some(DecodedPayload::Event(event)) =
             DecodedPayload::open(content, &self.core.address)
-            && Some(event.signer()) == self.core.authority.recovery_key()
-            && !self.core.authority.holds(event.id())
+            && Some(event.signer()) == self.fold.authority.recovery_key()
+            && !self.fold.authority.holds(event.id())
             && let Ok(event) = event.verify(self.core.address.community)
         {
-            self.signer.log.take_checked(&mut self.core, Arc::new(event));
+            self.signer.log.take_checked(&mut self.core, &mut self.fold, Arc::new(event));
             self.core.io.raise(Change::Folded);
         }
     }
@@ -101,7 +107,7 @@ impl Client {
         if let Some((_, Stage::Signed(_))) = self.ownership.pending {
             return Err(Refusal::Invalid("the last change of owner has yet to be saved".into()));
         }
-        let (keys, fallout) = succession.check(&core.authority, &core.me)?;
+        let (keys, fallout) = succession.check(&self.fold.authority, &core.me)?;
         // The heir bans any guests for whom there is no room.
         let mut bans = Vec::from_iter(fallout.banned.into_iter().take(MAX_BATCH));
         bans.sort_unstable();
@@ -120,9 +126,12 @@ impl Client {
     pub(crate) fn drive_ownership(&mut self, may_sign: bool) {
         self.drive_succession(may_sign);
         // Stewards may have let some in on relays that the heir could not read.
-        if may_sign && self.staff.len() == 0 && self.ownership.must_seek_guests(&self.core) {
+        if may_sign
+            && self.staff.len() == 0
+            && self.ownership.must_seek_guests(&self.core, &self.fold)
+        {
             self.ownership.has_sought_guests = true;
-            let targets = Vec::from_iter(thiefs_guests(&self.core.authority));
+            let targets = Vec::from_iter(thiefs_guests(&self.fold.authority));
             if !targets.is_empty() {
                 let reason = "came by an invite that was made with a stolen key".into();
                 self.queue(StaffCommand::Ban { targets, purge: false, reason });
@@ -157,8 +166,8 @@ impl Client {
 
     fn succeed(&mut self, order: &Order) -> Result<EventId, Refusal> {
         let (core, founder) = (&mut self.core, &order.keys.founder);
-        let was_member = core.is_member();
-        let id = order.sign(core, &mut self.signer)?;
+        let was_member = self.fold.is_member();
+        let id = order.sign(core, &mut self.fold, &mut self.signer)?;
         if order.heir != core.key() {
             return Ok(id);
         } else if !was_member {
@@ -166,7 +175,10 @@ impl Client {
             self.epochs.inherit(founder.clone());
         }
         // No admission has given an heir from outside a name.
-        if View::of(core).member(order.heir).is_some_and(|me| me.name.is_empty()) {
+        if View::of(core, &self.fold, &self.keys.keyring)
+            .member(order.heir)
+            .is_some_and(|me| me.name.is_empty())
+        {
             let name = Setting::Text(core.name.clone());
             self.queue(StaffCommand::Edit(vec![(Field::OwnerName, name)]));
         }
@@ -174,7 +186,7 @@ impl Client {
     }
 
     fn queue(&mut self, command: StaffCommand) {
-        self.staff.push(&mut self.core, None, command);
+        self.staff.push(&mut self.core, &self.fold, None, command);
         self.core.io.raise(Change::Command);
     }
 }

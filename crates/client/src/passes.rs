@@ -13,7 +13,9 @@ use folkmoot_protocol::wire::{EPHEMERAL_KIND, Envelope};
 
 use crate::Connection;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::{LISTING_DATED_BY, PASS_AGAIN};
+use crate::log::fold::Fold;
 use crate::log::{invites, rules};
 use crate::net::RelayId;
 
@@ -39,14 +41,14 @@ pub struct Passes {
 
 impl Passes {
     /// To be called just before anything is sent, so that the passes go first.
-    pub fn show(&mut self, core: &mut Core) {
+    pub fn show(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
         let relays = core.net.taking_passes();
         if relays.is_empty() {
             return;
         }
-        let current = core.authority.epoch(Scope::Community);
-        let epoch = current.filter(|&epoch| core.keyring.text_key(epoch).is_some());
-        self.update_listing(core, epoch);
+        let current = fold.authority.epoch(Scope::Community);
+        let epoch = current.filter(|&epoch| keys.keyring.text_key(epoch).is_some());
+        self.update_listing(core, fold, keys, epoch);
         let (publishing, failing) = (core.net.publishing(), core.net.failing());
         for relay in relays.iter() {
             let Some(connection) = core.net.connection(relay) else { continue };
@@ -63,7 +65,7 @@ impl Passes {
                 continue;
             }
             // A relay remembers the last two keys, so staff show both each time.
-            if let Some(text_key) = epoch.and_then(|epoch| core.keyring.text_key(epoch)) {
+            if let Some(text_key) = epoch.and_then(|epoch| keys.keyring.text_key(epoch)) {
                 post(core, relay, &text_key.write_key(), None);
             }
             if self.listing.is_some() {
@@ -74,12 +76,13 @@ impl Passes {
         }
     }
 
-    fn update_listing(&mut self, core: &Core, epoch: Option<EventId>) {
-        let state = Some((core.authority.events().len(), epoch));
-        if !core.is_informed() || std::mem::replace(&mut self.listed_for, state) == state {
+    fn update_listing(&mut self, core: &Core, fold: &Fold, keys: &Keys, epoch: Option<EventId>) {
+        let state = Some((fold.authority.events().len(), epoch));
+        if !fold.is_informed() || std::mem::replace(&mut self.listed_for, state) == state {
             return;
         }
-        let listing = rules::has_powers(&core.authority, core.key()).then(|| listing(core, epoch));
+        let listing = rules::has_powers(&fold.authority, core.key())
+            .then(|| listing(core, fold, keys, epoch));
         let undated = |each: &Listing| Listing { version: (0, 0), ..each.clone() };
         self.listings +=
             u64::from(listing.as_ref().map(undated) != self.listing.as_ref().map(undated));
@@ -87,8 +90,8 @@ impl Passes {
     }
 }
 
-fn listing(core: &Core, epoch: Option<EventId>) -> Listing {
-    let (authority, now) = (&*core.authority, core.io.unix_s());
+fn listing(core: &Core, fold: &Fold, keys: &Keys, epoch: Option<EventId>) -> Listing {
+    let (authority, now) = (&*fold.authority, core.io.unix_s());
     let rank = authority.rank(core.key());
     let mut juniors = authority.staff();
     juniors.retain(|&(key, theirs)| theirs < rank && rules::has_powers(authority, key));
@@ -98,7 +101,7 @@ fn listing(core: &Core, epoch: Option<EventId>) -> Listing {
         version: (dates.max().unwrap_or(0).min(now), authority.frontier()),
         rank: rank.0,
         juniors: juniors.take(Listing::MAX_JUNIORS).collect(),
-        write_key: epoch.and_then(|epoch| core.keyring.write_key(epoch)).map(Into::into),
+        write_key: epoch.and_then(|epoch| keys.keyring.write_key(epoch)).map(Into::into),
         invites: invites::live_keys(authority, now).take(Listing::MAX_INVITES).collect(),
     }
 }

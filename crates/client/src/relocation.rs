@@ -19,11 +19,13 @@ impl Client {
     /// rotation waits for this one instead. Links are not signed, so a member only looks for it.
     pub fn open_link(&mut self, now: Now, epoch: Option<EventId>) {
         self.advance(now);
-        match self.core.awaited_epoch() {
+        match self.core.awaited_epoch(&self.fold) {
             Some(_) => self.core.address.epoch = epoch,
             None => self.opened_link = epoch,
         }
-        epoch.into_iter().for_each(|epoch| self.catch_up.hear_of(&mut self.core, epoch));
+        epoch
+            .into_iter()
+            .for_each(|epoch| self.catch_up.hear_of(&mut self.core, &self.fold, epoch));
         self.reported = None;
         self.core.io.raise(Change::Relays);
     }
@@ -32,16 +34,16 @@ impl Client {
     /// This is how a member finds a community that has left every relay that the member knew.
     pub fn import_log(&mut self, now: Now, log: &Authority) {
         self.advance(now);
-        self.signer.log.import(&mut self.core, log);
+        self.signer.log.import(&mut self.core, &mut self.fold, log);
         // A list of our own has to reach the old relays first.
-        if self.core.relay_list_edit().is_some_and(|edit| self.signer.is_saved(edit)) {
+        if self.fold.relay_list_edit().is_some_and(|edit| self.signer.is_saved(edit)) {
             self.move_to_listed_relays();
         }
     }
 
     /// Moves to the relays that the owner has named, once the old ones have been told so and have told us all they know.
     pub(crate) fn follow_relay_list(&mut self) {
-        let edit = self.core.relay_list_edit();
+        let edit = self.fold.relay_list_edit();
         let core = &mut self.core;
         if edit == core.net.list_edit() {
             return;
@@ -50,9 +52,12 @@ impl Client {
         core.io.look_again();
         // After a rescue the old relays may never answer again. If they do, they are still read.
         let is_stranded = core.net.reachable().is_empty()
-            && RelayList::of(&core.authority).is_some_and(|list| !list.former.is_empty())
+            && RelayList::of(&self.fold.authority).is_some_and(|list| !list.former.is_empty())
             && core.net.is_decided(&mut core.io);
-        if *core.log_state == LogState::Unread && !is_stranded && !is_on_a_void_list(core) {
+        if *self.fold.log_state == LogState::Unread
+            && !is_stranded
+            && !is_on_a_void_list(core, &self.fold)
+        {
             return;
         }
         let announced =
@@ -65,16 +70,16 @@ impl Client {
 
     fn move_to_listed_relays(&mut self) {
         self.leaving_since = None;
-        self.core.net.set_list_edit(self.core.relay_list_edit());
+        self.core.net.set_list_edit(self.fold.relay_list_edit());
         let core = &mut self.core;
         core.io.raise(Change::Relays);
         let is_new = |list: &RelayList| {
             list.listed != core.address.relays || list.former != core.net.former_urls()
         };
-        if let Some(list) = RelayList::of(&core.authority).filter(is_new) {
+        if let Some(list) = RelayList::of(&self.fold.authority).filter(is_new) {
             core.net.set_relays(&list.listed, &list.former, &mut core.io);
             core.address.relays = list.listed;
-            derived::update_quorum(core);
+            derived::update_quorum(core, &mut self.fold);
             self.reader.history_guard.copy_marks = Default::default();
             self.replication.reset();
             // Their searches have been cut off, which must pass neither for silence nor for an empty answer.

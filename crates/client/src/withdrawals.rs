@@ -19,8 +19,10 @@ use tracing::debug;
 
 use crate::core::Core;
 use crate::io::Notice;
+use crate::keys::Keys;
 use crate::keys::attester::attestation_key;
 use crate::limits::{CONTROL_LIFETIME, SEARCH_AGAIN, WITHDRAWALS_IN_A_LIST};
+use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::net::{Purpose, RelayId, Search, SearchId};
 use crate::record::Key;
@@ -56,8 +58,8 @@ fn key(core: &Core) -> SecretKey {
 }
 
 /// Those who have never been staff do not show the relays their member key.
-fn authors(core: &Core) -> Vec<PublicKey> {
-    let (authority, me) = (&core.authority, core.key());
+fn authors(core: &Core, fold: &Fold) -> Vec<PublicKey> {
+    let (authority, me) = (&fold.authority, core.key());
     let has_served =
         rules::is_staff(authority, me) || rules::former_staff(authority).any(|former| former == me);
     let own = [key(core).public()].into_iter().chain(signer(core, me));
@@ -70,17 +72,18 @@ pub fn signer(core: &Core, member: MemberKey) -> Option<PublicKey> {
 }
 
 /// Whose list an envelope is, if that is a present or former member. Its signature has yet to be checked.
-pub fn member_of(core: &Core, event: &Received) -> Option<MemberKey> {
+pub fn member_of(core: &Core, fold: &Fold, event: &Received) -> Option<MemberKey> {
     let is_there = event.addresses.contains(&core.at(Place::AllWithdrawals));
     let payload = is_there.then(|| core.address.control.open(&event.content))?.ok()?;
     let Payload::MembersWithdrawals { member, .. } = payload else { return None };
-    let has_belonged = core.authority.is_member(Scope::Community, member)
-        || !core.authority.admissions(Scope::Community, member).is_empty();
+    let has_belonged = fold.authority.is_member(Scope::Community, member)
+        || !fold.authority.admissions(Scope::Community, member).is_empty();
     (has_belonged && signer(core, member) == Some(event.pubkey)).then_some(member)
 }
 
-fn search(core: &Core, purpose: Purpose) -> Search {
-    Search::new(purpose, vec![core.at(Place::Withdrawals(key(core).public()))]).by(authors(core))
+fn search(core: &Core, fold: &Fold, purpose: Purpose) -> Search {
+    Search::new(purpose, vec![core.at(Place::Withdrawals(key(core).public()))])
+        .by(authors(core, fold))
 }
 
 /// It goes before the other list, so a relay that has acknowledged that has been offered this.
@@ -92,15 +95,15 @@ fn archive(core: &mut Core, names: &[Name], expires: Duration) {
 }
 
 /// Copiers ask only for what has a write key, which keeps strangers out. That of any epoch will do.
-fn write_key(core: &Core) -> Option<SecretKey> {
-    let all = core.authority.rotations(Scope::Community).rev();
+fn write_key(fold: &Fold, keys: &Keys) -> Option<SecretKey> {
+    let all = fold.authority.rotations(Scope::Community).rev();
     let mut counting = all.filter(|rotation| rotation.verdict.counts());
-    counting.find_map(|rotation| Some(core.keyring.text_key(rotation.event.id())?.write_key()))
+    counting.find_map(|rotation| Some(keys.keyring.text_key(rotation.event.id())?.write_key()))
 }
 
-fn seal(core: &mut Core, names: &[Name]) -> Envelope {
+fn seal(core: &mut Core, fold: &Fold, keys: &Keys, names: &[Name]) -> Envelope {
     let (key, me, names) = (key(core), core.key(), names.to_vec());
-    let for_copiers = attestation_key(core).zip(write_key(core));
+    let for_copiers = attestation_key(core).zip(write_key(fold, keys));
     let publisher = Publisher { control: &core.address.control, key: &key, date: core.io.unix_s() };
     let (address, rng) = (key.public(), &mut core.io.rng);
     match &for_copiers {
@@ -225,16 +228,16 @@ impl Withdrawals {
     }
 
     /// A relay that is new to the list, or has lost its disk, is always on a new connection.
-    fn audit(&mut self, core: &mut Core) {
+    fn audit(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
         // Until then we may have the wrong time, or the wrong relays.
-        if !core.is_informed() {
+        if !fold.is_informed() {
             return;
         }
         for relay in core.net.open().iter() {
             let Some(connection) = core.net.connection(relay) else { continue };
             let is_new = self.audited.insert(relay, connection) != Some(connection);
             if is_new && !self.told.is_empty() {
-                let search = search(core, Purpose::KeptWithdrawals(relay)).on(relay.into());
+                let search = search(core, fold, Purpose::KeptWithdrawals(relay)).on(relay.into());
                 let search = core.net.search(search, &core.io);
                 let earlier =
                     self.audits.insert(relay, Audit { search, lacking: self.told.clone() });
@@ -245,7 +248,8 @@ impl Withdrawals {
                 let lacking = Vec::from_iter(audit.lacking.iter().copied());
                 self.audits.remove(&relay);
                 for names in lacking.chunks(WITHDRAWALS_IN_A_LIST) {
-                    let (list, expires) = (seal(core, names), core.io.now + CONTROL_LIFETIME);
+                    let (list, expires) =
+                        (seal(core, fold, keys, names), core.io.now + CONTROL_LIFETIME);
                     core.net.post(Priority::Admission, list, relay.into(), expires);
                 }
             }
@@ -253,12 +257,12 @@ impl Withdrawals {
     }
 
     /// Returns true when a check ends. Queued work must then be compared with [`Self::withdrawn`] before any is done.
-    pub fn drive(&mut self, core: &mut Core) -> bool {
-        self.audit(core);
-        self.tell(core);
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) -> bool {
+        self.audit(core, fold, keys);
+        self.tell(core, fold, keys);
         match self.check {
             Check::Due(at) if core.net.open().len() >= core.net.quorum() && core.io.due(at) => {
-                let search = search(core, Purpose::Withdrawals).enough(core.net.quorum());
+                let search = search(core, fold, Purpose::Withdrawals).enough(core.net.quorum());
                 self.check = Check::Asking(core.net.search(search, &core.io));
             }
             Check::Asking(search) => match core.net.finished(search) {
@@ -278,7 +282,7 @@ impl Withdrawals {
         false
     }
 
-    fn tell(&mut self, core: &mut Core) {
+    fn tell(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
         if let Some(Telling { envelope, names, expires }) = self.telling.take() {
             if core.net.acks(&envelope) >= core.net.majority() {
                 for name in names {
@@ -294,16 +298,16 @@ impl Withdrawals {
             }
         }
         // Until then we may have the wrong time, or the wrong relays.
-        if self.withdrawn.untold.is_empty() || !core.is_informed() || core.net.open().is_empty() {
+        if self.withdrawn.untold.is_empty() || !fold.is_informed() || core.net.open().is_empty() {
             return;
         }
         let untold = std::iter::from_fn(|| self.withdrawn.untold.pop_first());
         let names = Vec::from_iter(untold.take(WITHDRAWALS_IN_A_LIST));
         let expires = core.io.now + CONTROL_LIFETIME;
-        if rules::is_staff(&core.authority, core.key()) {
+        if rules::is_staff(&fold.authority, core.key()) {
             archive(core, &names, expires);
         }
-        let envelope = seal(core, &names);
+        let envelope = seal(core, fold, keys, &names);
         let envelope = core.net.publish(Priority::Admission, envelope);
         core.io.wake_at(expires);
         self.telling = Some(Telling { envelope, names, expires });

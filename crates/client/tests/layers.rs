@@ -10,7 +10,7 @@ const LAYERS: &[&[&str]] = &[
     &["wake"],
     &["io"],
     &["net"],
-    // `Core` lends every part the state of `log` and `keys`, which in turn work through it.
+    // `log` and `keys` work through `Core`, some of whose methods take their state.
     &["core", "log", "keys"],
     &["sync"],
     &["passes"],
@@ -87,16 +87,23 @@ fn no_module_imports_one_above_it() {
 /// `Lent` has the compiler check the rest. It cannot stop a part from putting a default in a field's place.
 #[test]
 fn only_its_owner_changes_what_is_lent() {
-    let core = fs::read_to_string(root().join("core.rs")).unwrap();
-    let lent = core.lines().filter(|line| line.contains(": Lent<"));
-    let fields = Vec::from_iter(lent.filter_map(|line| words(line).find(|&word| word != "pub")));
-    assert!(fields.contains(&"authority"), "{fields:?}");
+    let mut fields = Vec::new();
+    for (holder, file) in [("fold", "log/fold.rs"), ("keys", "keys/mod.rs")] {
+        let source = fs::read_to_string(root().join(file)).unwrap();
+        let lent = source.lines().filter(|line| line.contains(": Lent<"));
+        let names = lent.filter_map(|line| words(line).find(|&word| word != "pub"));
+        fields.extend(names.map(|name| format!("{holder}.{name}")));
+    }
+    assert!(
+        fields.contains(&"fold.authority".into()) && fields.contains(&"keys.keyring".into()),
+        "{fields:?}"
+    );
     let mut faults = Vec::new();
     for (file, source) in sources(&root()) {
         let source = source.replace("mut self.", "mut ");
         for field in &fields {
-            let changes = [format!("&mut core.{field}"), format!("core.{field} = ")];
-            let source = source.replace(&format!("core.{field}.edit("), "");
+            let changes = [format!("&mut {field}"), format!("{field} = ")];
+            let source = source.replace(&format!("{field}.edit("), "");
             if changes.iter().any(|change| source.contains(change)) {
                 faults.push(format!("{file} replaces {field}"));
             }

@@ -11,9 +11,11 @@ use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use crate::Event;
 use crate::chat::Following;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::keys::mention_groups;
 use crate::keys::traces::TraceSearch;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::log::roles;
 use crate::net::{RelayId, RelaySet};
 use crate::wake::{Change, Part};
@@ -37,9 +39,9 @@ struct Reading {
 
 impl Reading {
     /// Once it is over, gives the relays that it has yet to read because they are out of reach.
-    fn poll(&mut self, core: &mut Core) -> Option<RelaySet> {
+    fn poll(&mut self, core: &mut Core, fold: &Fold, keys: &mut Keys) -> Option<RelaySet> {
         let absent = core.net.all() - core.net.open();
-        if self.search.is_awaited(core, absent, self.began, self.began) {
+        if self.search.is_awaited(core, fold, keys, absent, self.began, self.began) {
             return None;
         }
         let silent = self.search.end(core);
@@ -75,19 +77,19 @@ impl Absences {
         matches!(self.mentions, Mentions::Read)
     }
 
-    pub fn drive(&mut self, core: &mut Core, following: &Following) {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &mut Keys, following: &Following) {
         let is_new_list =
             std::mem::replace(&mut self.relays_from, core.net.list_edit()) != core.net.list_edit();
-        if is_new_list || !core.is_settled() {
+        if is_new_list || !fold.is_settled() {
             self.interrupt(core);
         }
         if is_new_list && let Some(&since) = self.unasked.values().min() {
             self.unasked = core.net.all().iter().map(|relay| (relay, since)).collect();
         }
-        if core.is_settled() {
+        if fold.is_settled() {
             let listening_since = *self.listening_since.get_or_insert(core.io.unix_s());
-            self.read_for_mentions(core, following);
-            self.read_traces(core, following, listening_since);
+            self.read_for_mentions(core, fold, keys, following);
+            self.read_traces(core, fold, keys, following, listening_since);
         }
     }
 
@@ -103,18 +105,32 @@ impl Absences {
     }
 
     /// It waits until the mentions' mark is about to move, so that it does not compete with a start.
-    fn read_for_mentions(&mut self, core: &mut Core, following: &Following) {
-        if matches!(self.mentions, Mentions::Unread) && following.has_heard_mentions(core) {
+    fn read_for_mentions(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &mut Keys,
+        following: &Following,
+    ) {
+        if matches!(self.mentions, Mentions::Unread) && following.has_heard_mentions(core, fold) {
             let private =
-                core.scopes.iter().flat_map(|&scope| roles::channels_of(&core.authority, scope));
+                fold.scopes.iter().flat_map(|&scope| roles::channels_of(&fold.authority, scope));
             let groups = following.addressees(core).flat_map(mention_groups::for_reading);
             let channels = Vec::from_iter(private.chain(BTreeSet::from_iter(groups)));
             // A new device has no mark, and is owed all the member's mentions.
-            let admissions = core.authority.admissions(Scope::Community, core.key());
+            let admissions = fold.authority.admissions(Scope::Community, core.key());
             let admitted = admissions.iter().map(|admission| admission.at()).min().unwrap_or(0);
             let since = following.mentions_mark().unwrap_or(admitted);
             let since = since.saturating_sub(UNCORRECTED_SLACK_S);
-            self.mentions = match TraceSearch::begin(core, channels, since, None, core.net.open()) {
+            self.mentions = match TraceSearch::begin(
+                core,
+                fold,
+                keys,
+                channels,
+                since,
+                None,
+                core.net.open(),
+            ) {
                 Some(search) => {
                     Mentions::Reading(Box::new(Reading { search, began: core.io.now, since }))
                 }
@@ -122,16 +138,23 @@ impl Absences {
             };
         }
         if let Mentions::Reading(reading) = &mut self.mentions
-            && reading.poll(core).is_some()
+            && reading.poll(core, fold, keys).is_some()
         {
             self.mentions = Mentions::Read;
             core.io.raise(Change::Progress(Part::Marks));
         }
     }
 
-    fn read_traces(&mut self, core: &mut Core, following: &Following, listening_since: u64) {
+    fn read_traces(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &mut Keys,
+        following: &Following,
+        listening_since: u64,
+    ) {
         if let Some(reading) = &mut self.reading {
-            let Some(absent) = reading.poll(core) else { return };
+            let Some(absent) = reading.poll(core, fold, keys) else { return };
             let since = reading.since;
             absent.iter().for_each(|relay| self.put_off(relay, since));
             self.covered.values_mut().for_each(|covered| *covered = core.io.unix_s());
@@ -142,15 +165,17 @@ impl Absences {
         let is_covered =
             |(channel, _)| self.covered.get(&channel).is_some_and(|&until| until >= heard);
         if following.running().all(is_covered) {
-            return self.ask_returned_relays(core);
+            return self.ask_returned_relays(core, fold, keys);
         }
         let earlier = std::mem::take(&mut self.covered);
         let mut missed = BTreeMap::new();
         for (channel, began) in following.running() {
             if !earlier.contains_key(&channel) {
-                following.heard.lagging(core, channel).into_iter().for_each(|(relay, from)| {
-                    self.put_off(relay, from);
-                });
+                following.heard.lagging(core, fold, channel).into_iter().for_each(
+                    |(relay, from)| {
+                        self.put_off(relay, from);
+                    },
+                );
             }
             let covered = earlier.get(&channel).copied().unwrap_or(began);
             if covered < listening_since || covered + TRACED_SILENCE.as_secs() < heard {
@@ -160,7 +185,15 @@ impl Absences {
         }
         let Some(&since) = missed.values().min() else { return };
         (core.net.all() - core.net.open()).iter().for_each(|relay| self.put_off(relay, since));
-        let search = TraceSearch::begin(core, missed.keys().copied(), since, None, core.net.open());
+        let search = TraceSearch::begin(
+            core,
+            fold,
+            keys,
+            missed.keys().copied(),
+            since,
+            None,
+            core.net.open(),
+        );
         if let Some(search) = search {
             self.reading = Some(Reading { search, began: core.io.now, since });
             self.covered.extend(missed);
@@ -173,14 +206,15 @@ impl Absences {
     }
 
     /// They may be the only honest ones with some trace.
-    fn ask_returned_relays(&mut self, core: &mut Core) {
+    fn ask_returned_relays(&mut self, core: &mut Core, fold: &Fold, keys: &mut Keys) {
         let returned = self.unasked.extract_if(.., |&relay, _| core.net.open().contains(relay));
         let returned = BTreeMap::from_iter(returned);
         let Some(&since) = returned.values().min().filter(|_| !self.covered.is_empty()) else {
             return;
         };
         let relays: RelaySet = returned.into_keys().collect();
-        let search = TraceSearch::begin(core, self.covered.keys().copied(), since, None, relays);
+        let search =
+            TraceSearch::begin(core, fold, keys, self.covered.keys().copied(), since, None, relays);
         self.reading = search.map(|search| Reading { search, began: core.io.now, since });
     }
 }

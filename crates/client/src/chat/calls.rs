@@ -13,17 +13,19 @@ use folkmoot_protocol::wire::Tag;
 
 use super::following::enough_relays;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::log::roles;
 use crate::net::{Purpose, Search, SearchId};
 use crate::record::Key;
 use crate::{Setting, View};
 
 /// Those among `mentioned` whom only a call reaches, and whom we may call.
-pub fn called(core: &Core, mentioned: &[MemberKey]) -> Vec<MemberKey> {
+pub fn called(core: &Core, fold: &Fold, mentioned: &[MemberKey]) -> Vec<MemberKey> {
     let is_called = |&crowd: &Crowd| {
-        !roles::is_mentionable(&core.authority, crowd)
-            && roles::may_mention(&core.authority, core.key(), crowd)
+        !roles::is_mentionable(&fold.authority, crowd)
+            && roles::may_mention(&fold.authority, core.key(), crowd)
     };
     Crowd::among(mentioned).filter(is_called).map(Crowd::key).collect()
 }
@@ -70,14 +72,14 @@ impl Calls {
         self.received.push_front(message);
     }
 
-    pub fn drive(&mut self, core: &mut Core) {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
         let has_call = |action: &Action| matches!(action, Action::Edit { edits } if edits.iter().any(|edit| matches!(edit.field, Field::Call(..))));
-        self.is_stale |= core.news.has(has_call) || self.is_any_sealed && core.news.keys;
-        if !core.is_settled() {
+        self.is_stale |= fold.news.has(has_call) || self.is_any_sealed && keys.have_grown;
+        if !fold.is_settled() {
             return;
         }
         if std::mem::take(&mut self.is_stale) {
-            self.read_log(core);
+            self.read_log(core, fold, keys);
         }
         for ((_, message), wanted) in &mut self.wanted {
             if let Stage::Fetching(search) = wanted.stage
@@ -98,8 +100,8 @@ impl Calls {
         }
     }
 
-    fn read_log(&mut self, core: &mut Core) {
-        let (view, now) = (View::of(core), core.io.unix_s());
+    fn read_log(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
+        let (view, now) = (View::of(core, fold, &keys.keyring), core.io.unix_s());
         let (authority, me) = (view.authority(), core.key());
         let [first, last] =
             [0, u8::MAX].map(|byte| Field::Call(ChannelId([byte; _]), MessageId([byte; _])));
@@ -137,7 +139,7 @@ impl Calls {
         for (name, at, call) in ours {
             self.wanted.entry(name).or_insert_with(|| {
                 let age = Duration::from_secs(now.saturating_sub(at));
-                let due = core.io.now + core.crowd_delay(CALL_SPREAD).saturating_sub(age);
+                let due = core.io.now + core.crowd_delay(fold, CALL_SPREAD).saturating_sub(age);
                 Wanted { call, stage: Stage::Due(due), tries: 0 }
             });
         }

@@ -13,6 +13,7 @@ use folkmoot_protocol::ids::ChannelId;
 use crate::Event;
 use crate::core::Core;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::net::RelayId;
 use crate::record::Key;
 
@@ -54,11 +55,11 @@ impl Heard {
     }
 
     /// The relays that owe a channel from before its mark.
-    pub fn lagging(&self, core: &Core, channel: ChannelId) -> BTreeMap<RelayId, u64> {
+    pub fn lagging(&self, core: &Core, fold: &Fold, channel: ChannelId) -> BTreeMap<RelayId, u64> {
         let stored = self.lagging.get(&channel);
         let mut lagging = stored.map(|stored| by_number(core, stored)).unwrap_or_default();
         if self.resumed.contains(&channel) {
-            allow_for_slow_clocks(core, &mut lagging, self.began[&channel]);
+            allow_for_slow_clocks(core, fold, &mut lagging, self.began[&channel]);
         }
         lagging
     }
@@ -141,8 +142,13 @@ impl Heard {
 }
 
 /// Unless the relays tell the time, all of them owe what is dated shortly before `mark`, since it may have been written after it.
-pub fn allow_for_slow_clocks(core: &Core, lagging: &mut BTreeMap<RelayId, u64>, mark: u64) {
-    if core.is_informed() && !core.net.tells_time() {
+pub fn allow_for_slow_clocks(
+    core: &Core,
+    fold: &Fold,
+    lagging: &mut BTreeMap<RelayId, u64>,
+    mark: u64,
+) {
+    if fold.is_informed() && !core.net.tells_time() {
         for relay in (core.net.all() | core.net.former()).iter() {
             let from = lagging.entry(relay).or_insert(mark);
             *from = from.saturating_sub(WRONG_CLOCK_S);

@@ -13,7 +13,9 @@ use folkmoot_protocol::message::Content;
 
 use crate::Event;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::{CLOCK_TOLERANCE_MS, EARLIER_REMOVALS};
+use crate::log::fold::Fold;
 
 /// Each number is a Unix second by which all the dropped messages of its kind had arrived.
 #[derive(Debug, Default)]
@@ -27,14 +29,14 @@ pub struct Lost {
 }
 
 impl Lost {
-    pub fn note_start(&mut self, core: &Core) {
-        let removals = core.authority.events().rev().filter(|event| {
+    pub fn note_start(&mut self, fold: &Fold) {
+        let removals = fold.authority.events().rev().filter(|event| {
             matches!(
                 event.action(),
                 Action::Ban { .. } | Action::Succeed { .. } | Action::Kick { left: false, .. }
             )
         });
-        let counting = removals.map(|event| event.id()).filter(|&id| counts(core, id));
+        let counting = removals.map(|event| event.id()).filter(|&id| counts(fold, id));
         self.earlier_removals = counting.take(EARLIER_REMOVALS).collect();
     }
 
@@ -52,25 +54,25 @@ impl Lost {
         self.awaiting_pardon.insert(silenced, core.io.unix_s());
     }
 
-    pub fn report(&mut self, core: &mut Core) {
-        let mut until = self.awaiting_key.take_if(|_| core.news.keys);
+    pub fn report(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
+        let mut until = self.awaiting_key.take_if(|_| keys.have_grown);
         // Someone who was admitted after those messages arrived did not write them.
         let admitted_before = |dropped: &u64| {
-            core.news.placed.iter().any(|event| {
+            fold.news.placed.iter().any(|event| {
                 matches!(
                     event.action(),
                     Action::Admit { .. } | Action::Grant { .. } | Action::Succeed { .. }
                 ) && event.at() <= dropped + CLOCK_TOLERANCE_MS / 1000
-                    && core.authority.event_rank(event.id()).is_some()
+                    && fold.authority.event_rank(event.id()).is_some()
             })
         };
         until = until.max(self.awaiting_admission.filter(admitted_before));
-        if core.news.revised {
+        if fold.news.revised {
             let pardoned = self.awaiting_pardon.extract_if(.., |&(removal, scope, author), _| {
-                core.authority.removals(scope, author).iter().all(|each| each.event.id() != removal)
+                fold.authority.removals(scope, author).iter().all(|each| each.event.id() != removal)
             });
             until = until.max(pardoned.map(|(_, dropped)| dropped).max());
-            if self.earlier_removals.extract_if(.., |&mut id| !counts(core, id)).count() > 0 {
+            if self.earlier_removals.extract_if(.., |&mut id| !counts(fold, id)).count() > 0 {
                 until = Some(core.io.unix_s());
             }
         }
@@ -80,6 +82,6 @@ impl Lost {
     }
 }
 
-fn counts(core: &Core, event: EventId) -> bool {
-    core.authority.verdict(event).is_some_and(Verdict::counts)
+fn counts(fold: &Fold, event: EventId) -> bool {
+    fold.authority.verdict(event).is_some_and(Verdict::counts)
 }

@@ -13,7 +13,9 @@ use folkmoot_protocol::wire::{Envelope, KIND, NostrId, Received};
 use super::table::{Table, chosen};
 use crate::chat::following::enough_in_reach;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::{CHOICE_AGAIN, CONTROL_LIFETIME, STRAGGLER_WAIT};
+use crate::log::fold::Fold;
 use crate::net::{Purpose, Search, SearchId, Topic};
 use crate::record::Key;
 
@@ -38,10 +40,10 @@ struct Sealed {
 }
 
 /// The newest that we hold, of those begun by this Unix second.
-fn epoch_by(core: &Core, second: u64) -> Option<EventId> {
-    let rotations = core.authority.rotations(Scope::Community).rev();
+fn epoch_by(fold: &Fold, keys: &Keys, second: u64) -> Option<EventId> {
+    let rotations = fold.authority.rotations(Scope::Community).rev();
     let begun = rotations.filter(|it| it.verdict.counts() && it.event.at() <= second);
-    begun.map(|it| it.event.id()).find(|&epoch| core.keyring.text_key(epoch).is_some())
+    begun.map(|it| it.event.id()).find(|&epoch| keys.keyring.text_key(epoch).is_some())
 }
 
 #[derive(Debug, Default)]
@@ -63,19 +65,32 @@ impl Choices {
         self.untold.is_empty()
     }
 
-    pub fn make(&mut self, core: &mut Core, table: &mut Table, peer: MemberKey, stance: Stance) {
-        let after_ms = chosen(core, peer).map_or(0, |before| before.at_ms.saturating_add(1));
+    pub fn make(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        table: &mut Table,
+        peer: MemberKey,
+        stance: Stance,
+    ) {
+        let after_ms = chosen(core, fold, peer).map_or(0, |before| before.at_ms.saturating_add(1));
         let choice = Choice { peer, stance, at_ms: core.io.unix_ms().max(after_ms) };
         core.io.put(Key::UntoldChoice(peer), &choice);
-        self.hear_of_untold(core, table, choice);
+        self.hear_of_untold(core, fold, table, choice);
     }
 
     /// Returns whether it is news.
-    pub fn hear_of_untold(&mut self, core: &mut Core, table: &mut Table, choice: Choice) -> bool {
+    pub fn hear_of_untold(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        table: &mut Table,
+        choice: Choice,
+    ) -> bool {
         if self.taken_up.get(&choice.peer).is_some_and(|known| !choice.overrules(known)) {
             return false;
         }
-        table.adopt(core, choice);
+        table.adopt(core, fold, choice);
         self.taken_up.insert(choice.peer, choice);
         self.sealed.remove(&choice.peer);
         if let Some(Some((overruled, _))) = self.untold.insert(choice.peer, None) {
@@ -85,19 +100,25 @@ impl Choices {
     }
 
     /// Returns whether it was one.
-    pub fn receive(&mut self, core: &mut Core, table: &mut Table, event: &Received) -> bool {
+    pub fn receive(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        table: &mut Table,
+        event: &Received,
+    ) -> bool {
         let is_here = event.addresses.len() == 1 && event.addresses[0] == Choice::address(&core.me);
         let Some(Ok(choice)) = is_here.then(|| Choice::open(&event.content, &core.me)) else {
             return false;
         };
-        table.adopt(core, choice);
+        table.adopt(core, fold, choice);
         true
     }
 
-    pub fn drive(&mut self, core: &mut Core) {
-        if core.is_settled() && core.is_member() {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
+        if fold.is_settled() && fold.is_member() {
             self.read(core);
-            self.tell(core);
+            self.tell(core, fold, keys);
         }
     }
 
@@ -127,13 +148,13 @@ impl Choices {
         }
     }
 
-    fn tell(&mut self, core: &mut Core) {
+    fn tell(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
         let (now, second) = (core.io.now, core.io.unix_s());
         self.sealed.retain(|&peer, sealed| {
             if self.untold.contains_key(&peer) {
                 sealed.arrived_by = second;
             }
-            let was_stale = epoch_by(core, sealed.arrived_by) != sealed.epoch;
+            let was_stale = epoch_by(fold, keys, sealed.arrived_by) != sealed.epoch;
             if was_stale && let Some(Some((stale, _))) = self.untold.insert(peer, None) {
                 core.net.withdraw(&stale);
             }
@@ -151,12 +172,13 @@ impl Choices {
                 None => {}
             }
             let expires = core.io.now + CONTROL_LIFETIME;
-            let envelope = chosen(core, peer).and_then(|choice| seal(core, choice));
+            let envelope =
+                chosen(core, fold, peer).and_then(|choice| seal(core, fold, keys, choice));
             *telling = envelope.map(|it| (core.net.publish(Priority::Admission, it), expires));
             core.io.wake_at(expires);
             let watched_until =
                 self.sealed.get(&peer).map_or(now + CHOICE_AGAIN, |it| it.watched_until);
-            let epoch = epoch_by(core, second);
+            let epoch = epoch_by(fold, keys, second);
             self.sealed.insert(peer, Sealed { epoch, arrived_by: second, watched_until });
             true
         });
@@ -164,8 +186,8 @@ impl Choices {
 }
 
 /// `None` while we have no write key.
-pub fn seal(core: &mut Core, choice: Choice) -> Option<Envelope> {
-    let (write_key, address) = (core.newest_write_key()?, Choice::address(&core.me));
+pub fn seal(core: &mut Core, fold: &Fold, keys: &Keys, choice: Choice) -> Option<Envelope> {
+    let (write_key, address) = (keys.newest_write_key(fold)?, Choice::address(&core.me));
     let sealed = choice.seal(&core.me, &mut core.io.rng);
     Some(core.anonymously(|by, _| {
         Envelope::under(Some(&write_key), by.key, KIND, by.date, &[address], &sealed)
@@ -173,6 +195,6 @@ pub fn seal(core: &mut Core, choice: Choice) -> Option<Envelope> {
 }
 
 /// All that the member has decided.
-pub fn all(core: &Core) -> impl Iterator<Item = Choice> {
-    core.conversations.iter().filter_map(|entry| entry.choice).chain(core.conversations.requests)
+pub fn all(fold: &Fold) -> impl Iterator<Item = Choice> {
+    fold.conversations.iter().filter_map(|entry| entry.choice).chain(fold.conversations.requests)
 }

@@ -14,8 +14,10 @@ use crate::ConversationState;
 use crate::chat::following::enough_relays;
 use crate::core::Core;
 use crate::io::{Recent, Said};
+use crate::keys::Keys;
 use crate::keys::opening::{self, Opened};
 use crate::limits::{KEEP_EVERY, KEPT_IDS};
+use crate::log::fold::Fold;
 use crate::net::{Purpose, Search, SearchId};
 use crate::record::Key;
 
@@ -43,8 +45,8 @@ struct Fetch {
     more: Option<u64>,
 }
 
-fn is_open(core: &Core, channel: ChannelId) -> bool {
-    core.conversations.get(channel).is_some_and(|entry| entry.state() == ConversationState::Open)
+fn is_open(fold: &Fold, channel: ChannelId) -> bool {
+    fold.conversations.get(channel).is_some_and(|entry| entry.state() == ConversationState::Open)
 }
 
 #[derive(Debug)]
@@ -75,33 +77,41 @@ impl Keeping {
     }
 
     /// The conversation has envelopes from this Unix second on that we may lack.
-    pub fn owe(&mut self, core: &mut Core, table: &mut Table, channel: ChannelId, from: u64) {
+    pub fn owe(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        table: &mut Table,
+        channel: ChannelId,
+        from: u64,
+    ) {
         let earlier = |known: Option<u64>| Some(known.map_or(from, |known| known.min(from)));
-        table
-            .update(core, channel, |activity| activity.unkept_from = earlier(activity.unkept_from));
+        table.update(core, fold, channel, |activity| {
+            activity.unkept_from = earlier(activity.unkept_from)
+        });
         self.fetching.entry(channel).and_modify(|fetch| fetch.more = earlier(fetch.more));
     }
 
     /// Returns whether it may be a message that the reader has yet to see.
-    pub fn receive(&mut self, core: &mut Core, event: &Received) -> bool {
+    pub fn receive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, event: &Received) -> bool {
         let seen = self.seen.get(&event.id.short()).copied();
-        match (seen != Some(true)).then(|| opening::open(core, event)).flatten() {
+        match (seen != Some(true)).then(|| opening::open(core, fold, keys, event)).flatten() {
             Some(Opened::Message(message)) => {
                 let channel = message.content.channel;
-                if is_open(core, channel)
+                if is_open(fold, channel)
                     && let Ok(envelope) = event.authenticate()
                 {
                     keep(core, channel, &envelope);
                     self.seen.insert(event.id.short(), true);
                 }
-                seen.is_none() && core.conversations.contains(channel)
+                seen.is_none() && fold.conversations.contains(channel)
             }
             Some(Opened::Locked { .. }) => true,
             None => false,
         }
     }
 
-    pub fn drive(&mut self, core: &mut Core, table: &mut Table) {
+    pub fn drive(&mut self, core: &mut Core, fold: &mut Fold, table: &mut Table) {
         self.fetching.retain(|&channel, &mut Fetch { search, was_open, more }| {
             // A former relay may be all that has them, and otherwise no straggler is worth keeping a command waiting for.
             let answered = core.net.so_far(search).unwrap_or_default().answered.len();
@@ -110,17 +120,17 @@ impl Keeping {
                 return true;
             }
             core.net.cancel(search);
-            if answered >= core.net.quorum() && was_open == is_open(core, channel) {
-                table.update(core, channel, |activity| activity.unkept_from = more);
+            if answered >= core.net.quorum() && was_open == is_open(fold, channel) {
+                table.update(core, fold, channel, |activity| activity.unkept_from = more);
             }
             self.resting.insert((channel, was_open), core.io.now + KEEP_EVERY);
             false
         });
         self.resting.retain(|_, until| *until > core.io.now);
-        if !core.is_settled() {
+        if !fold.is_settled() {
             return;
         }
-        let conversations = core.conversations.clone();
+        let conversations = fold.conversations.clone();
         for entry in conversations.heard.iter().filter_map(|&channel| conversations.get(channel)) {
             let was_open = entry.state() == ConversationState::Open;
             if let Some(since) = entry.activity.unkept_from

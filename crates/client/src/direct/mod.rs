@@ -18,6 +18,8 @@ use self::restoring::Restoring;
 use self::table::Table;
 use crate::core::Core;
 use crate::io::Said;
+use crate::keys::Keys;
+use crate::log::fold::Fold;
 use crate::net::{Incoming, Purpose};
 use crate::record::Key;
 use crate::{ConversationState, Refusal};
@@ -36,14 +38,15 @@ impl Direct {
     pub fn restore(
         &mut self,
         core: &mut Core,
+        fold: &mut Fold,
         records: &[(Key, &[u8])],
     ) -> Result<(), DecodeError> {
         for (_, value) in records.iter().filter(|(key, _)| matches!(key, Key::Conversation(_))) {
-            self.table.restore(core, Codec::from_bytes(value)?);
+            self.table.restore(fold, Codec::from_bytes(value)?);
         }
         for (key, value) in records {
             match key {
-                Key::Choice(_) => _ = self.table.choose(core, Codec::from_bytes(value)?),
+                Key::Choice(_) => _ = self.table.choose(core, fold, Codec::from_bytes(value)?),
                 Key::Restored(url) => self.restoring.restore(url, Codec::from_bytes(value)?),
                 _ => {}
             }
@@ -52,15 +55,26 @@ impl Direct {
     }
 
     /// For a choice that the relays lack, which another client on this disk may have made. Returns whether it is news.
-    pub fn hear_of_untold(&mut self, core: &mut Core, record: &[u8]) -> Result<bool, DecodeError> {
-        Ok(self.choices.hear_of_untold(core, &mut self.table, Codec::from_bytes(record)?))
+    pub fn hear_of_untold(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        record: &[u8],
+    ) -> Result<bool, DecodeError> {
+        Ok(self.choices.hear_of_untold(core, fold, &mut self.table, Codec::from_bytes(record)?))
     }
 
     /// For a message that another client on this disk has left in the outbox, perhaps in a conversation that is new to this one.
-    pub fn hear_of_queued(&mut self, core: &mut Core, channel: ChannelId, recipient: MemberKey) {
+    pub fn hear_of_queued(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        channel: ChannelId,
+        recipient: MemberKey,
+    ) {
         let pair = Pair::new(&core.me, recipient, core.address.community);
         if pair.is_ok_and(|pair| pair.channel() == channel) {
-            self.table.ensure(core, recipient);
+            self.table.ensure(core, fold, recipient);
         }
     }
 
@@ -68,63 +82,78 @@ impl Direct {
     pub fn converse(
         &mut self,
         core: &mut Core,
+        fold: &mut Fold,
         peer: MemberKey,
         stance: Option<Stance>,
     ) -> Result<(), Refusal> {
         if peer == core.key() {
             return Err(Refusal::Invalid("a direct message needs someone else to go to".into()));
         }
-        self.table.ensure(core, peer).ok_or(Refusal::Invalid("that is nobody's key".into()))?;
-        stance.into_iter().for_each(|it| self.choices.make(core, &mut self.table, peer, it));
+        self.table
+            .ensure(core, fold, peer)
+            .ok_or(Refusal::Invalid("that is nobody's key".into()))?;
+        stance.into_iter().for_each(|it| self.choices.make(core, fold, &mut self.table, peer, it));
         Ok(())
     }
 
-    pub fn take_requests(&mut self, core: &mut Core, on: bool) {
+    pub fn take_requests(&mut self, core: &mut Core, fold: &mut Fold, on: bool) {
         let stance = if on { Stance::Open } else { Stance::Blocked };
-        self.choices.make(core, &mut self.table, core.key(), stance);
+        self.choices.make(core, fold, &mut self.table, core.key(), stance);
     }
 
     /// Whoever posts in a conversation has accepted it.
-    pub fn note_post(&mut self, core: &mut Core, channel: ChannelId) {
-        if let Some(entry) = core.conversations.get(channel)
+    pub fn note_post(&mut self, core: &mut Core, fold: &mut Fold, channel: ChannelId) {
+        if let Some(entry) = fold.conversations.get(channel)
             && matches!(entry.state(), ConversationState::Request | ConversationState::Closed)
         {
-            self.choices.make(core, &mut self.table, entry.pair.peer(), Stance::Open);
+            self.choices.make(core, fold, &mut self.table, entry.pair.peer(), Stance::Open);
         }
     }
 
     /// For an envelope from the mentions, or from one of this part's searches. Returns whether it is still the reader's to judge.
-    pub fn receive(&mut self, core: &mut Core, incoming: &Incoming) -> bool {
+    pub fn receive(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        keys: &Keys,
+        incoming: &Incoming,
+    ) -> bool {
         let event = &incoming.event;
         match incoming.purpose {
             Purpose::KeptDirect | Purpose::KeptChoices => self.restoring.receive(core, incoming),
-            _ if self.choices.receive(core, &mut self.table, event) => {}
-            Purpose::Direct => return self.keeping.receive(core, event),
-            _ => return !self.notes.receive(core, event),
+            _ if self.choices.receive(core, fold, &mut self.table, event) => {}
+            Purpose::Direct => return self.keeping.receive(core, fold, keys, event),
+            _ => return !self.notes.receive(core, fold, event),
         }
         false
     }
 
-    pub fn note_said(&mut self, core: &mut Core, said: Said) {
+    pub fn note_said(&mut self, core: &mut Core, fold: &mut Fold, said: Said) {
         let Said { channel, post_ms, is_own, .. } = said;
         // All of history was kept when the conversation was opened.
         let is_unkept = self.keeping.note_seen(said) && !said.is_history;
-        self.table.update(core, channel, |activity| {
+        self.table.update(core, fold, channel, |activity| {
             let latest = if is_own { &mut activity.written_ms } else { &mut activity.heard_ms };
             *latest = post_ms.unwrap_or(0).max(*latest);
         });
         if is_unkept {
-            self.keeping.owe(core, &mut self.table, channel, said.date);
+            self.keeping.owe(core, fold, &mut self.table, channel, said.date);
         }
     }
 
     /// A majority of the relays has our note of this Unix millisecond.
-    pub fn note_announced(&mut self, core: &mut Core, channel: ChannelId, sent_ms: u64) {
-        self.table.update(core, channel, |activity| activity.noted_ms = sent_ms);
+    pub fn note_announced(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        channel: ChannelId,
+        sent_ms: u64,
+    ) {
+        self.table.update(core, fold, channel, |activity| activity.noted_ms = sent_ms);
     }
 
-    pub fn load_kept(&mut self, core: &mut Core, records: &[(Vec<u8>, Vec<u8>)]) {
-        self.restoring.load(core, records);
+    pub fn load_kept(&mut self, core: &mut Core, fold: &Fold, records: &[(Vec<u8>, Vec<u8>)]) {
+        self.restoring.load(core, fold, records);
     }
 
     /// Whether the member's list and notes have been read, so that no conversation or block is yet to be heard of.
@@ -137,22 +166,22 @@ impl Direct {
         self.notes.oldest_waiting().unwrap_or(u64::MAX)
     }
 
-    pub fn is_busy(&self, core: &Core) -> bool {
-        let is_telling = !self.choices.are_told() && core.is_settled() && core.is_member();
+    pub fn is_busy(&self, core: &Core, fold: &Fold) -> bool {
+        let is_telling = !self.choices.are_told() && fold.is_settled() && fold.is_member();
         is_telling || self.keeping.is_fetching() || self.restoring.is_busy(core)
     }
 
-    pub fn drive(&mut self, core: &mut Core) {
-        self.choices.drive(core);
+    pub fn drive(&mut self, core: &mut Core, fold: &mut Fold, keys: &Keys) {
+        self.choices.drive(core, fold, keys);
         if self.choices.are_read() {
-            self.notes.drive(core, &mut self.table, &mut self.keeping);
-            self.keeping.drive(core, &mut self.table);
-            if choices::all(core).next().is_some() {
+            self.notes.drive(core, fold, &mut self.table, &mut self.keeping);
+            self.keeping.drive(core, fold, &mut self.table);
+            if choices::all(fold).next().is_some() {
                 let is_all_kept = !self.keeping.is_fetching() && self.choices.are_told();
-                self.restoring.drive(core, is_all_kept && core.is_member());
+                self.restoring.drive(core, fold, keys, is_all_kept && fold.is_member());
             }
         }
-        self.table.drive(core);
+        self.table.drive(core, fold);
     }
 }
 

@@ -12,15 +12,23 @@ use folkmoot_protocol::wire::{Envelope, KIND, Received, Tag};
 use super::keeping::Keeping;
 use super::table::Table;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::{MARK_HELD, NOTES_WAITING};
 use crate::log::conversations::bar_to_beginning;
+use crate::log::fold::Fold;
 use crate::wake::{Change, Part};
 use crate::{ConversationState, Refusal};
 
 /// Says that we have written to `peer` from `sent_ms` on. `None` while we lack the current key.
-pub fn seal(core: &mut Core, peer: MemberKey, sent_ms: u64) -> Option<Envelope> {
-    let epoch = core.authority.epoch(Scope::Community)?;
-    let to = core.keyring.destination(&core.authority, epoch)?;
+pub fn seal(
+    core: &mut Core,
+    fold: &Fold,
+    keys: &Keys,
+    peer: MemberKey,
+    sent_ms: u64,
+) -> Option<Envelope> {
+    let epoch = fold.authority.epoch(Scope::Community)?;
+    let to = keys.keyring.destination(&fold.authority, epoch)?;
     let (key, date) = (SecretKey::random(&mut core.io.rng), core.io.unix_s());
     let (here, rng) = ((core.address.community, &core.address.control), &mut core.io.rng);
     let sealed = Note::seal((&core.me, peer), sent_ms, key.public(), here, epoch_ref(epoch), rng);
@@ -45,12 +53,12 @@ pub struct Notes {
 
 impl Notes {
     /// Returns whether it is a note, and no junk as far as we can tell.
-    pub fn receive(&mut self, core: &mut Core, event: &Received) -> bool {
+    pub fn receive(&mut self, core: &mut Core, fold: &Fold, event: &Received) -> bool {
         let key = KeyRef::of(&event.content, &core.address.control);
         let open = || Note::open(&event.content, &core.me, core.address.community, event.pubkey);
         let is_marked = key.is_ok_and(|key| key.channel == Some(Note::MARK));
         let Some(Ok(Note { from, sent_ms })) = is_marked.then(open) else { return false };
-        let is_member = |key: &MemberKey| core.authority.is_member(Scope::Community, *key);
+        let is_member = |key: &MemberKey| fold.authority.is_member(Scope::Community, *key);
         if self.waiting.len() >= NOTES_WAITING {
             self.waiting.retain(|key, _| is_member(key));
         }
@@ -59,7 +67,7 @@ impl Notes {
         let all = self.waiting.entry(from).or_insert(fresh);
         (all.first_ms, all.last_ms) = (all.first_ms.min(sent_ms), all.last_ms.max(sent_ms));
         all.date = all.date.min(date);
-        let is_sound = !core.is_informed() || is_member(&from);
+        let is_sound = !fold.is_informed() || is_member(&from);
         core.io.raise(Change::Progress(Part::Direct));
         is_sound
     }
@@ -68,53 +76,60 @@ impl Notes {
         self.waiting.values().map(|waiting| waiting.date).min()
     }
 
-    pub fn drive(&mut self, core: &mut Core, table: &mut Table, keeping: &mut Keeping) {
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        table: &mut Table,
+        keeping: &mut Keeping,
+    ) {
         for (from, waiting) in std::mem::take(&mut self.waiting) {
-            if core.authority.is_member(Scope::Community, from) {
-                judge(core, table, keeping, from, waiting);
+            if fold.authority.is_member(Scope::Community, from) {
+                judge(core, fold, table, keeping, from, waiting);
             } else if !core.io.due(waiting.arrived + MARK_HELD) {
                 // Its admission may be on the way.
                 self.waiting.insert(from, waiting);
             }
         }
-        if core.conversations.takes_requests() {
-            end_deferrals(core, table);
+        if fold.conversations.takes_requests() {
+            end_deferrals(core, fold, table);
         }
     }
 }
 
 fn judge(
     core: &mut Core,
+    fold: &mut Fold,
     table: &mut Table,
     keeping: &mut Keeping,
     from: MemberKey,
     notes: Waiting,
 ) {
-    let known = core.conversations.with(from);
+    let known = fold.conversations.with(from);
     let is_new = known.is_none_or(|entry| entry.choice.is_none() && !entry.has_begun());
     let state = known.map_or(ConversationState::Closed, |entry| entry.state());
     let is_wanted = state != ConversationState::Blocked && from != core.key();
     // It is kept for when requests are on again, since no other note may come for a day.
-    let is_shut_out = state == ConversationState::Closed && !core.conversations.takes_requests();
-    let Some(channel) = is_wanted.then(|| table.ensure(core, from)).flatten() else { return };
+    let is_shut_out = state == ConversationState::Closed && !fold.conversations.takes_requests();
+    let Some(channel) = is_wanted.then(|| table.ensure(core, fold, from)).flatten() else { return };
     // By our clock, or backdating would get round it.
-    let is_barred = bar_to_beginning(&core.authority, from, core.io.unix_s()).is_some();
-    table.update(core, channel, |activity| {
+    let is_barred = bar_to_beginning(&fold.authority, from, core.io.unix_s()).is_some();
+    table.update(core, fold, channel, |activity| {
         activity.heard_ms = activity.heard_ms.max(notes.last_ms);
         activity.is_deferred = is_shut_out || (is_new && is_barred);
     });
     // They may be from before the time that the streams read from, if they have been put back on the relays since.
-    keeping.owe(core, table, channel, notes.first_ms / 1000);
-    table.make_room_for_a_request(core);
+    keeping.owe(core, fold, table, channel, notes.first_ms / 1000);
+    table.make_room_for_a_request(core, fold);
 }
 
-fn end_deferrals(core: &mut Core, table: &mut Table) {
-    let deferred = core.conversations.iter().filter(|entry| entry.activity.is_deferred);
+fn end_deferrals(core: &mut Core, fold: &mut Fold, table: &mut Table) {
+    let deferred = fold.conversations.iter().filter(|entry| entry.activity.is_deferred);
     for (channel, peer) in Vec::from_iter(deferred.map(|entry| (entry.channel, entry.pair.peer())))
     {
         let now = core.io.unix_s();
-        match bar_to_beginning(&core.authority, peer, now) {
-            None => table.update(core, channel, |activity| activity.is_deferred = false),
+        match bar_to_beginning(&fold.authority, peer, now) {
+            None => table.update(core, fold, channel, |activity| activity.is_deferred = false),
             Some(Refusal::TimedOut { until }) => {
                 let wait = Duration::from_secs(until.saturating_sub(now).max(1));
                 core.io.wake_at(core.io.now.saturating_add(wait));

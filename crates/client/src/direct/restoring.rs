@@ -16,7 +16,9 @@ use tracing::warn;
 use super::keeping::Kept;
 use super::{choices, notes};
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::{COPY_PATIENCE, RESTORE_AGAIN, RESTORE_WINDOW};
+use crate::log::fold::Fold;
 use crate::net::{Copier, Incoming, Purpose, RelayId, Search, SearchId};
 use crate::record::Key;
 use crate::wake::{Change, Part};
@@ -103,11 +105,11 @@ impl Restoring {
         self.restored.insert(url.into(), restored);
     }
 
-    pub fn load(&mut self, core: &mut Core, records: &[(Vec<u8>, Vec<u8>)]) {
+    pub fn load(&mut self, core: &mut Core, fold: &Fold, records: &[(Vec<u8>, Vec<u8>)]) {
         let read = |(key, value): &(Vec<u8>, Vec<u8>)| {
             let Ok(Key::Kept(id)) = Key::from_bytes(key) else { return None };
             let kept = Kept::from_bytes(value).ok()?;
-            core.conversations.contains(kept.channel).then_some((id, kept))
+            fold.conversations.contains(kept.channel).then_some((id, kept))
         };
         if matches!(self.shelf, Shelf::Asked) {
             self.shelf = Shelf::Loaded(records.iter().filter_map(read).collect());
@@ -145,7 +147,7 @@ impl Restoring {
     }
 
     /// `may_begin` says that the disk has all that we know of.
-    pub fn drive(&mut self, core: &mut Core, may_begin: bool) {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, may_begin: bool) {
         for listed in core.net.take_listed(|purpose| purpose == Purpose::KeptDirect) {
             if let Some(lacking) = self.lacking(listed.relay) {
                 listed.ids.iter().for_each(|id| _ = lacking.envelopes.remove(&ShortId(id.0)));
@@ -156,13 +158,13 @@ impl Restoring {
             self.abandon(core, |_, _| true);
         }
         self.abandon(core, |connection, audit| connection != Some(audit.connection));
-        let may_begin = may_begin && core.is_settled() && self.list == core.relay_list_edit();
+        let may_begin = may_begin && fold.is_settled() && self.list == fold.relay_list_edit();
         for relay in core.net.open().iter() {
             let audit = self.audits.remove(&relay);
             let is_ready = may_begin && core.net.has_answered(relay);
             let audit = audit.or_else(|| is_ready.then(|| self.begin(core, relay))?);
             let Some(mut audit) = audit else { continue };
-            while let Some(next) = self.advance(core, relay, &mut audit) {
+            while let Some(next) = self.advance(core, fold, keys, relay, &mut audit) {
                 audit.stage = next;
             }
             self.audits.insert(relay, audit);
@@ -209,7 +211,14 @@ impl Restoring {
     }
 
     /// Gives the next stage, if this one is over.
-    fn advance(&mut self, core: &mut Core, relay: RelayId, audit: &mut Audit) -> Option<Stage> {
+    fn advance(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        relay: RelayId,
+        audit: &mut Audit,
+    ) -> Option<Stage> {
         let again = self.again(&audit.url);
         Some(match &mut audit.stage {
             Stage::Whole if self.restored.get(&audit.url)?.stands(core, relay) => return None,
@@ -219,7 +228,7 @@ impl Restoring {
                 true => Stage::Whole,
                 false => again,
             },
-            Stage::Loading => self.list(core, relay, &audit.url)?,
+            Stage::Loading => self.list(core, fold, relay, &audit.url)?,
             Stage::Listing(searches, lacking) => {
                 while let Some(&search) = searches.last() {
                     if !core.net.finished(search)?.answered.contains(relay) {
@@ -228,13 +237,13 @@ impl Restoring {
                     }
                     searches.pop();
                 }
-                Stage::Giving(self.gifts(core, lacking))
+                Stage::Giving(self.gifts(fold, lacking))
             }
             Stage::Giving(gifts) => {
                 while core.net.copies(Copier::Direct, relay) < RESTORE_WINDOW
                     && let Some(gift) = gifts.pop()
                 {
-                    if let Some(envelope) = self.wrap(core, gift) {
+                    if let Some(envelope) = self.wrap(core, fold, keys, gift) {
                         core.net.post_copy(Copier::Direct, envelope, relay, &core.io);
                     }
                 }
@@ -251,7 +260,7 @@ impl Restoring {
         })
     }
 
-    fn list(&mut self, core: &mut Core, relay: RelayId, url: &str) -> Option<Stage> {
+    fn list(&mut self, core: &mut Core, fold: &Fold, relay: RelayId, url: &str) -> Option<Stage> {
         if matches!(self.shelf, Shelf::OnDisk) {
             self.shelf = Shelf::Asked;
             core.io.emit(Event::WantsKept);
@@ -260,13 +269,13 @@ impl Restoring {
         let (tries, next) = self.tries.entry(url.into()).or_default();
         (*next, *tries) = (core.io.now + core.io.backoff(RESTORE_AGAIN, *tries), *tries + 1);
         let channels = BTreeSet::from_iter(kept.values().map(|kept| kept.channel));
-        let addresses = channels.iter().filter_map(|&id| Some(core.conversations.get(id)?.address));
+        let addresses = channels.iter().filter_map(|&id| Some(fold.conversations.get(id)?.address));
         let searches = [
             Search::new(Purpose::KeptDirect, addresses.collect()),
             Search::new(Purpose::KeptChoices, vec![Choice::address(&core.me)]),
         ];
         let searches = searches.map(|search| core.net.search(search.on(relay.into()), &core.io));
-        let choices = choices::all(core).map(|choice| (choice.peer, choice)).collect();
+        let choices = choices::all(fold).map(|choice| (choice.peer, choice)).collect();
         Some(Stage::Listing(
             searches.into(),
             Lacking { envelopes: kept.keys().copied().collect(), choices },
@@ -278,14 +287,14 @@ impl Restoring {
     }
 
     /// The list goes last, since a relay that has it passes for whole.
-    fn gifts(&self, core: &Core, lacking: &Lacking) -> Vec<Gift> {
+    fn gifts(&self, fold: &Fold, lacking: &Lacking) -> Vec<Gift> {
         let mut oldest = BTreeMap::<ChannelId, u64>::new();
         for &Kept { channel, date, .. } in lacking.envelopes.iter().filter_map(|id| self.kept(id)) {
             oldest.entry(channel).and_modify(|other| *other = date.min(*other)).or_insert(date);
         }
         // If the last word is ours, the other may have read this relay already, or may not know of the conversation at all.
         let notes = oldest.into_iter().filter_map(|(channel, date)| {
-            let entry = core.conversations.get(channel)?;
+            let entry = fold.conversations.get(channel)?;
             let is_unanswered = entry.activity.written_ms > entry.activity.heard_ms
                 && entry.state() == ConversationState::Open;
             let sent_ms = date.saturating_mul(1000).max(entry.activity.heard_ms);
@@ -295,15 +304,15 @@ impl Restoring {
         choices.chain(notes).chain(lacking.envelopes.iter().copied().map(Gift::Envelope)).collect()
     }
 
-    fn wrap(&self, core: &mut Core, gift: Gift) -> Option<Envelope> {
+    fn wrap(&self, core: &mut Core, fold: &Fold, keys: &Keys, gift: Gift) -> Option<Envelope> {
         match gift {
             Gift::Envelope(id) => {
                 let envelope =
                     Received::parse(&self.kept(&id)?.json).and_then(|it| it.authenticate());
                 envelope.inspect_err(|error| warn!(%error, "a kept envelope is damaged")).ok()
             }
-            Gift::Note { peer, sent_ms } => notes::seal(core, peer, sent_ms),
-            Gift::Choice(choice) => choices::seal(core, choice),
+            Gift::Note { peer, sent_ms } => notes::seal(core, fold, keys, peer, sent_ms),
+            Gift::Choice(choice) => choices::seal(core, fold, keys, choice),
         }
     }
 }

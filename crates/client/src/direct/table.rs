@@ -8,6 +8,7 @@ use folkmoot_protocol::ids::{ChannelId, MemberKey};
 use crate::core::Core;
 use crate::limits::CONVERSATION_REQUESTS;
 use crate::log::conversations::{Activity, edit};
+use crate::log::fold::Fold;
 use crate::record::Key;
 use crate::wake::{Change, Part};
 use crate::{ConversationState, Event};
@@ -19,8 +20,8 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn restore(&mut self, core: &mut Core, (pair, activity): (Pair, Activity)) {
-        edit(core).insert(pair, activity);
+    pub fn restore(&mut self, fold: &mut Fold, (pair, activity): (Pair, Activity)) {
+        edit(fold).insert(pair, activity);
     }
 
     fn note_change(&mut self, core: &mut Core, channel: Option<ChannelId>) {
@@ -30,24 +31,35 @@ impl Table {
     }
 
     /// `None` if `peer` is not a key.
-    pub fn ensure(&mut self, core: &mut Core, peer: MemberKey) -> Option<ChannelId> {
-        if let Some(known) = core.conversations.with(peer) {
+    pub fn ensure(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        peer: MemberKey,
+    ) -> Option<ChannelId> {
+        if let Some(known) = fold.conversations.with(peer) {
             return Some(known.channel);
         }
         let pair = Pair::new(&core.me, peer, core.address.community).ok()?;
-        let channel = edit(core).insert(pair, Activity::default());
+        let channel = edit(fold).insert(pair, Activity::default());
         self.note_change(core, Some(channel));
         Some(channel)
     }
 
-    pub fn update(&mut self, core: &mut Core, channel: ChannelId, change: impl Fn(&mut Activity)) {
-        let Some(before) = core.conversations.get(channel).map(|entry| entry.activity) else {
+    pub fn update(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        channel: ChannelId,
+        change: impl Fn(&mut Activity),
+    ) {
+        let Some(before) = fold.conversations.get(channel).map(|entry| entry.activity) else {
             return;
         };
         let mut after = before;
         change(&mut after);
         if after != before
-            && let Some(entry) = edit(core).get_mut(channel)
+            && let Some(entry) = edit(fold).get_mut(channel)
         {
             entry.activity = after;
             self.note_change(core, Some(channel));
@@ -55,13 +67,13 @@ impl Table {
     }
 
     /// Returns whether it overrules what was known.
-    pub fn choose(&mut self, core: &mut Core, choice: Choice) -> bool {
-        if chosen(core, choice.peer).is_some_and(|known| !choice.overrules(&known)) {
+    pub fn choose(&mut self, core: &mut Core, fold: &mut Fold, choice: Choice) -> bool {
+        if chosen(core, fold, choice.peer).is_some_and(|known| !choice.overrules(&known)) {
             return false;
         } else if choice.peer == core.key() {
-            edit(core).requests = Some(choice);
-        } else if let Some(channel) = self.ensure(core, choice.peer)
-            && let Some(entry) = edit(core).get_mut(channel)
+            edit(fold).requests = Some(choice);
+        } else if let Some(channel) = self.ensure(core, fold, choice.peer)
+            && let Some(entry) = edit(fold).get_mut(channel)
         {
             entry.choice = Some(choice);
         }
@@ -70,18 +82,18 @@ impl Table {
     }
 
     /// The same for one that is new to the disk too.
-    pub fn adopt(&mut self, core: &mut Core, choice: Choice) -> bool {
-        let before = chosen(core, choice.peer);
-        if !self.choose(core, choice) {
+    pub fn adopt(&mut self, core: &mut Core, fold: &mut Fold, choice: Choice) -> bool {
+        let before = chosen(core, fold, choice.peer);
+        if !self.choose(core, fold, choice) {
             return false;
         }
         core.io.put(Key::Choice(choice.peer), &choice);
-        let Some(channel) = core.conversations.with(choice.peer).map(|entry| entry.channel) else {
+        let Some(channel) = fold.conversations.with(choice.peer).map(|entry| entry.channel) else {
             return true;
         };
         let was = |stance| before.filter(|before| before.stance == stance);
         if choice.stance == Stance::Open && was(Stance::Open).is_none() {
-            self.update(core, channel, |activity| activity.unkept_from = Some(0));
+            self.update(core, fold, channel, |activity| activity.unkept_from = Some(0));
         }
         if let Some(block) = was(Stance::Blocked).filter(|_| choice.stance != Stance::Blocked) {
             core.io.emit(Event::skipped(Some(channel), block.at_ms / 1000, core.io.unix_s()));
@@ -90,33 +102,33 @@ impl Table {
     }
 
     /// Forgets the oldest conversations that the member has decided nothing about, and first those of the removed.
-    pub fn make_room_for_a_request(&mut self, core: &mut Core) {
-        let undecided = core.conversations.iter().filter(|entry| entry.choice.is_none());
+    pub fn make_room_for_a_request(&mut self, core: &mut Core, fold: &mut Fold) {
+        let undecided = fold.conversations.iter().filter(|entry| entry.choice.is_none());
         let mut undecided =
             Vec::from_iter(undecided.filter(|entry| entry.activity.heard_ms > 0).map(|entry| {
                 let is_shown = entry.state() == ConversationState::Request;
-                (!entry.has_ended(&core.authority), is_shown, entry.used_ms(), entry.channel)
+                (!entry.has_ended(&fold.authority), is_shown, entry.used_ms(), entry.channel)
             }));
         undecided.sort_unstable();
         undecided.truncate(undecided.len().saturating_sub(CONVERSATION_REQUESTS));
         for (.., channel) in undecided {
-            let peer = edit(core).remove(channel);
+            let peer = edit(fold).remove(channel);
             peer.into_iter().for_each(|peer| core.io.delete(Key::Conversation(peer)));
             self.note_change(core, None);
         }
     }
 
-    pub fn drive(&mut self, core: &mut Core) {
+    pub fn drive(&mut self, core: &mut Core, fold: &mut Fold) {
         for channel in std::mem::take(&mut self.unstored) {
-            if let Some(entry) = core.conversations.get(channel) {
+            if let Some(entry) = fold.conversations.get(channel) {
                 let record = (entry.pair.clone(), entry.activity);
                 core.io.put(Key::Conversation(entry.pair.peer()), &record);
             }
         }
-        if self.has_changed || core.news.in_fold() {
-            let heard = core.conversations.worth_hearing(&core.authority, core.io.unix_ms());
-            if heard != core.conversations.heard {
-                edit(core).heard = heard;
+        if self.has_changed || fold.news.in_fold() {
+            let heard = fold.conversations.worth_hearing(&fold.authority, core.io.unix_ms());
+            if heard != fold.conversations.heard {
+                edit(fold).heard = heard;
                 core.io.raise(Change::Progress(Part::Following));
             }
         }
@@ -127,10 +139,10 @@ impl Table {
 }
 
 /// What the member has decided about `peer`, or with their own key about requests.
-pub fn chosen(core: &Core, peer: MemberKey) -> Option<Choice> {
+pub fn chosen(core: &Core, fold: &Fold, peer: MemberKey) -> Option<Choice> {
     if peer == core.key() {
-        core.conversations.requests
+        fold.conversations.requests
     } else {
-        core.conversations.with(peer)?.choice
+        fold.conversations.with(peer)?.choice
     }
 }

@@ -7,8 +7,9 @@ use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{EventId, Scope};
 
 use super::void_epochs;
-use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::EPOCH_DATE_MARGIN;
+use crate::log::fold::Fold;
 
 #[derive(Debug, Clone)]
 pub struct AddressUse {
@@ -20,18 +21,18 @@ pub struct AddressUse {
 }
 
 /// Every address secret of `scope` that we can find, oldest first.
-pub fn of(core: &Core, scope: Scope) -> Vec<AddressUse> {
-    let authority = &*core.authority;
+pub fn of(fold: &Fold, keys: &Keys, scope: Scope) -> Vec<AddressUse> {
+    let authority = &*fold.authority;
     let rotations = Vec::from_iter(authority.rotations(scope));
     let counting = rotations.iter().filter(|rotation| rotation.verdict.counts());
-    let dates = Dates::of(counting.map(|each| (each.height, began(core, each.event))));
+    let dates = Dates::of(counting.map(|each| (each.height, began(fold, each.event))));
     let (mut all, mut places) = (Vec::new(), BTreeMap::new());
     for rotation in rotations {
         let epoch = rotation.event.id();
-        let Some(secret) = core.keyring.address(authority, epoch) else { continue };
+        let Some(secret) = keys.keyring.address(authority, epoch) else { continue };
         let replaced = match rotation.verdict.counts() {
             true => dates.replaced(rotation.height),
-            false => void_epochs::replacement(authority, rotation.event).map(|by| began(core, by)),
+            false => void_epochs::replacement(authority, rotation.event).map(|by| began(fold, by)),
         };
         let until = replaced.map_or(u64::MAX, |at| at.saturating_add(EPOCH_DATE_MARGIN.as_secs()));
         let place = *places.entry(secret.0).or_insert_with(|| {
@@ -46,8 +47,8 @@ pub fn of(core: &Core, scope: Scope) -> Vec<AddressUse> {
 
 /// The Unix second by which a rotation had taken effect. Its signer chose its date, so if we were reading the log then and did
 /// not get it, its arrival counts instead.
-pub fn began(core: &Core, rotation: &ControlEvent) -> u64 {
-    core.arrivals.backdated.get(&rotation.id()).copied().unwrap_or(rotation.at())
+pub fn began(fold: &Fold, rotation: &ControlEvent) -> u64 {
+    fold.arrivals.backdated.get(&rotation.id()).copied().unwrap_or(rotation.at())
 }
 
 /// The latest date among the counting rotations of each height, the lowest first.

@@ -8,6 +8,8 @@ use folkmoot_protocol::keys::{self, SignedHeader, TextKey};
 use tracing::debug;
 
 use crate::core::Core;
+use crate::keys::Keys;
+use crate::log::fold::Fold;
 
 #[derive(Debug)]
 struct Epoch {
@@ -25,19 +27,19 @@ pub struct Borrowed {
 }
 
 impl Borrowed {
-    pub fn receive(core: &mut Core, sealed: &[u8]) {
+    pub fn receive(core: &mut Core, fold: &Fold, keys: &mut Keys, sealed: &[u8]) {
         let mut unvisited = match keys::open_loan(core.address.community, &core.me, sealed) {
-            Ok(keys) => keys,
+            Ok(opened) => opened,
             Err(error) => return debug!(%error, "dropping a loan of keys that does not open"),
         };
         // A link may lead to a rotation that has come since the last time, so those of known keys are followed again.
         let mut seen = BTreeSet::new();
         while let Some((id, text_key)) = unvisited.pop() {
-            let rotation = core.authority.event(id).and_then(|event| SignedHeader::of(event).ok());
+            let rotation = fold.authority.event(id).and_then(|event| SignedHeader::of(event).ok());
             let rotation = rotation.filter(|each| each.commits_to(&text_key) && seen.insert(id));
             let Some(SignedHeader { scope, header, .. }) = rotation else { continue };
             unvisited.extend(header.links.iter().map(|link| (link.epoch, text_key.follow(link))));
-            let Self { epochs, write_keys } = core.borrowed.edit(super::OWNER);
+            let Self { epochs, write_keys } = keys.borrowed.edit(super::OWNER);
             epochs.entry(id).or_insert_with(|| {
                 let (address, write_key) =
                     (text_key.address(&header), text_key.write_key().public());
@@ -52,9 +54,9 @@ impl Borrowed {
     }
 
     /// Whether an epoch is one that is never lent, since nothing was saved under it on the former relays.
-    pub fn is_withheld(core: &Core, scope: Scope, epoch: EventId) -> bool {
-        !core.scopes.contains(&scope)
-            && core.net.list_edit().is_some_and(|list| core.authority.in_past(list, epoch))
+    pub fn is_withheld(core: &Core, fold: &Fold, scope: Scope, epoch: EventId) -> bool {
+        !fold.scopes.contains(&scope)
+            && core.net.list_edit().is_some_and(|list| fold.authority.in_past(list, epoch))
     }
 
     pub fn text_key(&self, epoch: EventId) -> Option<&TextKey> {

@@ -20,7 +20,9 @@ use folkmoot_protocol::wire::{NostrId, Payload, Place};
 use super::epochs::{Attempt, Epochs};
 use super::pieces::PieceStore;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::log::private_channels::{
     is_newcomer, may_deal_again, may_deal_in_bulk, needs_key, newcomers,
 };
@@ -50,9 +52,12 @@ struct Wait {
 
 impl Dealer {
     /// `wanted` are the scopes in which something of ours waits for a key. `is_ready` says that the log is fit to rotate by.
+    #[expect(clippy::too_many_arguments)]
     pub fn drive(
         &mut self,
         core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
         epochs: &Epochs,
         pieces: &mut PieceStore,
         mut wanted: BTreeSet<Scope>,
@@ -60,21 +65,23 @@ impl Dealer {
     ) {
         wanted.retain(|&scope| {
             scope != Scope::Community
-                && core.scopes.contains(&scope)
-                && (needs_key(&core.authority, scope) || is_dealt_rubbish(core, epochs, scope))
+                && fold.scopes.contains(&scope)
+                && (needs_key(&fold.authority, scope)
+                    || is_dealt_rubbish(core, fold, epochs, scope))
         });
-        let private = || core.scopes.iter().copied().filter(|&scope| scope != Scope::Community);
-        wanted.extend(private().filter(|&scope| is_left_without_key(core, epochs, scope)));
-        let opened = private().filter_map(|scope| core.authority.epoch(scope));
-        let opened = Vec::from_iter(opened.filter(|&epoch| core.keyring.secret(epoch).is_some()));
+        let private = || fold.scopes.iter().copied().filter(|&scope| scope != Scope::Community);
+        wanted.extend(private().filter(|&scope| is_left_without_key(core, fold, epochs, scope)));
+        let opened = private().filter_map(|scope| fold.authority.epoch(scope));
+        let opened = Vec::from_iter(opened.filter(|&epoch| keys.keyring.secret(epoch).is_some()));
         if self.opened != opened {
             self.opened = opened;
-            self.unlinked = private().filter(|&scope| can_mend_links(core, scope)).collect();
+            self.unlinked =
+                private().filter(|&scope| can_mend_links(core, fold, keys, scope)).collect();
         }
         let over = self.waits.extract_if(.., |scope, wait| {
             !(wanted.contains(scope) || self.unlinked.contains(scope))
                 || (wait.epoch, wait.is_urgent)
-                    != (core.authority.epoch(*scope), wanted.contains(scope))
+                    != (fold.authority.epoch(*scope), wanted.contains(scope))
         });
         for upload in Vec::from_iter(over.filter_map(|(_, wait)| wait.upload)) {
             upload.end(core);
@@ -82,10 +89,10 @@ impl Dealer {
         for &scope in wanted.union(&self.unlinked) {
             let wait = self.waits.entry(scope).or_insert_with(|| {
                 let (members, is_urgent) =
-                    (core.authority.member_count(scope) as u32, wanted.contains(&scope));
+                    (fold.authority.member_count(scope) as u32, wanted.contains(&scope));
                 let spread = match is_urgent {
-                    true if is_left_without_key(core, epochs, scope) => {
-                        DEAL_SPREAD_PER_NEWCOMER * newcomers(&core.authority, scope)
+                    true if is_left_without_key(core, fold, epochs, scope) => {
+                        DEAL_SPREAD_PER_NEWCOMER * newcomers(&fold.authority, scope)
                     }
                     true => DEAL_SPREAD_PER_MEMBER * members.min(1_000),
                     false => MENDING_SPREAD_PER_MEMBER * members,
@@ -93,7 +100,7 @@ impl Dealer {
                 let due = core.io.now + OWN_STAFF_FIRST + core.io.up_to(spread);
                 Wait {
                     is_urgent,
-                    epoch: core.authority.epoch(scope),
+                    epoch: fold.authority.epoch(scope),
                     due,
                     deals: 0,
                     forest: Forest::default(),
@@ -103,7 +110,7 @@ impl Dealer {
             });
             if let Some(upload) = wait.upload.take_if(|upload| upload.is_saved(core)) {
                 let ask = upload.end(core);
-                core.ask(ask);
+                core.ask(fold, keys, ask);
                 wait.due = core.io.now + core.io.backoff(LARGE_DEAL_AGAIN, wait.deals - 1);
             }
             // A slow line gets as long as it needs.
@@ -118,9 +125,9 @@ impl Dealer {
                 continue;
             }
             core.net.attend(&core.io);
-            if is_ready && wait.has_loaded(core, pieces, scope) {
+            if is_ready && wait.has_loaded(core, fold, keys, pieces, scope) {
                 wait.upload.take().map(|failed| failed.end(core));
-                wait.due = core.io.now + wait.try_to_deal(core, scope);
+                wait.due = core.io.now + wait.try_to_deal(core, fold, keys, scope);
                 core.io.wake_at(wait.due);
             }
         }
@@ -129,11 +136,18 @@ impl Dealer {
 
 impl Wait {
     /// Whatever cohorts do not come in time are made anew.
-    fn has_loaded(&mut self, core: &mut Core, pieces: &mut PieceStore, scope: Scope) -> bool {
-        let authority = core.authority.clone();
+    fn has_loaded(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        pieces: &mut PieceStore,
+        scope: Scope,
+    ) -> bool {
+        let authority = fold.authority.clone();
         // The cohorts of a member's rubbish are no use, and a whole new tree may be large.
         let is_rubbish = |epoch| {
-            core.keyring.secret(epoch).is_none() && authority.in_audience(epoch, core.key())
+            keys.keyring.secret(epoch).is_none() && authority.in_audience(epoch, core.key())
         };
         let mut counting = authority
             .rotations(scope)
@@ -150,10 +164,10 @@ impl Wait {
             || core.io.due(self.due + FOREST_PATIENCE)
     }
 
-    fn repairs(&self, core: &Core) -> Repairs {
-        let authority = &core.authority;
+    fn repairs(&self, core: &Core, fold: &Fold, keys: &Keys) -> Repairs {
+        let authority = &fold.authority;
         let is_rubbish = |&epoch: &EventId| {
-            core.keyring.secret(epoch).is_none() && authority.in_audience(epoch, core.key())
+            keys.keyring.secret(epoch).is_none() && authority.in_audience(epoch, core.key())
         };
         let rubbish = self.epoch.filter(is_rubbish).and_then(|epoch| authority.event(epoch));
         Repairs {
@@ -163,15 +177,15 @@ impl Wait {
     }
 
     /// Returns how long to wait before the next try.
-    fn try_to_deal(&mut self, core: &mut Core, scope: Scope) -> Duration {
-        let repairs = self.repairs(core);
-        let wraps = self.forest.estimate(&ScopeRoster(&core.authority, scope), &repairs).wraps;
+    fn try_to_deal(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, scope: Scope) -> Duration {
+        let repairs = self.repairs(core, fold, keys);
+        let wraps = self.forest.estimate(&ScopeRoster(&fold.authority, scope), &repairs).wraps;
         if wraps > NEWCOMERS_WRAPS && !std::mem::replace(&mut self.has_given_way, true) {
             return core.io.up_to(DEAL_SPREAD_PER_WRAP * wraps as u32);
         }
-        let may_be_large = may_deal_in_bulk(&core.authority, scope);
+        let may_be_large = may_deal_in_bulk(&fold.authority, scope);
         if may_be_large || wraps * size_of::<Secret>() <= DEAL_BYTES {
-            self.deal(core, scope, &repairs, may_be_large);
+            self.deal(core, fold, keys, scope, &repairs, may_be_large);
         }
         self.deals += 1;
         core.io.backoff(
@@ -180,28 +194,36 @@ impl Wait {
         )
     }
 
-    fn deal(&mut self, core: &mut Core, scope: Scope, repairs: &Repairs, may_be_large: bool) {
-        let authority = core.authority.clone();
+    fn deal(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        scope: Scope,
+        repairs: &Repairs,
+        may_be_large: bool,
+    ) {
+        let authority = fold.authority.clone();
         // With more, a steward merges them before long.
         let parents = Vec::from_iter(authority.heads());
         if parents.len() > MAX_PARENTS {
             return;
         }
         // Whoever knows the old address sees when the channel is used.
-        let inheritance = core.keyring.inheritance(&authority, scope, true);
+        let inheritance = keys.keyring.inheritance(&authority, scope, true);
         let roster = ScopeRoster(&authority, scope);
         let Ok(new) =
             self.forest.rotate(&roster, &core.me, repairs, &inheritance, &mut core.io.rng)
         else {
             return;
         };
-        let keys =
+        let epoch_keys =
             new.header.dealt_by(&core.me, authority.community(), scope, &parents).to_bytes().into();
         let pieces =
             new.pieces.iter().map(|(route, piece)| (*route, piece.bytes().into())).collect();
-        let deal = Deal { scope, parents, keys, pieces };
+        let deal = Deal { scope, parents, keys: epoch_keys, pieces };
         if deal.to_bytes().len() <= DEAL_BYTES {
-            core.ask(Ask::Deal(Box::new(deal)));
+            core.ask(fold, keys, Ask::Deal(Box::new(deal)));
         } else if may_be_large {
             self.upload =
                 Some(Upload::begin(core, Deal { pieces: Vec::new(), ..deal }, &new.pieces));
@@ -241,27 +263,27 @@ impl Upload {
 }
 
 /// Whether we have asked the stewards in vain for a key that was made before we were let in.
-fn is_left_without_key(core: &Core, epochs: &Epochs, scope: Scope) -> bool {
-    core.authority.epoch(scope).is_some_and(|epoch| {
+fn is_left_without_key(core: &Core, fold: &Fold, epochs: &Epochs, scope: Scope) -> bool {
+    fold.authority.epoch(scope).is_some_and(|epoch| {
         epochs.attempt(epoch).is_some_and(Attempt::has_failed)
-            && !epochs.is_coming(core, epoch)
-            && is_newcomer(&core.authority, scope, core.key())
+            && !epochs.is_coming(core, fold, epoch)
+            && is_newcomer(&fold.authority, scope, core.key())
     })
 }
 
-fn can_mend_links(core: &Core, scope: Scope) -> bool {
-    let authority = &core.authority;
+fn can_mend_links(core: &Core, fold: &Fold, keys: &Keys, scope: Scope) -> bool {
+    let authority = &fold.authority;
     authority.epoch(scope).is_some_and(|current| {
-        core.keyring.secret(current).is_some()
+        keys.keyring.secret(current).is_some()
             && may_deal_again(authority, scope, core.key())
-            && (core.keyring.inheritance(authority, scope, true).text_keys.iter())
+            && (keys.keyring.inheritance(authority, scope, true).text_keys.iter())
                 .any(|&(earlier, _)| authority.in_past(earlier, current))
     })
 }
 
 /// Whether another member has dealt an epoch that was meant for us, and that we cannot open.
-fn is_dealt_rubbish(core: &Core, epochs: &Epochs, scope: Scope) -> bool {
-    let authority = &core.authority;
+fn is_dealt_rubbish(core: &Core, fold: &Fold, epochs: &Epochs, scope: Scope) -> bool {
+    let authority = &fold.authority;
     authority.epoch(scope).is_some_and(|epoch| {
         epochs.attempt(epoch).is_some_and(Attempt::has_failed)
             && authority.event(epoch).is_some_and(|rotation| rotation.action().dealer().is_some())

@@ -12,7 +12,9 @@ use super::missing_keys;
 use super::unplaced::Unplaced;
 use super::void_search::VoidSearch;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::EPOCH_DATE_MARGIN;
+use crate::log::fold::Fold;
 use crate::log::rules::sponsor;
 
 /// Why messages may be missing, for want of a rotation or its key.
@@ -40,10 +42,10 @@ impl Doubt {
     }
 
     /// For an envelope at a known address, which names an epoch of `scope` that we cannot open. Anyone can write one.
-    pub fn add_envelope(&mut self, core: &Core, scope: Scope, epoch: EventId) {
+    pub fn add_envelope(&mut self, fold: &Fold, keys: &Keys, scope: Scope, epoch: EventId) {
         self.is_firm = self.is_firm
-            || core.keyring.text_key(epoch).is_some()
-            || may_be_unattested(core, scope);
+            || keys.keyring.text_key(epoch).is_some()
+            || may_be_unattested(fold, scope);
         self.epochs.insert(epoch);
     }
 }
@@ -60,14 +62,21 @@ pub struct Unlocated {
 }
 
 impl Unlocated {
-    pub fn of(core: &Core, void: &VoidSearch, scope: Scope, seconds: &RangeInclusive<u64>) -> Self {
-        let counting = missing_keys::unlocated(core, scope, seconds);
-        let waiting = Vec::from_iter(waiting(core, scope, *seconds.end()));
-        let owed = counting.iter().filter(|&&epoch| missing_keys::is_owed(core, epoch));
+    pub fn of(
+        core: &Core,
+        fold: &Fold,
+        keys: &Keys,
+        void: &VoidSearch,
+        scope: Scope,
+        seconds: &RangeInclusive<u64>,
+    ) -> Self {
+        let counting = missing_keys::unlocated(fold, keys, scope, seconds);
+        let waiting = Vec::from_iter(waiting(fold, keys, scope, *seconds.end()));
+        let owed = counting.iter().filter(|&&epoch| missing_keys::is_owed(core, fold, keys, epoch));
         Self {
             owed: Doubt { is_firm: false, epochs: owed.chain(&waiting).copied().collect() },
             all: counting.into_iter().chain(waiting).collect(),
-            void: void.doubt(core, scope, seconds),
+            void: void.doubt(core, fold, keys, scope, seconds),
         }
     }
 
@@ -78,23 +87,35 @@ impl Unlocated {
 }
 
 /// The waiting rotations by sitting staff that may hide messages of `scope` from the Unix second `until` or before.
-pub fn waiting(core: &Core, scope: Scope, until: u64) -> impl Iterator<Item = EventId> {
-    let unlocated = core.authority.waiting().filter(move |event| {
-        Unplaced::may_have_moved(core, event, scope)
+pub fn waiting(
+    fold: &Fold,
+    keys: &Keys,
+    scope: Scope,
+    until: u64,
+) -> impl Iterator<Item = EventId> {
+    let unlocated = fold.authority.waiting().filter(move |event| {
+        Unplaced::may_have_moved(fold, keys, event, scope)
             && event.at().saturating_sub(EPOCH_DATE_MARGIN.as_secs()) <= until
-            && sponsor(&core.authority, event).is_some()
+            && sponsor(&fold.authority, event).is_some()
     });
     unlocated.map(|event| event.id())
 }
 
 /// Whether messages of `scope` may be under a rotation that we cannot find, place or open, as a reader would be told.
 /// It is for whoever copies them off the relays that `list` has left.
-pub fn of_a_move(core: &Core, void: &VoidSearch, list: EventId, scope: Scope) -> Doubt {
-    let authority = &*core.authority;
-    let mut doubt = void.doubt(core, scope, &(0..=u64::MAX));
-    doubt.epochs.extend(core.keyring.unlinked(authority, scope));
-    doubt.epochs.extend(waiting(core, scope, u64::MAX));
-    doubt.epochs.retain(|&epoch| !core.borrowed.has(epoch));
+pub fn of_a_move(
+    core: &Core,
+    fold: &Fold,
+    keys: &Keys,
+    void: &VoidSearch,
+    list: EventId,
+    scope: Scope,
+) -> Doubt {
+    let authority = &*fold.authority;
+    let mut doubt = void.doubt(core, fold, keys, scope, &(0..=u64::MAX));
+    doubt.epochs.extend(keys.keyring.unlinked(authority, scope));
+    doubt.epochs.extend(waiting(fold, keys, scope, u64::MAX));
+    doubt.epochs.retain(|&epoch| !keys.borrowed.has(epoch));
     // The newest key leads to the others, so without it we may lack any number of real ones.
     let counting = authority.rotations(scope).rev().filter(|each| each.verdict.counts());
     let mut newest =
@@ -134,14 +155,14 @@ mod tests {
 
     #[test]
     fn a_lost_key_is_owed_for_the_time_since_its_rotation() {
-        let mut client = founder();
-        let (core, void) = (&mut client.core, &client.void_search);
-        let unlocated =
-            |core: &Core, seconds| Unlocated::of(core, void, Scope::Community, &seconds);
-        assert!(!unlocated(core, 0..=u64::MAX).may_hide_messages());
-        *core.keyring.edit(crate::keys::OWNER) = Arc::default();
+        let crate::Client { core, fold, keys, void_search, .. } = &mut founder();
+        let unlocated = |keys: &Keys, seconds| {
+            Unlocated::of(core, fold, keys, void_search, Scope::Community, &seconds)
+        };
+        assert!(!unlocated(keys, 0..=u64::MAX).may_hide_messages());
+        *keys.keyring.edit(crate::keys::OWNER) = Arc::default();
         let genesis = BTreeSet::from([core.address.community.genesis()]);
-        assert_eq!(unlocated(core, 0..=u64::MAX).owed.epochs, genesis);
-        assert!(!unlocated(core, 0..=1_000).may_hide_messages());
+        assert_eq!(unlocated(keys, 0..=u64::MAX).owed.epochs, genesis);
+        assert!(!unlocated(keys, 0..=1_000).may_hide_messages());
     }
 }

@@ -6,13 +6,20 @@ use folkmoot_protocol::keys::{EpochSecret, Keyring, Record, Refusal};
 
 use super::OWNER;
 use crate::core::Core;
+use crate::keys::Keys;
+use crate::log::fold::Fold;
 
 /// Takes the secret of the genesis that we have just signed.
-pub fn found(core: &mut Core, secret: &EpochSecret) -> Result<(), Refusal> {
+pub fn found(
+    core: &mut Core,
+    fold: &Fold,
+    keys: &mut Keys,
+    secret: &EpochSecret,
+) -> Result<(), Refusal> {
     let genesis = core.address.community.genesis();
-    Arc::make_mut(core.keyring.edit(OWNER)).accept(&core.authority, genesis, secret).map(drop)
+    Arc::make_mut(keys.keyring.edit(OWNER)).accept(&fold.authority, genesis, secret).map(drop)
 }
 
-pub fn restore(core: &mut Core, records: Vec<Record>) {
-    *core.keyring.edit(OWNER) = Arc::new(Keyring::restore(records, &core.authority));
+pub fn restore(fold: &Fold, keys: &mut Keys, records: Vec<Record>) {
+    *keys.keyring.edit(OWNER) = Arc::new(Keyring::restore(records, &fold.authority));
 }

@@ -7,6 +7,8 @@ use folkmoot_protocol::message::{Decrypted, EpochRef, KeyRef, Message};
 use folkmoot_protocol::wire::{Received, Tag};
 
 use crate::core::Core;
+use crate::keys::Keys;
+use crate::log::fold::Fold;
 
 #[derive(Debug)]
 pub enum Opened {
@@ -17,35 +19,35 @@ pub enum Opened {
 }
 
 /// `None` for junk, and for an envelope that names no rotation of our scopes.
-pub fn open(core: &Core, event: &Received) -> Option<Opened> {
+pub fn open(core: &Core, fold: &Fold, keys: &Keys, event: &Received) -> Option<Opened> {
     let (authority, key) =
-        (&core.authority, KeyRef::of(&event.content, &core.address.control).ok()?);
+        (&fold.authority, KeyRef::of(&event.content, &core.address.control).ok()?);
     let decrypt = |secret: &Secret, scope: Scope| {
         let sealed = Sealed { content: &event.content, publisher: event.pubkey, key };
-        let conversation = conversation_at(core, event.addresses.first());
+        let conversation = conversation_at(fold, event.addresses.first());
         let message = sealed.open(core, secret, scope, conversation)?;
         Some(Opened::Message(Box::new(message)))
     };
-    if let Some(ChatKey { secret, scope, .. }) = under_unplaced(core, key) {
+    if let Some(ChatKey { secret, scope, .. }) = under_unplaced(fold, keys, key) {
         return decrypt(&secret, scope);
     }
     let community = authority.rotation_starting_with(Scope::Community, &key.community)?;
     let (scope, own) = match key.channel {
         None => (Scope::Community, community),
-        Some(named) => core
+        Some(named) => fold
             .scopes
             .iter()
             .find_map(|&scope| Some((scope, authority.rotation_starting_with(scope, &named)?)))?,
     };
-    match core.keyring.chat_key(community, key.channel.map(|_| own)) {
+    match keys.keyring.chat_key(community, key.channel.map(|_| own)) {
         Some(secret) => decrypt(&secret, scope),
         None => Some(Opened::Locked { community, own }),
     }
 }
 
 /// The conversation that an envelope with this first address is in, if it is in one of ours.
-pub fn conversation_at<'a>(core: &'a Core, address: Option<&Tag>) -> Option<&'a Pair> {
-    Some(&core.conversations.at(address?)?.pair)
+pub fn conversation_at<'a>(fold: &'a Fold, address: Option<&Tag>) -> Option<&'a Pair> {
+    Some(&fold.conversations.at(address?)?.pair)
 }
 
 /// What an envelope of chat has to be opened by.
@@ -87,22 +89,22 @@ pub struct ChatKey {
 }
 
 /// The chat key, if one of its epochs is a rotation whose past we lack.
-pub fn under_unplaced(core: &Core, key: KeyRef) -> Option<ChatKey> {
-    let secret_of = |scope, named| match find_epoch(core, scope, named) {
-        Some(epoch) => Some((epoch, core.keyring.secret(epoch)?)),
-        None => core.unplaced.find(scope, named),
+pub fn under_unplaced(fold: &Fold, keys: &Keys, key: KeyRef) -> Option<ChatKey> {
+    let secret_of = |scope, named| match find_epoch(fold, scope, named) {
+        Some(epoch) => Some((epoch, keys.keyring.secret(epoch)?)),
+        None => keys.unplaced.find(scope, named),
     };
     let (community, shared) = secret_of(Scope::Community, key.community)?;
     let chat_key = match key.channel {
         None => ChatKey { secret: shared.chat_key(), epoch: community, scope: Scope::Community },
-        Some(named) => core.scopes.iter().find_map(|&scope| {
+        Some(named) => fold.scopes.iter().find_map(|&scope| {
             let (epoch, private) = secret_of(scope, named)?;
             Some(ChatKey { secret: private.private_chat_key(shared), epoch, scope })
         })?,
     };
-    [community, chat_key.epoch].iter().any(|&id| !core.authority.is_placed(id)).then_some(chat_key)
+    [community, chat_key.epoch].iter().any(|&id| !fold.authority.is_placed(id)).then_some(chat_key)
 }
 
-pub fn find_epoch(core: &Core, scope: Scope, named: EpochRef) -> Option<EventId> {
-    core.authority.rotation_starting_with(scope, &named)
+pub fn find_epoch(fold: &Fold, scope: Scope, named: EpochRef) -> Option<EventId> {
+    fold.authority.rotation_starting_with(scope, &named)
 }

@@ -11,8 +11,10 @@ use folkmoot_protocol::request::{Request, RequestKey, Unsealed};
 use folkmoot_protocol::wire::NostrId;
 
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::keys::pieces::PieceStore;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::net::Incoming;
 use crate::record::Key;
 
@@ -50,33 +52,33 @@ struct Wanted {
 
 impl RequestKeys {
     /// Unseals a request under any key that we hold.
-    pub fn unseal(core: &Core, sealed: &[u8]) -> Option<Unsealed> {
+    pub fn unseal(core: &Core, fold: &Fold, keys: &Keys, sealed: &[u8]) -> Option<Unsealed> {
         let community = core.address.community;
         let renewed =
-            core.keyring.request_keys().find_map(|key| key.unseal_renewed(community, sealed));
+            keys.keyring.request_keys().find_map(|key| key.unseal_renewed(community, sealed));
         renewed.or_else(|| {
-            core.keyring
-                .request_key(core.authority.first_request_key()?)?
+            keys.keyring
+                .request_key(fold.authority.first_request_key()?)?
                 .unseal(community, sealed)
                 .ok()
         })
     }
 
     /// The current key, or else the newest that we hold.
-    pub fn newest(core: &Core) -> Option<&RequestKey> {
-        let held = |key| core.keyring.request_key(key);
-        let earlier = || core.authority.renewals().find_map(|(_, renewal)| held(renewal.key));
-        held(core.authority.request_key()?)
+    pub fn newest<'a>(fold: &Fold, keys: &'a Keys) -> Option<&'a RequestKey> {
+        let held = |key| keys.keyring.request_key(key);
+        let earlier = || fold.authority.renewals().find_map(|(_, renewal)| held(renewal.key));
+        held(fold.authority.request_key()?)
             .or_else(earlier)
-            .or_else(|| held(core.authority.first_request_key()?))
+            .or_else(|| held(fold.authority.first_request_key()?))
     }
 
     /// Keeps a request that did not open, in case its key has yet to come. Returns one that has turned out to be junk.
-    pub fn keep(&mut self, core: &Core, sealed: &[u8], incoming: &Incoming) -> Option<Incoming> {
+    pub fn keep(&mut self, fold: &Fold, sealed: &[u8], incoming: &Incoming) -> Option<Incoming> {
         if sealed.len() > JOIN_REQUEST_BYTES {
             return Some(incoming.clone());
         }
-        let is_junk = self.can_tell_junk(core);
+        let is_junk = self.can_tell_junk(fold);
         let unjudged = (!is_junk).then(|| incoming.clone());
         self.has_unjudged |= !is_junk;
         self.unopened.push_back(Unopened { sealed: sealed.into(), live: incoming.live, unjudged });
@@ -86,16 +88,16 @@ impl RequestKeys {
     }
 
     /// The kept requests that no key has opened, once we have all the keys that we can expect.
-    pub fn take_junk(&mut self, core: &Core) -> Vec<Incoming> {
-        if !self.has_unjudged || !self.can_tell_junk(core) {
+    pub fn take_junk(&mut self, fold: &Fold) -> Vec<Incoming> {
+        if !self.has_unjudged || !self.can_tell_junk(fold) {
             return Vec::new();
         }
         self.has_unjudged = false;
         self.unopened.iter_mut().filter_map(|each| each.unjudged.take()).collect()
     }
 
-    fn can_tell_junk(&self, core: &Core) -> bool {
-        core.is_settled() && self.current == core.authority.request_key() && !self.is_fetching()
+    fn can_tell_junk(&self, fold: &Fold) -> bool {
+        fold.is_settled() && self.current == fold.authority.request_key() && !self.is_fetching()
     }
 
     /// Whether the current key is on its way. A request that we can read may have been taken back under it.
@@ -108,16 +110,22 @@ impl RequestKeys {
     }
 
     /// Returns the keys that are new to us.
-    pub fn drive(&mut self, core: &mut Core, pieces: &mut PieceStore) -> Vec<RequestKey> {
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &mut Keys,
+        pieces: &mut PieceStore,
+    ) -> Vec<RequestKey> {
         let mut new = Vec::new();
-        let now = (core.authority.staff_version(), core.authority.epoch(Scope::Community));
-        if self.surveyed.replace(now) != Some(now) || core.news.revised {
-            self.open_grants(core, &mut new);
-            self.survey(core);
+        let now = (fold.authority.staff_version(), fold.authority.epoch(Scope::Community));
+        if self.surveyed.replace(now) != Some(now) || fold.news.revised {
+            self.open_grants(core, fold, keys, &mut new);
+            self.survey(fold, keys);
         }
         // While we catch up, one key after another is current for a moment.
-        if core.is_informed() && !self.wanted.is_empty() {
-            self.fetch(core, pieces, &mut new);
+        if fold.is_informed() && !self.wanted.is_empty() {
+            self.fetch(core, fold, keys, pieces, &mut new);
         }
         new
     }
@@ -133,12 +141,18 @@ impl RequestKeys {
         opened
     }
 
-    fn open_grants(&mut self, core: &mut Core, new: &mut Vec<RequestKey>) {
-        let authority = core.authority.clone();
+    fn open_grants(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &mut Keys,
+        new: &mut Vec<RequestKey>,
+    ) {
+        let authority = fold.authority.clone();
         if authority.founder() == Some(core.key())
             && self.grants.insert(authority.community().genesis())
         {
-            learn(core, RequestKey::of_owner(&core.me), new);
+            learn(core, fold, keys, RequestKey::of_owner(&core.me), new);
         }
         for (grant, _) in
             authority.grants(core.key()).filter(|(grant, _)| self.grants.insert(grant.id()))
@@ -149,42 +163,49 @@ impl RequestKeys {
                 continue;
             };
             for key in RequestKey::from_grant(&core.me, authority.community(), request_key) {
-                learn(core, key, new);
+                learn(core, fold, keys, key, new);
             }
         }
     }
 
-    fn survey(&mut self, core: &Core) {
-        let authority = &core.authority;
+    fn survey(&mut self, fold: &Fold, keys: &Keys) {
+        let authority = &fold.authority;
         self.current = authority.request_key();
-        self.is_unfit = is_unfit(core);
+        self.is_unfit = is_unfit(fold);
         // Beside the current key, someone may have asked under a rival that lost.
         let renewals = authority.renewals().map(|(_, renewal)| renewal).enumerate();
         let newest = renewals
             .filter(|(place, renewal)| *place < RIVALS || Some(renewal.key) == self.current);
         let lacking = newest.map(|(_, renewal)| renewal).filter(|renewal| {
-            core.keyring.request_key(renewal.key).is_none() && !self.refused.contains(&renewal.key)
+            keys.keyring.request_key(renewal.key).is_none() && !self.refused.contains(&renewal.key)
         });
         self.wanted =
             lacking.map(|renewal| (renewal.key, Wanted { renewal, is_late: false })).collect();
     }
 
-    fn fetch(&mut self, core: &mut Core, pieces: &mut PieceStore, new: &mut Vec<RequestKey>) {
+    fn fetch(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &mut Keys,
+        pieces: &mut PieceStore,
+        new: &mut Vec<RequestKey>,
+    ) {
         // The current key usually leads to all the others.
-        let mut keys = Vec::from_iter(self.wanted.keys().copied());
-        keys.sort_by_key(|&key| Some(key) != self.current);
-        for key in keys {
+        let mut request_keys = Vec::from_iter(self.wanted.keys().copied());
+        request_keys.sort_by_key(|&key| Some(key) != self.current);
+        for key in request_keys {
             let Some(Wanted { renewal, is_late }) = self.wanted.get_mut(&key) else { continue };
-            if core.keyring.request_key(key).is_none() {
+            if keys.keyring.request_key(key).is_none() {
                 let opened = match pieces.cache.piece(&renewal.piece) {
                     Some(piece) => renewal.open(&core.me, piece),
                     None if pieces.is_denied(core, &renewal.piece) => None,
                     None => return *is_late = pieces.need(core, renewal.piece),
                 };
                 match opened {
-                    Some(opened) => learn(core, opened, new),
+                    Some(opened) => learn(core, fold, keys, opened, new),
                     // Staff beyond the most that a renewal holds would ask for one without end.
-                    None if Renewal::holders(&core.authority)
+                    None if Renewal::holders(&fold.authority)
                         .all(|holder| holder != core.key()) => {}
                     None => _ = self.refused.insert(key),
                 }
@@ -194,15 +215,21 @@ impl RequestKeys {
     }
 }
 
-fn is_unfit(core: &Core) -> bool {
-    let authority = &core.authority;
+fn is_unfit(fold: &Fold) -> bool {
+    let authority = &fold.authority;
     authority.is_request_key_stale() || authority.has_missed_renewal()
 }
 
-fn learn(core: &mut Core, key: RequestKey, new: &mut Vec<RequestKey>) {
-    if core.keyring.request_key(key.public()).is_none() {
-        let keyring = Arc::make_mut(core.keyring.edit(super::OWNER));
-        new.extend(keyring.learn_request_key(&core.authority, key));
+fn learn(
+    core: &mut Core,
+    fold: &Fold,
+    keys: &mut Keys,
+    key: RequestKey,
+    new: &mut Vec<RequestKey>,
+) {
+    if keys.keyring.request_key(key.public()).is_none() {
+        let keyring = Arc::make_mut(keys.keyring.edit(super::OWNER));
+        new.extend(keyring.learn_request_key(&fold.authority, key));
         for record in keyring.take_records() {
             core.io.put(Key::Keyring(record.key().into()), &record);
         }
@@ -212,11 +239,13 @@ fn learn(core: &mut Core, key: RequestKey, new: &mut Vec<RequestKey>) {
 /// Makes a new key for a rotation that is being dealt, if one is called for, and publishes its piece.
 pub fn renew(
     core: &mut Core,
+    fold: &Fold,
+    keys: &Keys,
     pieces: &mut PieceStore,
     is_refused: bool,
 ) -> Option<(Tail, NostrId)> {
-    (is_refused || is_unfit(core)).then(|| {
-        let (renewal, piece) = core.keyring.renew_request_key(&core.authority, &mut core.io.rng);
+    (is_refused || is_unfit(fold)).then(|| {
+        let (renewal, piece) = keys.keyring.renew_request_key(&fold.authority, &mut core.io.rng);
         let (publisher, rng) = core.as_staff();
         let envelope = publisher.piece(&piece, None, rng);
         pieces.insert(core, core.key(), piece);
@@ -225,14 +254,14 @@ pub fn renew(
 }
 
 /// What a grant of some permission hands on. Empty if we have no key.
-pub fn for_grant(core: &mut Core, holder: PublicKey) -> Box<[u8]> {
-    let wanted = [core.authority.first_request_key(), core.authority.request_key()];
-    let mut keys =
-        Vec::from_iter(wanted.into_iter().filter_map(|key| core.keyring.request_key(key?)));
-    keys.dedup_by_key(|key| key.public());
-    match keys[..] {
+pub fn for_grant(core: &mut Core, fold: &Fold, keys: &Keys, holder: PublicKey) -> Box<[u8]> {
+    let wanted = [fold.authority.first_request_key(), fold.authority.request_key()];
+    let mut request_keys =
+        Vec::from_iter(wanted.into_iter().filter_map(|key| keys.keyring.request_key(key?)));
+    request_keys.dedup_by_key(|key| key.public());
+    match request_keys[..] {
         [] => Box::default(),
-        _ => RequestKey::for_grant(&keys, holder, core.address.community, &mut core.io.rng)
+        _ => RequestKey::for_grant(&request_keys, holder, core.address.community, &mut core.io.rng)
             .unwrap_or_default(),
     }
 }

@@ -9,55 +9,68 @@ use folkmoot_protocol::wire::ControlKey;
 
 use super::address_use;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::EPOCH_DATE_MARGIN;
+use crate::log::fold::Fold;
 
 /// The one that a sender leaves a trace under.
-pub fn for_sending(core: &Core, channel: ChannelId) -> Option<ControlKey> {
+pub fn for_sending(
+    core: &Core,
+    fold: &Fold,
+    keys: &Keys,
+    channel: ChannelId,
+) -> Option<ControlKey> {
     if !channel.is_private() {
         return Some(core.address.control.clone());
     }
-    let epochs = epochs_from(core, channel, u64::MAX).into_iter();
-    epochs.filter(|&epoch| counts(core, epoch)).find_map(|epoch| key_of(core, epoch))
+    let epochs = epochs_from(core, fold, channel, u64::MAX).into_iter();
+    epochs.filter(|&epoch| counts(fold, epoch)).find_map(|epoch| key_of(keys, epoch))
 }
 
 /// Those that traces from the Unix second `since` on may be under. Release 0.1.0 left all of them under the control key.
-pub fn for_reading(core: &Core, channel: ChannelId, since: u64) -> Vec<ControlKey> {
-    let mut keys = vec![core.address.control.clone()];
+pub fn for_reading(
+    core: &Core,
+    fold: &Fold,
+    keys: &Keys,
+    channel: ChannelId,
+    since: u64,
+) -> Vec<ControlKey> {
+    let mut control_keys = vec![core.address.control.clone()];
     if channel.is_private() {
-        let epochs = epochs_from(core, channel, since.saturating_sub(EPOCH_DATE_MARGIN.as_secs()));
-        keys.extend(epochs.into_iter().filter_map(|epoch| key_of(core, epoch)));
+        let epochs =
+            epochs_from(core, fold, channel, since.saturating_sub(EPOCH_DATE_MARGIN.as_secs()));
+        control_keys.extend(epochs.into_iter().filter_map(|epoch| key_of(keys, epoch)));
     }
-    keys
+    control_keys
 }
 
 /// Whether traces of `scope` up to this Unix second may be under an epoch that we lack, because the owner has cited something that
 /// we cannot find. Its signer may have deleted it.
-pub fn may_be_unknown(core: &Core, scope: Scope, until: u64) -> bool {
-    let mut owners = core.authority.waiting().filter(|event| event.signer() == core.owner());
+pub fn may_be_unknown(core: &Core, fold: &Fold, scope: Scope, until: u64) -> bool {
+    let mut owners = fold.authority.waiting().filter(|event| event.signer() == core.owner(fold));
     scope != Scope::Community
         && owners.any(|event| event.at().saturating_sub(EPOCH_DATE_MARGIN.as_secs()) <= until)
         && !(core.net.reachable() - core.net.with_feeds()).is_empty()
 }
 
 /// A private channel's epochs, from the newest counting one that the owner had cited by this Unix second, or else all.
-fn epochs_from(core: &Core, channel: ChannelId, second: u64) -> Vec<EventId> {
-    let authority = &*core.authority;
-    let owners = authority
-        .events()
-        .rev()
-        .find(|event| event.signer() == core.owner() && address_use::began(core, event) <= second);
+fn epochs_from(core: &Core, fold: &Fold, channel: ChannelId, second: u64) -> Vec<EventId> {
+    let authority = &*fold.authority;
+    let owners = authority.events().rev().find(|event| {
+        event.signer() == core.owner(fold) && address_use::began(fold, event) <= second
+    });
     let mut epochs = Vec::from_iter(authority.rotation_ids(channel.scope()));
     let cited = epochs.iter().rposition(|&epoch| {
         owners.is_some_and(|event| event.id() == epoch || authority.in_past(epoch, event.id()))
-            && counts(core, epoch)
+            && counts(fold, epoch)
     });
     epochs.split_off(cited.unwrap_or(0))
 }
 
-fn counts(core: &Core, epoch: EventId) -> bool {
-    core.authority.verdict(epoch).is_some_and(|verdict| verdict.counts())
+fn counts(fold: &Fold, epoch: EventId) -> bool {
+    fold.authority.verdict(epoch).is_some_and(|verdict| verdict.counts())
 }
 
-fn key_of(core: &Core, epoch: EventId) -> Option<ControlKey> {
-    Some(core.keyring.text_key(epoch).or_else(|| core.borrowed.text_key(epoch))?.trace_key())
+fn key_of(keys: &Keys, epoch: EventId) -> Option<ControlKey> {
+    Some(keys.keyring.text_key(epoch).or_else(|| keys.borrowed.text_key(epoch))?.trace_key())
 }

@@ -11,22 +11,24 @@ use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::SignedHeader;
 
-use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::EPOCH_DATE_MARGIN;
+use crate::log::fold::Fold;
 use crate::log::rules::ended_term;
 
 /// The void rotations whose addresses we do not know, and at which a message from these Unix seconds may be.
 pub fn unlocated(
-    core: &Core,
+    fold: &Fold,
+    keys: &Keys,
     scope: Scope,
     seconds: RangeInclusive<u64>,
 ) -> impl Iterator<Item = EventId> {
-    let (authority, margin) = (&*core.authority, EPOCH_DATE_MARGIN.as_secs());
+    let (authority, margin) = (&*fold.authority, EPOCH_DATE_MARGIN.as_secs());
     let mut replacements = BTreeMap::new();
     let rotations = authority.rotations(scope).filter(|rotation| !rotation.verdict.counts());
     let unlocated = rotations.map(|rotation| rotation.event).filter(move |void| {
         let Some((grant, ending)) = ended_term(authority, void) else { return false };
-        let is_known = core.keyring.text_key(void.id()).is_some();
+        let is_known = keys.keyring.text_key(void.id()).is_some();
         if is_known || authority.in_past(ending.id(), void.id()) {
             return false;
         }

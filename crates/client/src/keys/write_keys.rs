@@ -9,7 +9,9 @@ use folkmoot_protocol::wire::Place;
 
 use super::{address_use, void_epochs};
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::{UNCORRECTED_SLACK_S, VOID_WRITE_KEYS};
+use crate::log::fold::Fold;
 
 #[derive(Debug, Clone, Copy)]
 pub struct EpochKey {
@@ -30,34 +32,41 @@ impl EpochKey {
 
 /// Those that we know: of the counting epochs from the newest back, and then of some void ones. Former staff can make any number
 /// of those, at any height, so they must not come first.
-pub fn of(core: &Core, scope: Scope) -> impl Iterator<Item = EpochKey> {
+pub fn of(core: &Core, fold: &Fold, keys: &Keys, scope: Scope) -> impl Iterator<Item = EpochKey> {
     let rotations = move |counts: bool| {
-        let all = core.authority.rotations(scope).rev();
+        let all = fold.authority.rotations(scope).rev();
         all.filter(move |rotation| rotation.verdict.counts() == counts)
             .map(|rotation| &**rotation.event)
     };
     let counting =
         rotations(true).scan(None, |next, rotation| Some((rotation, next.replace(rotation))));
     let void = rotations(false)
-        .filter(|void| core.keyring.text_key(void.id()).is_some())
+        .filter(|void| keys.keyring.text_key(void.id()).is_some())
         .take(VOID_WRITE_KEYS);
-    let void = void.map(|void| (void, void_epochs::replacement(&core.authority, void)));
+    let void = void.map(|void| (void, void_epochs::replacement(&fold.authority, void)));
     // Whoever has an epoch's secret can give it to a rotation of their own, which must not close that epoch's key.
     let mut seen = BTreeSet::new();
-    let others = core.scopes.iter().filter(|&&other| other != scope);
-    let current = others.filter_map(|&other| core.keyring.write_key(core.authority.epoch(other)?));
+    let others = fold.scopes.iter().filter(|&&other| other != scope);
+    let current = others.filter_map(|&other| keys.keyring.write_key(fold.authority.epoch(other)?));
     let open_elsewhere = BTreeSet::from_iter(current);
     counting.chain(void).filter_map(move |(rotation, closer)| {
-        let key = core.keyring.write_key(rotation.id()).filter(|&key| seen.insert(key))?;
+        let key = keys.keyring.write_key(rotation.id()).filter(|&key| seen.insert(key))?;
         let (key, closer) = (key.into(), closer.filter(|_| !open_elsewhere.contains(&key)));
         let closed_by = |closer: &ControlEvent| core.at(Place::Event(closer.id())).into();
         let closing = closer.map(closed_by).map_or(WriteKey::Open, WriteKey::ClosedBy);
-        let replaced_at = closer.map(|closer| address_use::began(core, closer));
+        let replaced_at = closer.map(|closer| address_use::began(fold, closer));
         Some(EpochKey { key, epoch: rotation.id(), closing, replaced_at })
     })
 }
 
 /// The same keys, and those of the rotations that we have opened without their past.
-pub fn with_unplaced(core: &Core, scope: Scope) -> impl Iterator<Item = Key> {
-    of(core, scope).map(|key| key.key).chain(core.unplaced.write_keys(scope).map(Into::into))
+pub fn with_unplaced(
+    core: &Core,
+    fold: &Fold,
+    keys: &Keys,
+    scope: Scope,
+) -> impl Iterator<Item = Key> {
+    of(core, fold, keys, scope)
+        .map(|key| key.key)
+        .chain(keys.unplaced.write_keys(scope).map(Into::into))
 }

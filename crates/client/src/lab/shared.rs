@@ -104,7 +104,7 @@ impl<K: Eq + Hash, V: Clone> Memo<K, V> {
 impl Client {
     /// Only ever give the same one to clients of the same community.
     pub fn share(&mut self, shared: Shared) {
-        self.core.work = Box::new(Sharing { shared, set_aside: Vec::new() });
+        self.fold.work = Box::new(Sharing { shared, set_aside: Vec::new() });
     }
 }
 
@@ -198,7 +198,7 @@ mod tests {
         let draft = Draft {
             community: Some(core.address.community),
             under: None,
-            parents: core.authority.heads().collect(),
+            parents: clients[0].fold.authority.heads().collect(),
             at: core.io.unix_s(),
             action: Action::Merge { packed: false },
         };
@@ -207,12 +207,12 @@ mod tests {
             let payload = Arc::new(DecodedPayload::Event(Box::new(Unverified::clone(&event))));
             let before = folkmoot_feeds::checks::made();
             let received = ReceivedPayload { id: NostrId([1; 32]), publisher, payload };
-            client.signer.log.receive(&mut client.core, received);
-            assert!(client.core.authority.is_placed(event.id()));
+            client.signer.log.receive(&mut client.core, &mut client.fold, received);
+            assert!(client.fold.authority.is_placed(event.id()));
             folkmoot_feeds::checks::made() - before
         });
         assert_eq!(checks, [1, 0, 1]);
-        assert!(Arc::ptr_eq(&clients[0].core.authority, &clients[1].core.authority));
-        assert_eq!(clients[0].core.authority.held(), clients[2].core.authority.held());
+        assert!(Arc::ptr_eq(&clients[0].fold.authority, &clients[1].fold.authority));
+        assert_eq!(clients[0].fold.authority.held(), clients[2].fold.authority.held());
     }
 }

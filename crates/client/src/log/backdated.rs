@@ -12,6 +12,7 @@ use folkmoot_protocol::ids::EventId;
 
 use crate::core::Core;
 use crate::limits::BACKDATING_SLACK_S;
+use crate::log::fold::Fold;
 use crate::record::Key;
 
 /// What this device knows of when control events reached it. Times are Unix seconds.
@@ -63,7 +64,7 @@ pub struct Backdated {
 }
 
 impl Backdated {
-    pub fn drive(&mut self, core: &mut Core, is_caught_up: bool) {
+    pub fn drive(&mut self, core: &mut Core, fold: &mut Fold, is_caught_up: bool) {
         let (now, is_connected) = (core.io.unix_s(), core.has_quorum_since(Default::default()));
         if self.is_listening && is_connected {
             self.read_until = now;
@@ -71,12 +72,12 @@ impl Backdated {
         // A mark in the future was made by a wrong clock.
         let read_until = if self.read_until <= now { self.read_until } else { 0 };
         let due = |event: &ControlEvent| event.at().saturating_add(BACKDATING_SLACK_S);
-        let counts = |event: &&&Arc<ControlEvent>| core.authority.event_rank(event.id()).is_some();
-        let late = core.news.placed.iter().filter(|event| due(event) < now);
+        let counts = |event: &&&Arc<ControlEvent>| fold.authority.event_rank(event.id()).is_some();
+        let late = fold.news.placed.iter().filter(|event| due(event) < now);
         let (backdated, mut missed): (Vec<_>, Vec<_>) =
             late.partition(|each| due(each) < read_until);
         for event in backdated.iter().filter(counts) {
-            Arc::make_mut(core.arrivals.edit(super::OWNER)).backdated.insert(event.id(), now);
+            Arc::make_mut(fold.arrivals.edit(super::OWNER)).backdated.insert(event.id(), now);
             core.io.put(Key::Backdated(event.id()), &now);
         }
         // A batch keeps only its first and last dates.
@@ -85,10 +86,10 @@ impl Backdated {
         let mut batch = None;
         for event in ends {
             batch =
-                Some(Arc::make_mut(core.arrivals.edit(super::OWNER)).note_late(event.at(), now));
+                Some(Arc::make_mut(fold.arrivals.edit(super::OWNER)).note_late(event.at(), now));
         }
         if let Some(began) = batch {
-            core.io.put(Key::LateBatch(began), &core.arrivals.batches[&began]);
+            core.io.put(Key::LateBatch(began), &fold.arrivals.batches[&began]);
         }
         self.is_listening = is_caught_up && is_connected;
         if self.is_listening {
@@ -98,15 +99,15 @@ impl Backdated {
 }
 
 /// Takes up the record under [`Key::Backdated`].
-pub fn restore(core: &mut Core, event: EventId, value: &[u8]) -> Result<(), DecodeError> {
-    let arrivals = Arc::make_mut(core.arrivals.edit(super::OWNER));
+pub fn restore(fold: &mut Fold, event: EventId, value: &[u8]) -> Result<(), DecodeError> {
+    let arrivals = Arc::make_mut(fold.arrivals.edit(super::OWNER));
     arrivals.backdated.insert(event, Codec::from_bytes(value)?);
     Ok(())
 }
 
 /// Takes up the record under [`Key::LateBatch`].
-pub fn restore_batch(core: &mut Core, began: u64, value: &[u8]) -> Result<(), DecodeError> {
-    let arrivals = Arc::make_mut(core.arrivals.edit(super::OWNER));
+pub fn restore_batch(fold: &mut Fold, began: u64, value: &[u8]) -> Result<(), DecodeError> {
+    let arrivals = Arc::make_mut(fold.arrivals.edit(super::OWNER));
     arrivals.batches.insert(began, Codec::from_bytes(value)?);
     Ok(())
 }

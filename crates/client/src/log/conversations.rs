@@ -14,8 +14,8 @@ use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::Tag;
 
 use super::rules::{self, Act};
-use crate::core::Core;
 use crate::limits::{CONVERSATIONS_HEARD, CONVERSATIONS_IN_USE, NOTE_AGAIN_MS};
+use crate::log::fold::Fold;
 use crate::{Refusal, View};
 
 /// How a conversation stands with this member.
@@ -211,8 +211,8 @@ impl Conversations {
 }
 
 /// For `direct/` alone.
-pub fn edit(core: &mut Core) -> &mut Conversations {
-    Arc::make_mut(core.conversations.edit(super::OWNER))
+pub fn edit(fold: &mut Fold) -> &mut Conversations {
+    Arc::make_mut(fold.conversations.edit(super::OWNER))
 }
 
 impl View {

@@ -6,6 +6,7 @@ use folkmoot_protocol::ids::EventId;
 use crate::RelayList;
 use crate::core::Core;
 use crate::limits::MARK_SLACK_S;
+use crate::log::fold::Fold;
 use crate::net::{RelaySet, saved_acks_among};
 
 #[derive(Debug)]
@@ -57,11 +58,17 @@ impl EarlierLists {
 /// `since` on, at an address or under a key that came into use with `epoch`.
 ///
 /// This is for followers. Marks are no help to them, since they may have read past a message's date before it was copied.
-pub fn may_have_saved(core: &Core, silent: RelaySet, epoch: EventId, since: u64) -> bool {
-    let authority = &*core.authority;
+pub fn may_have_saved(
+    core: &Core,
+    fold: &Fold,
+    silent: RelaySet,
+    epoch: EventId,
+    since: u64,
+) -> bool {
+    let authority = &*fold.authority;
     let began = authority.event(epoch).map_or(0, |rotation| rotation.at());
     !silent.is_empty()
-        && core.earlier_lists.iter().any(|list| {
+        && fold.earlier_lists.iter().any(|list| {
             since <= list.closed_s
                 && (began <= list.closed_s || !authority.in_past(list.replaced_by, epoch))
                 && (silent & core.net.named(&list.relays)).len()

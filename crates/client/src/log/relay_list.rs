@@ -15,6 +15,7 @@ use folkmoot_protocol::limits::MAX_RELAYS;
 use crate::View;
 use crate::core::Core;
 use crate::limits::{EARLIER_RELAYS, FRESH};
+use crate::log::fold::Fold;
 use crate::net::RelaySet;
 
 /// What the line of a former relay starts with: one that a rescue has left, and one that an ordinary change has.
@@ -78,8 +79,8 @@ impl RelayList {
     }
 
     /// The owner's lists whose past we lack.
-    pub(crate) fn unplaced(core: &Core) -> impl Iterator<Item = Self> {
-        let by_owner = core.authority.waiting().filter(|event| event.signer() == core.owner());
+    pub(crate) fn unplaced(core: &Core, fold: &Fold) -> impl Iterator<Item = Self> {
+        let by_owner = fold.authority.waiting().filter(|event| event.signer() == core.owner(fold));
         by_owner.filter_map(|event| Self::set_by(event.action()))
     }
 
@@ -109,11 +110,11 @@ impl View {
 }
 
 /// Whether we followed a list that a succession has undone. Its relays may never say another word.
-pub(crate) fn is_on_a_void_list(core: &Core) -> bool {
-    let mut void = core
+pub(crate) fn is_on_a_void_list(core: &Core, fold: &Fold) -> bool {
+    let mut void = fold
         .authority
         .all_edits(Field::Relays)
-        .filter(|edit| core.authority.event_rank(edit.id()).is_none());
+        .filter(|edit| fold.authority.event_rank(edit.id()).is_none());
     void.any(|edit| {
         RelayList::set_by(edit.action()).is_some_and(|list| list.listed == core.address.relays)
     })
@@ -123,12 +124,12 @@ pub(crate) fn is_on_a_void_list(core: &Core) -> bool {
 ///
 /// Each has shown within [`FRESH`] that it holds no list which drops it. So that long after a relay has stored such a
 /// list, it holds every message that it will ever have saved, and a copy of it leaves nothing behind.
-pub(crate) fn saving_relays(core: &Core) -> RelaySet {
-    let authority = &core.authority;
-    let is_followed = core.relay_list_edit() == core.net.list_edit();
+pub(crate) fn saving_relays(core: &Core, fold: &Fold) -> RelaySet {
+    let authority = &fold.authority;
+    let is_followed = fold.relay_list_edit() == core.net.list_edit();
     let unfollowed = if is_followed { None } else { RelayList::of(authority) };
     let mut saving = core.net.answered_since(core.io.now.saturating_sub(FRESH));
-    for list in unfollowed.into_iter().chain(RelayList::unplaced(core)) {
+    for list in unfollowed.into_iter().chain(RelayList::unplaced(core, fold)) {
         saving = saving & core.net.named(&list.listed);
     }
     saving
@@ -136,8 +137,8 @@ pub(crate) fn saving_relays(core: &Core) -> RelaySet {
 
 /// Whether the former relays may hold messages of `scope`. A channel counts though it is deleted, void or empty, since it
 /// can be restored, and its members added again.
-pub fn has_history(core: &Core, list: EventId, scope: Scope) -> bool {
-    let authority = &core.authority;
+pub fn has_history(fold: &Fold, list: EventId, scope: Scope) -> bool {
+    let authority = &fold.authority;
     let mut rotations = authority.rotations(scope);
     scope == Scope::Community
         || rotations.any(|rotation| !authority.in_past(list, rotation.event.id()))

@@ -25,7 +25,7 @@ pub struct Fallout {
 }
 
 #[derive(Debug)]
-pub(crate) struct Keys {
+pub(crate) struct OwnerKeys {
     pub recovery: SecretKey,
     pub founder: SecretKey,
 }
@@ -34,7 +34,7 @@ fn invalid(why: impl ToString) -> Refusal {
     Refusal::Invalid(why.to_string())
 }
 
-impl Keys {
+impl OwnerKeys {
     fn open(
         authority: &Authority,
         paper: Option<&Paper>,
@@ -65,8 +65,8 @@ impl Succession {
         &self,
         authority: &Authority,
         me: &SecretKey,
-    ) -> Result<(Keys, Fallout), Refusal> {
-        let keys = Keys::open(authority, self.paper.as_ref(), Some(me))?;
+    ) -> Result<(OwnerKeys, Fallout), Refusal> {
+        let keys = OwnerKeys::open(authority, self.paper.as_ref(), Some(me))?;
         if self.heir != me.public() && !authority.is_member(Scope::Community, self.heir) {
             return Err(invalid("the community can be handed over only to a member"));
         }
@@ -143,7 +143,7 @@ impl Theft {
 impl View {
     /// What would happen if this member took the community back from a thief.
     pub fn fallout(&self, paper: &Paper, theft: &Theft) -> Result<Fallout, Refusal> {
-        let keys = Keys::open(self.authority(), Some(paper), None)?;
+        let keys = OwnerKeys::open(self.authority(), Some(paper), None)?;
         theft.fallout(self.authority(), &keys.recovery, self.me())
     }
 }

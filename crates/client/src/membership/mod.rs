@@ -19,7 +19,9 @@ use folkmoot_protocol::wire::NostrId;
 
 use self::retraction::Retraction;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::log::{invites, rules};
 use crate::record::Key;
 use crate::sync::Readiness;
@@ -80,22 +82,28 @@ impl Standing {
         }
     }
 
-    pub fn join(&mut self, core: &mut Core, invite: &Invite) -> Result<(), Refusal> {
+    pub fn join(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        invite: &Invite,
+    ) -> Result<(), Refusal> {
         if invite.address.community != core.address.community {
             return Err(Refusal::Invalid("that invite is to another community".into()));
         }
         let invite = Box::new(invite.key());
         let declined =
-            rules::number(&core.authority, folkmoot_protocol::control::Field::Declined(core.key()));
+            rules::number(&fold.authority, folkmoot_protocol::control::Field::Declined(core.key()));
         let at = match &self.wish {
             // Opening the same link again repeats the request, which may be older than the invite's expiry.
             Some(Wish::Join { invite: same, at }) if *same == invite && *at > declined => *at,
             Some(Wish::Leave { round } | Wish::Retract(Retraction { stays: true, round, .. }))
-                if core.is_member() =>
+                if fold.is_member() =>
             {
                 let retraction =
                     Retraction { stays: true, invite, round: *round, at: 0, saved_at: None };
-                self.set(core, Wish::Retract(retraction));
+                self.set(core, fold, keys, Wish::Retract(retraction));
                 return Ok(());
             }
             Some(Wish::Retract(retraction)) => {
@@ -103,28 +111,28 @@ impl Standing {
             }
             _ => core.io.unix_s().max(declined.saturating_add(1)),
         };
-        self.set(core, Wish::Join { invite, at });
+        self.set(core, fold, keys, Wish::Join { invite, at });
         Ok(())
     }
 
-    pub fn reject_link(&mut self, core: &mut Core) {
+    pub fn reject_link(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
         self.link_is_forged = true;
         core.io.raise(Change::Progress(Part::Membership));
-        self.assess(core);
+        self.assess(core, fold, keys);
     }
 
-    pub fn leave(&mut self, core: &mut Core) -> Result<(), Refusal> {
-        if core.owner() == core.key() {
+    pub fn leave(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) -> Result<(), Refusal> {
+        if core.owner(fold) == core.key() {
             return Err(Refusal::OwnerStays);
         }
-        let round = rules::round(&core.authority, core.key());
-        match self.wish.clone().filter(|_| self.is_asking(core)) {
+        let round = rules::round(&fold.authority, core.key());
+        match self.wish.clone().filter(|_| self.is_asking(fold)) {
             Some(Wish::Join { invite, at }) => {
                 let retraction = Retraction { stays: false, invite, round, at, saved_at: None };
-                self.set(core, Wish::Retract(retraction));
+                self.set(core, fold, keys, Wish::Retract(retraction));
             }
             Some(_) => {}
-            None => self.set(core, Wish::Leave { round }),
+            None => self.set(core, fold, keys, Wish::Leave { round }),
         }
         if let Some(name) = self.joined_by.take() {
             core.io.delete(Key::JoinedBy);
@@ -134,10 +142,10 @@ impl Standing {
     }
 
     /// Whether the relays may hold a request to join that a steward would grant.
-    pub fn is_asking(&self, core: &Core) -> bool {
+    pub fn is_asking(&self, fold: &Fold) -> bool {
         match (&self.wish, self.membership) {
             (Some(Wish::Join { .. }), Membership::Joining(joining)) => joining.is_waiting(),
-            (Some(Wish::Join { .. }), Membership::Unknown) => core.authority.genesis().is_some(),
+            (Some(Wish::Join { .. }), Membership::Unknown) => fold.authority.genesis().is_some(),
             (Some(Wish::Retract(retraction)), _) => {
                 !retraction.stays && retraction.saved_at.is_none()
             }
@@ -146,11 +154,11 @@ impl Standing {
     }
 
     /// Takes up a change of mind that another process has stored, and says whether it was new to this one.
-    pub fn hear_of(&mut self, core: &mut Core, wish: Wish) -> bool {
-        let now = rules::round(&core.authority, core.key());
+    pub fn hear_of(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, wish: Wish) -> bool {
+        let now = rules::round(&fold.authority, core.key());
         let is_new = match (&self.wish, &wish) {
             (None | Some(Wish::Retract(_)), Wish::Leave { round }) => {
-                core.is_member() && *round == now
+                fold.is_member() && *round == now
             }
             (Some(Wish::Leave { .. }), Wish::Retract(theirs)) => theirs.stays,
             (Some(Wish::Join { at, .. }), Wish::Retract(theirs)) => {
@@ -162,10 +170,15 @@ impl Standing {
         if !is_new || core.io.now < self.disk_is_current_at {
             return false;
         }
-        self.take_up(core, wish);
+        self.take_up(core, fold, keys, wish);
         // We may have repeated the request since.
         if let Some(Wish::Retract(retraction @ Retraction { saved_at: Some(_), .. })) = &self.wish {
-            core.ask_as_of(retraction.date(core.io.unix_s()).min(core.io.unix_s()), Ask::Retract);
+            core.ask_as_of(
+                fold,
+                keys,
+                retraction.date(core.io.unix_s()).min(core.io.unix_s()),
+                Ask::Retract,
+            );
         }
         true
     }
@@ -177,24 +190,24 @@ impl Standing {
     }
 
     /// For a disk that is old: the member may have been admitted since, and have left again.
-    pub fn give_up_joining(&mut self, core: &mut Core, picks: Picks<'_>) {
+    pub fn give_up_joining(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, picks: Picks<'_>) {
         if self.joining_name(core).is_some_and(picks) {
             self.wish = None;
             core.io.delete(Key::Wish);
-            self.assess(core);
+            self.assess(core, fold, keys);
         }
     }
 
-    fn set(&mut self, core: &mut Core, wish: Wish) {
+    fn set(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, wish: Wish) {
         core.io.put(Key::Wish, &wish);
         self.disk_is_current_at = core.io.now + WISH_REACHES_DISK;
-        self.take_up(core, wish);
+        self.take_up(core, fold, keys, wish);
     }
 
-    fn take_up(&mut self, core: &mut Core, wish: Wish) {
+    fn take_up(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, wish: Wish) {
         self.stop_retracting(core);
         (self.wish, self.asks, self.round) = (Some(wish), 0, None);
-        self.assess(core);
+        self.assess(core, fold, keys);
     }
 
     fn stop_retracting(&mut self, core: &mut Core) {
@@ -204,7 +217,7 @@ impl Standing {
     }
 
     /// Ends the wish, which the log has answered.
-    fn conclude(&mut self, core: &mut Core) {
+    fn conclude(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
         if let Some(name) = self.joining_name(core) {
             self.joined_by = Some(name);
             core.io.put(Key::JoinedBy, &name);
@@ -212,15 +225,15 @@ impl Standing {
         self.stop_retracting(core);
         core.io.delete(Key::Wish);
         let admitted =
-            core.authority.admissions(Scope::Community, core.key()).last().map(|event| event.at());
+            fold.authority.admissions(Scope::Community, core.key()).last().map(|event| event.at());
         match self.wish.take() {
             // She was in already, and may have asked to leave from a disk that is gone. A leave from now on must stand.
-            Some(Wish::Join { at, .. }) if core.is_member() && admitted < Some(at) => {
-                core.ask_as_of(at.min(core.io.unix_s()).saturating_sub(1), Ask::Retract)
+            Some(Wish::Join { at, .. }) if fold.is_member() && admitted < Some(at) => {
+                core.ask_as_of(fold, keys, at.min(core.io.unix_s()).saturating_sub(1), Ask::Retract)
             }
             Some(Wish::Retract(retraction)) => {
-                if let Some(remedy) = retraction.remedy(core) {
-                    self.set(core, remedy);
+                if let Some(remedy) = retraction.remedy(core, fold) {
+                    self.set(core, fold, keys, remedy);
                 }
             }
             _ => {}
@@ -239,25 +252,25 @@ impl Standing {
         }
     }
 
-    pub fn assess(&mut self, core: &mut Core) {
-        let (authority, me) = (&core.authority, core.key());
-        let inside = core.is_member();
+    pub fn assess(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
+        let (authority, me) = (&fold.authority, core.key());
+        let inside = fold.is_member();
         let answered = match self.wish {
             Some(Wish::Join { .. }) => inside || authority.is_banned(me),
             Some(Wish::Leave { round }) => !inside || rules::round(authority, me) > round,
-            Some(Wish::Retract(ref retraction)) => retraction.is_overtaken(core),
+            Some(Wish::Retract(ref retraction)) => retraction.is_overtaken(core, fold),
             None => false,
         };
-        if answered && core.is_settled() {
-            self.conclude(core);
+        if answered && fold.is_settled() {
+            self.conclude(core, fold, keys);
         }
-        let authority = &core.authority;
+        let authority = &fold.authority;
         self.membership = match &self.wish {
             _ if self.link_is_forged => Membership::Joining(Joining::LinkForged),
             Some(Wish::Leave { .. }) if inside => Membership::Leaving,
             Some(Wish::Retract(Retraction { saved_at: None, .. })) => Membership::Leaving,
             _ if inside => Membership::Member,
-            Some(_) if !core.is_settled() => Membership::Unknown,
+            Some(_) if !fold.is_settled() => Membership::Unknown,
             _ if authority.is_banned(me) => Membership::Banned,
             Some(Wish::Join { invite, at }) => Membership::Joining(invites::joining(
                 authority,
@@ -269,7 +282,7 @@ impl Standing {
             _ if rules::was_kicked(authority, me) => Membership::Kicked,
             _ if rules::last_removal_is_a_ban(authority, me) => Membership::Unbanned,
             _ if rules::round(authority, me) > 0 => Membership::Left,
-            _ if core.is_settled() => Membership::Outside,
+            _ if fold.is_settled() => Membership::Outside,
             _ => Membership::Unknown,
         };
     }
@@ -278,20 +291,22 @@ impl Standing {
     pub fn drive(
         &mut self,
         core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
         readiness: &Readiness,
         unsendable: bool,
         in_doubt: bool,
     ) {
-        self.watch_retraction(core);
+        self.watch_retraction(core, fold, keys);
         // A request from before the first removal readmits nobody.
-        if self.wish.is_some() && !(in_doubt && rules::round(&core.authority, core.key()) > 0) {
-            self.ask(core, readiness);
+        if self.wish.is_some() && !(in_doubt && rules::round(&fold.authority, core.key()) > 0) {
+            self.ask(core, fold, keys, readiness);
         }
         if !unsendable {
             return self.stuck = None;
         }
         let (due, times) = *self.stuck.get_or_insert_with(|| {
-            (core.io.now + STUCK + core.crowd_delay(SEARCH_AGAIN.longest), 0)
+            (core.io.now + STUCK + core.crowd_delay(fold, SEARCH_AGAIN.longest), 0)
         });
         if core.io.due(due) {
             self.stuck = Some((
@@ -299,14 +314,14 @@ impl Standing {
                     + core
                         .io
                         .backoff(Backoff { first: STUCK * 2, longest: ASK_AGAIN.longest }, times)
-                    + core.crowd_delay(ASK_AGAIN.longest),
+                    + core.crowd_delay(fold, ASK_AGAIN.longest),
                 times + 1,
             ));
-            show_newest(core);
+            show_newest(core, fold, keys);
         }
     }
 
-    fn watch_retraction(&mut self, core: &mut Core) {
+    fn watch_retraction(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
         let (Some((envelope, date)), Some(Wish::Retract(retraction))) =
             (self.retracting, &self.wish)
         else {
@@ -324,45 +339,45 @@ impl Standing {
         let saved = Retraction { saved_at: Some(core.io.unix_s()), ..retraction.clone() };
         core.net.release(envelope, core.io.now + CONTROL_LIFETIME);
         self.retracting = None;
-        self.set(core, Wish::Retract(saved));
+        self.set(core, fold, keys, Wish::Retract(saved));
     }
 
     /// Whether a request to join has yet to go out, and will once the slower relays have answered.
-    pub fn is_about_to_ask(&self, core: &Core) -> bool {
+    pub fn is_about_to_ask(&self, fold: &Fold) -> bool {
         matches!(self.membership, Membership::Joining(joining) if joining.is_waiting())
             && self.round.is_none()
-            && !core.authority.is_request_key_stale()
+            && !fold.authority.is_request_key_stale()
     }
 
-    fn ask(&mut self, core: &mut Core, readiness: &Readiness) {
+    fn ask(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, readiness: &Readiness) {
         let hopeless =
             matches!(self.membership, Membership::Joining(joining) if !joining.is_waiting());
-        if core.authority.genesis().is_none() || core.net.open().is_empty() || hopeless {
+        if fold.authority.genesis().is_none() || core.net.open().is_empty() || hopeless {
             return;
         }
-        let round = (rules::round(&core.authority, core.key()), core.authority.request_key());
-        let outdated = self.round.is_none_or(|asked| asked != round && core.is_settled());
+        let round = (rules::round(&fold.authority, core.key()), fold.authority.request_key());
+        let outdated = self.round.is_none_or(|asked| asked != round && fold.is_settled());
         if !outdated && !core.io.due(self.ask_at) {
             return;
         }
         let (at, ask) = match &self.wish {
             // It names the applicant, so it waits for a key that only the present staff have.
             Some(Wish::Join { .. })
-                if !readiness.knows_request_key() || core.authority.is_request_key_stale() =>
+                if !readiness.knows_request_key() || fold.authority.is_request_key_stale() =>
             {
                 return;
             }
             // Every repeat has the date of the wish, so that we and the stewards agree on whether it was declined.
-            Some(Wish::Join { invite, at }) if !core.is_member() => {
+            Some(Wish::Join { invite, at }) if !fold.is_member() => {
                 core.invite_key = Some(SecretKey::clone(invite));
                 let endorse =
                     |by| Box::new(Endorsement::new(by, core.address.community, core.key()));
                 let (invite, identity) = (endorse(invite), endorse(&self.identity));
                 (*at, Ask::Join { invite, identity, name: core.name.clone() })
             }
-            Some(Wish::Leave { .. }) if core.is_settled() => (core.io.unix_s(), Ask::Leave),
+            Some(Wish::Leave { .. }) if fold.is_settled() => (core.io.unix_s(), Ask::Leave),
             Some(Wish::Retract(retraction))
-                if retraction.saved_at.is_none() && core.is_settled() =>
+                if retraction.saved_at.is_none() && fold.is_settled() =>
             {
                 core.invite_key = Some(SecretKey::clone(&retraction.invite));
                 (retraction.date(core.io.unix_s()), Ask::Retract)
@@ -372,11 +387,11 @@ impl Standing {
         let patience = if ask == Ask::Leave { LEAVE_INTERVAL } else { ADMISSION_INTERVAL };
         if ask == Ask::Retract {
             self.stop_retracting(core);
-            let envelope = core.request(at, ask);
+            let envelope = core.request(fold, keys, at, ask);
             self.retracting =
                 envelope.map(|envelope| (core.net.publish(Priority::Admission, envelope), at));
         } else {
-            core.ask_as_of(at, ask);
+            core.ask_as_of(fold, keys, at, ask);
         }
         self.ask_at = core.io.now + patience + core.io.backoff(ASK_AGAIN, self.asks);
         core.io.wake_at(self.ask_at);
@@ -385,8 +400,8 @@ impl Standing {
 }
 
 /// We may be the only ones to whom a relay has shown what holds our sends.
-fn show_newest(core: &mut Core) {
-    let authority = core.authority.clone();
+fn show_newest(core: &mut Core, fold: &Fold, keys: &Keys) {
+    let authority = fold.authority.clone();
     let epoch = authority.epoch(Scope::Community);
     let matters = |action: &Action| !matches!(action, Action::Admit { .. } | Action::Edit { .. });
     let newest =
@@ -414,6 +429,6 @@ fn show_newest(core: &mut Core) {
     }
     let ids: Vec<_> = newest.iter().map(|event| event.id()).collect();
     for events in ids.chunks(MAX_PARENTS).chain(ids.is_empty().then_some(&[][..])) {
-        core.ask(Ask::Stuck { events: events.into() });
+        core.ask(fold, keys, Ask::Stuck { events: events.into() });
     }
 }

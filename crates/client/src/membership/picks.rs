@@ -9,7 +9,9 @@ use folkmoot_protocol::request::Ask;
 
 use crate::Refusal;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::{PICK_AGAIN, REQUESTS_KEPT};
+use crate::log::fold::Fold;
 use crate::log::{roles, rules};
 use crate::record::Key;
 use crate::wake::{Change, Part};
@@ -44,9 +46,15 @@ impl Picks {
         self.asking.insert(role, Asking { wish, asks: 0, next: Duration::ZERO });
     }
 
-    pub fn ask(&mut self, core: &mut Core, role: RoleId, on: bool) -> Result<(), Refusal> {
-        let (authority, me) = (&core.authority, core.key());
-        if !core.is_member() {
+    pub fn ask(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        role: RoleId,
+        on: bool,
+    ) -> Result<(), Refusal> {
+        let (authority, me) = (&fold.authority, core.key());
+        if !fold.is_member() {
             return Err(Refusal::NotMember);
         } else if !roles::exists(authority, role) {
             return Err(Refusal::Invalid("there is no such member role".into()));
@@ -80,25 +88,25 @@ impl Picks {
         self.asking.values().any(|asking| asking.asks <= 1)
     }
 
-    pub fn is_about_to_ask(&self, core: &Core) -> bool {
-        core.is_settled() && self.asking.values().any(|asking| asking.asks == 0)
+    pub fn is_about_to_ask(&self, fold: &Fold) -> bool {
+        fold.is_settled() && self.asking.values().any(|asking| asking.asks == 0)
     }
 
-    pub fn drive(&mut self, core: &mut Core) {
-        if !core.is_settled() {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
+        if !fold.is_settled() {
             return;
         }
         let expected = self.expects_an_answer();
         self.asking.retain(|&role, Asking { wish: Wish { on, round, at }, asks, next }| {
-            let (authority, me) = (&core.authority, core.key());
+            let (authority, me) = (&fold.authority, core.key());
             let is_met = roles::holds(authority, me, role) == *on;
-            let applies = core.is_member()
+            let applies = fold.is_member()
                 && *round == rules::round_in(authority, role.scope(), me)
                 && core.io.unix_s() <= at.saturating_add(REQUESTS_KEPT.as_secs())
                 && (is_met || !*on || roles::is_open(authority, role));
             // One that is met already is sent once all the same, since it may take back another.
             if applies && (!is_met || *asks == 0) && core.io.due(*next) {
-                core.ask_as_of(*at, Ask::Role { role, on: *on });
+                core.ask_as_of(fold, keys, *at, Ask::Role { role, on: *on });
                 *next = core.io.now + core.io.backoff(PICK_AGAIN, *asks);
                 *asks += 1;
                 core.io.wake_at(*next);

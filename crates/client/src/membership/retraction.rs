@@ -9,6 +9,7 @@ use folkmoot_protocol::ids::Scope;
 use super::Wish;
 use crate::core::Core;
 use crate::limits::RESUME_SLACK_S;
+use crate::log::fold::Fold;
 use crate::log::rules;
 
 #[derive(Debug, Clone)]
@@ -33,17 +34,17 @@ impl Retraction {
     }
 
     /// Whether the member has been removed or admitted since.
-    pub fn is_overtaken(&self, core: &Core) -> bool {
-        core.is_member() != self.stays || rules::round(&core.authority, core.key()) > self.round
+    pub fn is_overtaken(&self, core: &Core, fold: &Fold) -> bool {
+        fold.is_member() != self.stays || rules::round(&fold.authority, core.key()) > self.round
     }
 
     /// What undoes that, if it was a steward's answer to the request, given before the retraction could arrive.
-    pub fn remedy(&self, core: &Core) -> Option<Wish> {
-        let (authority, me) = (&core.authority, core.key());
+    pub fn remedy(&self, core: &Core, fold: &Fold) -> Option<Wish> {
+        let (authority, me) = (&fold.authority, core.key());
         let crossed = |at: u64| self.saved_at.is_none_or(|saved| at <= saved + RESUME_SLACK_S);
         let removals = authority.removals(Scope::Community, me);
         match removals.get(self.round as usize..)? {
-            [removal] if self.stays && !core.is_member() => {
+            [removal] if self.stays && !fold.is_member() => {
                 let join = Wish::Join { invite: self.invite.clone(), at: core.io.unix_s() };
                 (rules::is_leave(removal.event.action()) && crossed(removal.event.at()))
                     .then_some(join)

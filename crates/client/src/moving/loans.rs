@@ -13,7 +13,9 @@ use tracing::warn;
 
 use super::receipts;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::CONTROL_LIFETIME;
+use crate::log::fold::Fold;
 
 #[derive(Debug, Default)]
 pub struct Loans {
@@ -27,10 +29,17 @@ pub struct Loans {
 
 impl Loans {
     /// Lends these channels' keys, and again whenever we get more of them.
-    pub fn offer(&mut self, core: &mut Core, list: EventId, scopes: &[Scope]) {
+    pub fn offer(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        list: EventId,
+        scopes: &[Scope],
+    ) {
         scopes.iter().for_each(|&scope| _ = self.lent.entry(scope).or_default());
         self.known_epochs = None;
-        self.drive(core, list);
+        self.drive(core, fold, keys, list);
     }
 
     pub fn are_saved(&self) -> bool {
@@ -41,7 +50,7 @@ impl Loans {
         std::mem::take(&mut self.unsaved).keys().for_each(|envelope| core.net.withdraw(envelope));
     }
 
-    pub fn drive(&mut self, core: &mut Core, list: EventId) {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, list: EventId) {
         self.unsaved.retain(|&envelope, &mut (scope, expires)| {
             if core.net.acks(&envelope) >= core.net.majority() {
                 core.net.release(envelope, expires);
@@ -54,20 +63,22 @@ impl Loans {
             }
             false
         });
-        let known_epochs = Some(core.keyring.known_epochs());
+        let known_epochs = Some(keys.keyring.known_epochs());
         if std::mem::replace(&mut self.known_epochs, known_epochs) == known_epochs {
             return;
         }
         for (&scope, lent) in &mut self.lent {
-            let placed = core.authority.rotations(scope).map(|rotation| rotation.event.id());
+            let placed = fold.authority.rotations(scope).map(|rotation| rotation.event.id());
             let earlier = placed.filter(|&epoch| {
-                core.keyring.text_key(epoch).is_some() && !core.authority.in_past(list, epoch)
+                keys.keyring.text_key(epoch).is_some() && !fold.authority.in_past(list, epoch)
             });
-            let known = earlier.count() + core.unplaced.text_keys(scope).count();
-            if known > *lent && core.scopes.contains(&scope) {
+            let known = earlier.count() + keys.unplaced.text_keys(scope).count();
+            if known > *lent && fold.scopes.contains(&scope) {
                 *lent = known;
                 let expires = core.io.now + CONTROL_LIFETIME;
-                self.unsaved.extend(publish(core, list, scope).map(|id| (id, (scope, expires))));
+                self.unsaved.extend(
+                    publish(core, fold, keys, list, scope).map(|id| (id, (scope, expires))),
+                );
                 core.io.wake_at(expires);
             }
         }
@@ -75,11 +86,11 @@ impl Loans {
 }
 
 /// The newest keys from before the move. They lead to the rest.
-fn keys_to_lend(core: &Core, list: EventId, scope: Scope) -> Vec<(EventId, TextKey)> {
-    let authority = &core.authority;
-    let unlinked = core.keyring.inheritance(authority, scope, true).text_keys;
+fn keys_to_lend(fold: &Fold, keys: &Keys, list: EventId, scope: Scope) -> Vec<(EventId, TextKey)> {
+    let authority = &fold.authority;
+    let unlinked = keys.keyring.inheritance(authority, scope, true).text_keys;
     let mut unvisited = VecDeque::from(unlinked);
-    unvisited.extend(core.unplaced.text_keys(scope));
+    unvisited.extend(keys.unplaced.text_keys(scope));
     let (mut seen, mut lent) = (BTreeSet::new(), Vec::new());
     while let Some((epoch, key)) = unvisited.pop_front() {
         if !seen.insert(epoch) {
@@ -90,15 +101,21 @@ fn keys_to_lend(core: &Core, list: EventId, scope: Scope) -> Vec<(EventId, TextK
         {
             let linked = later.header.links.iter().map(|link| link.epoch);
             unvisited
-                .extend(linked.filter_map(|id| Some((id, core.keyring.text_key(id)?.clone()))));
+                .extend(linked.filter_map(|id| Some((id, keys.keyring.text_key(id)?.clone()))));
         }
     }
     lent
 }
 
-fn publish(core: &mut Core, list: EventId, scope: Scope) -> Option<NostrId> {
-    let text_keys = keys_to_lend(core, list, scope);
-    let (community, owner) = (core.address.community, core.owner());
+fn publish(
+    core: &mut Core,
+    fold: &Fold,
+    keys: &Keys,
+    list: EventId,
+    scope: Scope,
+) -> Option<NostrId> {
+    let text_keys = keys_to_lend(fold, keys, list, scope);
+    let (community, owner) = (core.address.community, core.owner(fold));
     let sealed = keys::lend(community, &owner, &text_keys, &mut core.io.rng);
     let sealed = sealed.inspect_err(|error| warn!(%error, "cannot seal keys to the owner")).ok()?;
     receipts::publish_as_copier(

@@ -12,7 +12,9 @@ use tracing::{debug, warn};
 
 use super::Borrowed;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::net::{Purpose, RelaySet, Search, SearchId};
 
 /// The receipts for one list of relays.
@@ -28,24 +30,24 @@ pub struct Receipts {
 }
 
 /// Whose word counts with us.
-pub fn may_sign(core: &Core, scope: Scope, member: MemberKey) -> bool {
-    member == core.owner()
-        || (!core.is_owner()
+pub fn may_sign(core: &Core, fold: &Fold, scope: Scope, member: MemberKey) -> bool {
+    member == core.owner(fold)
+        || (!core.is_owner(fold)
             && scope != Scope::Community
-            && core.authority.is_member(scope, member))
+            && fold.authority.is_member(scope, member))
 }
 
 impl Receipts {
     /// The former relays that `scope` has yet to be copied from.
-    pub fn uncopied(&self, core: &Core, scope: Scope) -> RelaySet {
+    pub fn uncopied(&self, core: &Core, fold: &Fold, scope: Scope) -> RelaySet {
         let receipts = self.copied.get(&scope).into_iter().flatten();
-        let counting = receipts.filter(|&(&member, _)| may_sign(core, scope, member));
+        let counting = receipts.filter(|&(&member, _)| may_sign(core, fold, scope, member));
         counting.fold(core.net.former(), |rest, (_, &sources)| rest - sources)
     }
 
     /// Whether the owner has yet to copy `scope` from some former relay.
-    pub fn is_owed_to_owner(&self, core: &Core, scope: Scope) -> bool {
-        let copied = self.copied.get(&scope).and_then(|all| all.get(&core.owner()));
+    pub fn is_owed_to_owner(&self, core: &Core, fold: &Fold, scope: Scope) -> bool {
+        let copied = self.copied.get(&scope).and_then(|all| all.get(&core.owner(fold)));
         !(core.net.former() - copied.copied().unwrap_or_default()).is_empty()
     }
 
@@ -55,12 +57,18 @@ impl Receipts {
     }
 
     /// Reads the receipts that count with us. The owner also reads the keys that members have lent her.
-    pub fn search(&mut self, core: &mut Core, list: EventId, scopes: &[Scope]) -> Vec<SearchId> {
+    pub fn search(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        list: EventId,
+        scopes: &[Scope],
+    ) -> Vec<SearchId> {
         let private = scopes.iter().copied().filter(|&scope| scope != Scope::Community);
         let mut members =
-            BTreeSet::from_iter(private.clone().flat_map(|scope| core.authority.members(scope)));
-        let (receipts, owner) = (vec![core.at(Place::Receipts(list))], core.owner());
-        if !core.is_owner() {
+            BTreeSet::from_iter(private.clone().flat_map(|scope| fold.authority.members(scope)));
+        let (receipts, owner) = (vec![core.at(Place::Receipts(list))], core.owner(fold));
+        if !core.is_owner(fold) {
             members.insert(owner);
             return self.search_at(core, list, receipts, members);
         }
@@ -94,7 +102,7 @@ impl Receipts {
     }
 
     /// The pool has checked the envelope's signature. Its key is good for this list alone.
-    pub fn receive(&mut self, core: &mut Core, event: &Received) {
+    pub fn receive(&mut self, core: &mut Core, fold: &Fold, keys: &mut Keys, event: &Received) {
         let receipts = core.net.list_edit().map(|list| core.at(Place::Receipts(list)));
         for &address in event.addresses.iter().filter(|&&address| Some(address) != receipts) {
             let envelopes = self.loans.entry((event.pubkey, address)).or_default();
@@ -106,11 +114,11 @@ impl Receipts {
         }
         match (self.signers.get(&event.pubkey), core.address.control.open(&event.content)) {
             (Some(&member), Ok(Payload::Receipt { scope, from }))
-                if may_sign(core, scope, member) =>
+                if may_sign(core, fold, scope, member) =>
             {
                 self.note(scope, member, core.net.named(&from) & core.net.former())
             }
-            (_, Ok(Payload::Loan(sealed))) => Borrowed::receive(core, &sealed),
+            (_, Ok(Payload::Loan(sealed))) => Borrowed::receive(core, fold, keys, &sealed),
             _ => debug!(envelope = %event.id, "dropping a receipt that does not count"),
         }
     }

@@ -9,6 +9,7 @@ use folkmoot_protocol::invite::check_relays;
 use crate::core::Core;
 use crate::limits::SLOWER_RELAYS_WAIT;
 use crate::log::LogState;
+use crate::log::fold::Fold;
 use crate::signing::Signer;
 use crate::sync::catch_up::CatchUp;
 use crate::{Event, Outcome, Refusal, RelayList, Task};
@@ -34,11 +35,12 @@ impl Rescue {
     pub fn begin(
         &mut self,
         core: &mut Core,
+        fold: &Fold,
         task: Task,
         relays: Vec<String>,
     ) -> Result<(), Refusal> {
         check_relays(&relays)?;
-        if core.owner() != core.key() {
+        if core.owner(fold) != core.key() {
             return Err(Refusal::NotPermitted);
         }
         let merging = Stage::Merging { task, relays, since: core.io.now };
@@ -52,22 +54,28 @@ impl Rescue {
         Ok(())
     }
 
-    pub fn drive(&mut self, core: &mut Core, catch_up: &CatchUp, signer: &mut Signer) {
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        catch_up: &CatchUp,
+        signer: &mut Signer,
+    ) {
         let (task, result) = match &self.0 {
             Some(Stage::Merging { task, relays, since }) => {
                 let has_heard_all = core.net.all_in_reach_answered(*since)
                     || core.io.due(*since + SLOWER_RELAYS_WAIT);
                 let is_merged = has_heard_all
                     && !core.net.answered_since(*since).is_empty()
-                    && *core.log_state >= LogState::Read
-                    && !catch_up.is_searching(core);
-                let Some(old) = RelayList::of(&core.authority).filter(|_| is_merged) else {
+                    && *fold.log_state >= LogState::Read
+                    && !catch_up.is_searching(fold);
+                let Some(old) = RelayList::of(&fold.authority).filter(|_| is_merged) else {
                     return;
                 };
                 let lost = [old.listed, old.former].concat();
                 let list = RelayList::new(relays.clone(), lost.clone()).with_lost(&lost);
                 let edit = Edit { field: Field::Relays, value: Value::Plain(list.to_text()) };
-                match signer.sign(core, Action::Edit { edits: vec![edit] }) {
+                match signer.sign(core, fold, Action::Edit { edits: vec![edit] }) {
                     Ok(edit) => return self.0 = Some(Stage::Signed { task: *task, edit }),
                     Err(refusal) => (*task, Err(refusal)),
                 }

@@ -14,6 +14,7 @@ use super::refusal;
 use crate::Progress;
 use crate::core::Core;
 use crate::limits::{AT_RISK_AGAIN, OUTBOX_IN_FLIGHT, RESEALS_AFTER_SAVED};
+use crate::log::fold::Fold;
 use crate::record::Key;
 
 #[derive(Debug, Default)]
@@ -31,10 +32,10 @@ impl AtRisk {
         self.messages.insert((intent.content.written_ms, intent.id), intent);
     }
 
-    pub fn keep(&mut self, core: &mut Core, intent: &Intent) {
+    pub fn keep(&mut self, core: &mut Core, fold: &Fold, intent: &Intent) {
         self.gets_through = false;
         if !self.messages.contains_key(&(intent.content.written_ms, intent.id)) {
-            let stored = Stored::new(core, intent, Stage::AtRisk);
+            let stored = Stored::new(core, fold, intent, Stage::AtRisk);
             core.io.put(Key::Outbox(intent.id), &stored);
             self.restore(stored.into_intent());
         }
@@ -52,7 +53,7 @@ impl AtRisk {
     }
 
     /// Those to seal once more. Call it only while the outbox has nothing else.
-    pub fn take_due(&mut self, core: &mut Core) -> Vec<Intent> {
+    pub fn take_due(&mut self, core: &mut Core, fold: &Fold) -> Vec<Intent> {
         if self.messages.is_empty()
             || core.net.read().len() <= core.net.most_liars()
             || !core.io.due(self.next_offer)
@@ -63,7 +64,7 @@ impl AtRisk {
         self.offers_in_vain += 1;
         core.io.wake_at(self.next_offer);
         let may_go = |intent: &&Intent| {
-            !intent.predates_a_removal(core) && refusal(core, &intent.content).is_none()
+            !intent.predates_a_removal(core, fold) && refusal(core, fold, &intent.content).is_none()
         };
         let once_more = |intent: &Intent| Intent {
             told: Some(Progress::Saved { acks: core.saved_acks(), relays: core.net.count() }),

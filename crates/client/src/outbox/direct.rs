@@ -11,7 +11,9 @@ use crate::Hold;
 use crate::core::Core;
 use crate::direct::{keeping, notes};
 use crate::io::{Notice, Said};
+use crate::keys::Keys;
 use crate::limits::CHAT_LIFETIME;
+use crate::log::fold::Fold;
 
 #[derive(Debug)]
 pub struct DirectFlight {
@@ -66,17 +68,19 @@ impl Outbox {
     pub(super) fn begin_direct(
         &self,
         core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
         Sealing { content, sent_ms, .. }: &Sealing,
         envelope: &Envelope,
         is_sealed_again: bool,
     ) -> Option<DirectFlight> {
-        let conversation = core.conversations.get(content.channel)?;
+        let conversation = fold.conversations.get(content.channel)?;
         // The last note may have gone to the address of an epoch that has turned out void.
         let needs_note = content.body.is_post()
             && (conversation.needs_note(*sent_ms) || is_sealed_again)
             && self.flight_with_note(content.channel).is_none();
         let peer = conversation.pair.peer();
-        let note = needs_note.then(|| notes::seal(core, peer, *sent_ms)).flatten();
+        let note = needs_note.then(|| notes::seal(core, fold, keys, peer, *sent_ms)).flatten();
         let note = note.map(|note| core.net.publish(Priority::Chat, note));
         Some(DirectFlight { envelope: envelope.clone(), note })
     }

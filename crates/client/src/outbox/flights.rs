@@ -17,8 +17,10 @@ use super::{Outbox, current_key};
 use crate::chat::restrictions::turn_of;
 use crate::core::Core;
 use crate::io::Notice;
+use crate::keys::Keys;
 use crate::keys::epochs::Epochs;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::log::relay_list;
 use crate::log::rules;
 use crate::record::Key;
@@ -74,9 +76,9 @@ impl Flight {
     }
 
     /// A relay can have had the next rotation since the sync that we sealed on, and readers may not take late writes.
-    fn count_prompt_acks(&mut self, core: &Core) {
-        let scope = core.scope_of(self.intent.content.channel);
-        let is_replaced = || current_key(core, scope) != Some(self.message.key);
+    fn count_prompt_acks(&mut self, core: &Core, fold: &Fold) {
+        let scope = fold.scope_of(self.intent.content.channel);
+        let is_replaced = || current_key(fold, scope) != Some(self.message.key);
         let age = core.io.now - self.sealed;
         let dated = self.intent.date.map_or(self.sealed, |date| date.given);
         if core.io.now - dated <= CHAT_LIFETIME * 2
@@ -87,23 +89,29 @@ impl Flight {
     }
 
     /// Whether the fold has just changed so that no more copies may go out under its key.
-    fn is_stale(&self, core: &mut Core, epochs: &Epochs) -> bool {
-        let scope = core.scope_of(self.intent.content.channel);
-        core.news.in_fold()
-            && (current_key(core, scope) != Some(self.message.key)
+    fn is_stale(&self, fold: &Fold, keys: &Keys, epochs: &Epochs) -> bool {
+        let scope = fold.scope_of(self.intent.content.channel);
+        fold.news.in_fold()
+            && (current_key(fold, scope) != Some(self.message.key)
                 || [Scope::Community, scope]
                     .iter()
-                    .any(|&scope| epochs.hold(core, scope).is_some()))
+                    .any(|&scope| epochs.hold(fold, keys, scope).is_some()))
     }
 }
 
 impl Outbox {
-    pub(super) fn watch_lingering(&mut self, core: &mut Core, epochs: &Epochs) {
+    pub(super) fn watch_lingering(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        epochs: &Epochs,
+    ) {
         self.lingering.retain_mut(|flight| {
             let (acks, relays) = (core.net.acks(&flight.envelope), core.net.count());
             flight.intent.tell(core, Progress::Saved { acks, relays });
             let over = acks == relays
-                || flight.is_stale(core, epochs)
+                || flight.is_stale(fold, keys, epochs)
                 || core.io.due(flight.sealed + CHAT_LIFETIME);
             if over {
                 core.net.withdraw(&flight.envelope);
@@ -116,9 +124,9 @@ impl Outbox {
     ///
     /// So is what was said just before we heard of a rival rotation, under a small quorum. We may have crossed a partition,
     /// and sent it on the word of the relays behind us to readers who cannot get its key.
-    pub(super) fn recall(&mut self, core: &mut Core) {
+    pub(super) fn recall(&mut self, core: &mut Core, fold: &Fold) {
         let is_void = |scope, named: Option<EpochRef>| {
-            let mut rotations = core.authority.rotations(scope).rev();
+            let mut rotations = fold.authority.rotations(scope).rev();
             named.is_some_and(|named| {
                 rotations
                     .find(|rotation| epoch_ref(rotation.event.id()) == named)
@@ -126,15 +134,15 @@ impl Outbox {
             })
         };
         let has_rival = |named: EpochRef| {
-            let epoch = core.authority.rotation_starting_with(Scope::Community, &named);
+            let epoch = fold.authority.rotation_starting_with(Scope::Community, &named);
             core.has_small_quorum()
-                && epoch.is_some_and(|epoch| rules::rival(&core.authority, epoch).is_some())
+                && epoch.is_some_and(|epoch| rules::rival(&fold.authority, epoch).is_some())
         };
         let (void, sound): (VecDeque<_>, _) =
             self.saved.drain(..).partition(|SavedLately { at, message, .. }| {
                 (core.io.now <= *at + FRESH && has_rival(message.key.community))
                     || is_void(Scope::Community, Some(message.key.community))
-                    || is_void(core.scope_of(message.content.channel), message.key.channel)
+                    || is_void(fold.scope_of(message.content.channel), message.key.channel)
             });
         self.saved = sound;
         for SavedLately { message, mentioned, .. } in void.into_iter().rev() {
@@ -147,22 +155,28 @@ impl Outbox {
         }
     }
 
-    pub(super) fn watch_flights(&mut self, core: &mut Core, epochs: &Epochs) {
-        let (mut again, saving) = (Vec::new(), relay_list::saving_relays(core));
+    pub(super) fn watch_flights(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        epochs: &Epochs,
+    ) {
+        let (mut again, saving) = (Vec::new(), relay_list::saving_relays(core, fold));
         for mut flight in std::mem::take(&mut self.flights) {
             let attested = self.attester.acks(core, &flight.attested).unwrap_or(usize::MAX);
             let noted = flight.direct.as_ref().and_then(|direct| direct.note_acks(core));
             let attested = attested.min(noted.unwrap_or(usize::MAX));
             if core.net.confirm_acks(&flight.envelope, saving).min(attested) >= core.saved_acks() {
-                self.note_saved(core, &mut flight);
+                self.note_saved(core, fold, &mut flight);
             }
             let saved = flight.intent.acks().is_some();
             // Overloaded relays are better off with the queue here, where nothing in it grows old or is sent twice.
             if !saved && !flight.is_refused(core) && core.io.now > flight.sealed + SLOW_SAVE {
                 self.window = Some(1);
             }
-            let stale = flight.is_stale(core, epochs);
-            flight.count_prompt_acks(core);
+            let stale = flight.is_stale(fold, keys, epochs);
+            flight.count_prompt_acks(core, fold);
             if stale || core.io.due(flight.sealed + CHAT_LIFETIME) {
                 core.net.halt(&flight.envelope);
             }
@@ -181,7 +195,7 @@ impl Outbox {
             let holders = flight.prompt_acks.min(attested);
             flight.intent.is_at_risk = saved && holders <= core.net.most_liars();
             if saved && (holders >= reach || flight.intent.reseals >= RESEALS_AFTER_SAVED) {
-                self.let_go(core, epochs, flight, stale);
+                self.let_go(core, fold, keys, epochs, flight, stale);
             } else {
                 core.net.withdraw(&flight.envelope);
                 // Relays that ask us to slow down have not turned it down, and liars are too few to feign that.
@@ -205,17 +219,17 @@ impl Outbox {
         }
     }
 
-    fn note_saved(&mut self, core: &mut Core, flight: &mut Flight) {
+    fn note_saved(&mut self, core: &mut Core, fold: &Fold, flight: &mut Flight) {
         let (acks, relays) = (core.net.acks(&flight.envelope), core.net.count());
         if flight.intent.acks().is_none() {
             let acknowledged = *flight.acknowledged.get_or_insert(core.io.now);
             if flight.direct.is_none()
-                && !self.slow_mode.is_confirmed(core, &flight.message, acknowledged)
+                && !self.slow_mode.is_confirmed(core, fold, &flight.message, acknowledged)
             {
                 return;
             }
             let stage = Stage::Saved { acks: acks as u32, relays: relays as u32 };
-            let stored = Stored::new(core, &flight.intent, stage);
+            let stored = Stored::new(core, fold, &flight.intent, stage);
             core.io.put(Key::Outbox(flight.intent.id), &stored);
             if core.io.now < flight.sealed + SLOW_SAVE {
                 self.window = self
@@ -227,9 +241,9 @@ impl Outbox {
                 direct.note_saved(core, &flight.message);
             }
             let message = flight.message.clone();
-            let inside = core.scopes.contains(&core.scope_of(message.content.channel));
+            let inside = fold.scopes.contains(&fold.scope_of(message.content.channel));
             let hidden = (!inside).then_some(crate::Hidden::AuthorRemoved);
-            let turn = turn_of(&core.authority, &message).filter(|_| flight.direct.is_none());
+            let turn = turn_of(&fold.authority, &message).filter(|_| flight.direct.is_none());
             let arrival = Arrival {
                 at_ms: message.sent_ms,
                 message,
@@ -249,9 +263,17 @@ impl Outbox {
     }
 
     /// For a saved message that has reached all the relays that it is going to for now.
-    fn let_go(&mut self, core: &mut Core, epochs: &Epochs, flight: Flight, stale: bool) {
+    fn let_go(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        epochs: &Epochs,
+        flight: Flight,
+        stale: bool,
+    ) {
         if flight.intent.is_at_risk {
-            self.at_risk.keep(core, &flight.intent);
+            self.at_risk.keep(core, fold, &flight.intent);
         } else {
             self.at_risk.note_safe(&flight.intent);
             core.io.delete(Key::Outbox(flight.intent.id));
@@ -262,9 +284,9 @@ impl Outbox {
             message: flight.message.clone(),
             mentioned: flight.intent.mentioned.clone(),
         });
-        let scope = core.scope_of(flight.intent.content.channel);
-        self.recall |= current_key(core, scope) != Some(flight.message.key)
-            || epochs.hold(core, Scope::Community).is_some();
+        let scope = fold.scope_of(flight.intent.content.channel);
+        self.recall |= current_key(fold, scope) != Some(flight.message.key)
+            || epochs.hold(fold, keys, Scope::Community).is_some();
         if self.recall {
             core.io.raise(Change::Progress(Part::Outbox));
         }

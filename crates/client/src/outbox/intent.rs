@@ -8,6 +8,7 @@ use folkmoot_protocol::{codec_enum, codec_struct};
 use super::given_up::{Entry, GivenUp};
 use crate::chat::dates::Date;
 use crate::core::Core;
+use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::record::Key;
 use crate::withdrawals::{self, Name};
@@ -42,9 +43,9 @@ pub enum Stage {
 codec_enum!(Stage { 0 => Unsaved, 1 => Saved { acks, relays }, 2 => AtRisk });
 
 impl Stored {
-    pub fn new(core: &Core, intent: &Intent, stage: Stage) -> Self {
+    pub fn new(core: &Core, fold: &Fold, intent: &Intent, stage: Stage) -> Self {
         let (content, mentioned) = (intent.content.clone(), intent.mentioned.clone());
-        Self { content, round: rules::round(&core.authority, core.key()), stage, mentioned }
+        Self { content, round: rules::round(&fold.authority, core.key()), stage, mentioned }
     }
 
     pub fn into_intent(self) -> Intent {
@@ -118,8 +119,8 @@ impl Intent {
     }
 
     /// An earlier run may have told the member that such a message was refused, so an old backup must not send it.
-    pub fn predates_a_removal(&self, core: &Core) -> bool {
-        matches!(self.exposure, Exposure::Restored { round } if round < rules::round(&core.authority, core.key()))
+    pub fn predates_a_removal(&self, core: &Core, fold: &Fold) -> bool {
+        matches!(self.exposure, Exposure::Restored { round } if round < rules::round(&fold.authority, core.key()))
     }
 
     pub fn acks(&self) -> Option<usize> {

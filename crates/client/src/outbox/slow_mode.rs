@@ -17,8 +17,10 @@ use crate::chat::Following;
 use crate::chat::dates;
 use crate::chat::restrictions::turn_of;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::keys::epochs::Epochs;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::net::{Purpose, Search, SearchId};
 use crate::record::Key;
@@ -82,8 +84,8 @@ impl SlowMode {
     }
 
     /// Why a message may not be sealed yet.
-    pub fn hold(&mut self, core: &mut Core, intent: &Intent) -> Option<Hold> {
-        let seconds = rules::slow_mode(&core.authority, &intent.content, core.io.unix_s())?.seconds;
+    pub fn hold(&mut self, core: &mut Core, fold: &Fold, intent: &Intent) -> Option<Hold> {
+        let seconds = rules::slow_mode(&fold.authority, &intent.content, core.io.unix_s())?.seconds;
         let channel = self.channels.entry(intent.content.channel).or_default();
         let own_ms = channel.last.filter(|&(id, _)| id != intent.id).map(|(_, ms)| ms);
         let until =
@@ -100,8 +102,8 @@ impl SlowMode {
         Some(Hold::SlowMode)
     }
 
-    pub fn note_sealed(&mut self, core: &mut Core, message: &Arc<Message>) {
-        if turn_of(&core.authority, message).is_some() {
+    pub fn note_sealed(&mut self, core: &mut Core, fold: &Fold, message: &Arc<Message>) {
+        if turn_of(&fold.authority, message).is_some() {
             let channel = self.channels.entry(message.content.channel).or_default();
             channel.set_last(core, message.content.channel, (message.id, message.sent_ms));
             channel.ours = Some(message.clone());
@@ -112,11 +114,12 @@ impl SlowMode {
     pub fn is_confirmed(
         &mut self,
         core: &mut Core,
+        fold: &Fold,
         message: &Message,
         acknowledged: Duration,
     ) -> bool {
         let Message { content, sent_ms, .. } = message;
-        let Some(slow_mode) = rules::slow_mode(&core.authority, content, sent_ms / 1000) else {
+        let Some(slow_mode) = rules::slow_mode(&fold.authority, content, sent_ms / 1000) else {
             return true;
         };
         let channel = self.channels.entry(content.channel).or_default();
@@ -128,8 +131,8 @@ impl SlowMode {
     }
 
     /// Takes in one of the member's posts that has come from the relays, whichever device sent it.
-    pub fn hear_of(&mut self, core: &Core, post: Arc<Message>) {
-        let slow_mode = rules::slow_mode(&core.authority, &post.content, post.sent_ms / 1000);
+    pub fn hear_of(&mut self, core: &Core, fold: &Fold, post: Arc<Message>) {
+        let slow_mode = rules::slow_mode(&fold.authority, &post.content, post.sent_ms / 1000);
         let Some(slow_mode) = slow_mode else { return };
         let interval = |ms: u64| ms / 1000 / slow_mode.seconds;
         let channel = self.channels.entry(post.content.channel).or_default();
@@ -151,6 +154,8 @@ impl SlowMode {
     pub fn drive(
         &mut self,
         core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
         epochs: &Epochs,
         following: &Following,
         is_all_heard: bool,
@@ -162,10 +167,12 @@ impl SlowMode {
                 Look::Wanted { began, from } if has_followed(core, following, id, from) => {
                     Look::Done { began, ended }
                 }
-                Look::Wanted { began, from } => match search(core, epochs, id, from, began) {
-                    Some(search) => Look::Running { began, search },
-                    None => channel.look,
-                },
+                Look::Wanted { began, from } => {
+                    match search(core, fold, keys, epochs, id, from, began) {
+                        Some(search) => Look::Running { began, search },
+                        None => channel.look,
+                    }
+                }
                 Look::Running { began, search } if is_all_heard && has_ended(core, search) => {
                     Look::Done { began, ended }
                 }
@@ -194,19 +201,22 @@ fn has_followed(core: &Core, following: &Following, channel: ChannelId, from: u6
 /// Asks for what the member's envelope keys have signed, once we have the secrets that give those keys or have waited enough.
 fn search(
     core: &mut Core,
+    fold: &Fold,
+    keys: &Keys,
     epochs: &Epochs,
     channel: ChannelId,
     from: u64,
     began: Duration,
 ) -> Option<SearchId> {
-    let [shared, own] = [Scope::Community, channel.scope()].map(|scope| in_use(core, scope, from));
-    let is_coming =
-        |&&epoch: &&EventId| epochs.want(core, epoch).is_some() && epochs.is_coming(core, epoch);
+    let [shared, own] = [Scope::Community, channel.scope()].map(|scope| in_use(fold, scope, from));
+    let is_coming = |&&epoch: &&EventId| {
+        epochs.want(core, keys, epoch).is_some() && epochs.is_coming(core, fold, epoch)
+    };
     let coming = shared.iter().chain(&own).filter(is_coming).count();
     if coming > 0 && !core.io.due(began + SLOW_SAVE) {
         return None;
     }
-    let (me, keyring) = (core.key(), &core.keyring);
+    let (me, keyring) = (core.key(), &keys.keyring);
     let private = match channel.is_private() {
         true => Vec::from_iter(own.iter().copied().map(Some)),
         false => vec![None],
@@ -216,7 +226,7 @@ fn search(
     });
     let authors =
         Vec::from_iter(chat_keys.filter_map(|key| me.tweaked(&envelope_tweak(&key, me)).ok()));
-    let secrets = own.iter().filter_map(|&epoch| keyring.address(&core.authority, epoch));
+    let secrets = own.iter().filter_map(|&epoch| keyring.address(&fold.authority, epoch));
     let mut addresses = Vec::from_iter(secrets.map(|secret| Tag::channel(&secret, channel)));
     addresses.dedup();
     // Without any author, the search would bring the whole channel.
@@ -227,9 +237,9 @@ fn search(
 }
 
 /// The newest epochs of a scope, back to the one that was current at the Unix second `from`.
-fn in_use(core: &Core, scope: Scope, from: u64) -> Vec<EventId> {
+fn in_use(fold: &Fold, scope: Scope, from: u64) -> Vec<EventId> {
     let mut epochs = Vec::new();
-    let counting = core.authority.rotations(scope).rev().filter(|each| each.verdict.counts());
+    let counting = fold.authority.rotations(scope).rev().filter(|each| each.verdict.counts());
     for rotation in counting.take(OWN_POSTS_EPOCHS) {
         epochs.push(rotation.event.id());
         if rotation.event.at() < from {

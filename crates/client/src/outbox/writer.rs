@@ -10,7 +10,9 @@ use folkmoot_protocol::wire::{Envelope, KIND, Tag};
 
 use crate::chat::calls;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::log::conversations::Entry;
+use crate::log::fold::Fold;
 use crate::sync::SendPermit;
 
 #[derive(Debug)]
@@ -26,14 +28,21 @@ pub struct Writer {
 
 impl Writer {
     /// For the current epochs of `scope`, which `key` names. `None` while we lack one of their secrets.
-    pub fn new(core: &Core, scope: Scope, key: KeyRef, direct: Option<&Entry>) -> Option<Self> {
+    pub fn new(
+        core: &Core,
+        fold: &Fold,
+        keys: &Keys,
+        scope: Scope,
+        key: KeyRef,
+        direct: Option<&Entry>,
+    ) -> Option<Self> {
         let (community, own) =
-            (core.authority.epoch(Scope::Community)?, core.authority.epoch(scope)?);
-        let chat_key = core.keyring.chat_key(community, key.channel.map(|_| own))?;
+            (fold.authority.epoch(Scope::Community)?, fold.authority.epoch(scope)?);
+        let chat_key = keys.keyring.chat_key(community, key.channel.map(|_| own))?;
         let chat_key = direct.map(|entry| entry.pair.chat_key(&chat_key)).unwrap_or(chat_key);
         let envelope_key = core.me.tweaked(&envelope_tweak(&chat_key, core.key())).ok()?;
         let Destination { address_secret, write_key } =
-            core.keyring.destination(&core.authority, own)?;
+            keys.keyring.destination(&fold.authority, own)?;
         let proof = write_key.write_proof(envelope_key.public());
         let direct = direct.map(|entry| entry.address);
         Some(Self { key, chat_key, envelope_key, address_secret, proof, direct })
@@ -47,10 +56,12 @@ impl Writer {
     pub fn call(
         &self,
         core: &Core,
+        fold: &Fold,
         sealing: &Sealing,
         mentioned: &[MemberKey],
     ) -> Option<Box<Call>> {
-        let crowds = Some(calls::called(core, mentioned)).filter(|crowds| !crowds.is_empty())?;
+        let crowds =
+            Some(calls::called(core, fold, mentioned)).filter(|crowds| !crowds.is_empty())?;
         let address = Tag::channel(&self.address_secret, sealing.content.channel).0;
         let (envelope_key, second) = (self.envelope_key.public(), sealing.sent_ms / 1000);
         Some(Box::new(Call { address, envelope_key, second, crowds }))
@@ -59,11 +70,12 @@ impl Writer {
     pub fn envelope(
         &self,
         core: &mut Core,
+        fold: &Fold,
         permit: &SendPermit<'_>,
         sealing: &Sealing,
         mentioned: &[MemberKey],
     ) -> Envelope {
-        let scope = core.scope_of(sealing.content.channel);
+        let scope = fold.scope_of(sealing.content.channel);
         assert_eq!(permit.scope(), scope, "a permit for another channel");
         let (control, key) = (&core.address.control, &self.envelope_key);
         let sealed = sealing.seal(

@@ -10,6 +10,7 @@ use folkmoot_protocol::ids::EventId;
 use super::holding::Look;
 use crate::core::Core;
 use crate::io::Io;
+use crate::log::fold::Fold;
 use crate::net::{Found, RelaySet};
 
 #[derive(Debug, Clone, Copy)]
@@ -47,18 +48,19 @@ impl Ensure {
     pub fn poll(
         &mut self,
         core: &mut Core,
+        fold: &Fold,
         event: EventId,
         whom: impl FnOnce(&Core) -> Option<RelaySet>,
     ) -> Turn {
         let turn = match &mut self.stage {
             Stage::Due(time) if core.io.due(*time) => match whom(core) {
                 Some(relays) => {
-                    self.stage = Stage::Asking(Look::start(core, event, relays));
+                    self.stage = Stage::Asking(Look::start(core, fold, event, relays));
                     Turn::Waiting
                 }
                 None => Turn::Spared,
             },
-            Stage::Asking(look) => look.finished(core).map_or(Turn::Waiting, Turn::Answered),
+            Stage::Asking(look) => look.finished(core, fold).map_or(Turn::Waiting, Turn::Answered),
             Stage::Due(_) | Stage::Over => Turn::Waiting,
         };
         if !matches!(turn, Turn::Waiting) {
@@ -89,36 +91,40 @@ impl Ensure {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Client;
     use crate::limits::SEARCH_SILENCE;
     use crate::testing::{founder, secs, wait_until};
 
-    fn poll(ensure: &mut Ensure, core: &mut Core, now: Duration, asks: bool) -> Turn {
+    fn poll(ensure: &mut Ensure, core: &mut Core, fold: &Fold, now: Duration, asks: bool) -> Turn {
         wait_until(&mut core.io, now);
         core.net.drive(&mut core.io);
-        ensure.poll(core, core.address.community.genesis(), |core| asks.then(|| core.net.all()))
+        ensure
+            .poll(core, fold, core.address.community.genesis(), |core| asks.then(|| core.net.all()))
     }
 
     #[test]
     fn it_asks_when_it_is_time_and_hands_the_answer_over_once() {
-        let (core, mut ensure) = (&mut founder().core, Ensure::at(secs(5)));
-        poll(&mut ensure, core, secs(4), true);
+        let Client { core, fold, .. } = &mut founder();
+        let mut ensure = Ensure::at(secs(5));
+        poll(&mut ensure, core, fold, secs(4), true);
         assert!(matches!(ensure.stage, Stage::Due(_)));
-        poll(&mut ensure, core, secs(5), true);
+        poll(&mut ensure, core, fold, secs(5), true);
         assert!(matches!(ensure.stage, Stage::Asking(_)));
         let silent = secs(5) + SEARCH_SILENCE;
-        let turn = poll(&mut ensure, core, silent, true);
+        let turn = poll(&mut ensure, core, fold, silent, true);
         assert!(matches!(turn, Turn::Answered(found) if found.holders.is_empty()), "{turn:?}");
-        assert!(matches!(poll(&mut ensure, core, silent, true), Turn::Waiting));
+        assert!(matches!(poll(&mut ensure, core, fold, silent, true), Turn::Waiting));
     }
 
     #[test]
     fn each_wait_is_longer_up_to_the_longest() {
-        let (core, mut ensure) = (&mut founder().core, Ensure::at(Duration::ZERO));
+        let Client { core, fold, .. } = &mut founder();
+        let mut ensure = Ensure::at(Duration::ZERO);
         let mut waits = Vec::new();
         for _ in 0..8 {
             let Stage::Due(due) = ensure.stage else { panic!("{ensure:?}") };
             waits.push(due - core.io.now);
-            assert!(matches!(poll(&mut ensure, core, due, false), Turn::Spared));
+            assert!(matches!(poll(&mut ensure, core, fold, due, false), Turn::Spared));
             ensure.back_off(&mut core.io, Backoff { first: secs(1), longest: secs(16) });
         }
         assert!(waits[1] <= secs(1) && waits[7] > secs(4) && waits[7] <= secs(16), "{waits:?}");

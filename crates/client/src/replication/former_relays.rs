@@ -16,7 +16,9 @@ use tracing::debug;
 use super::ensure::{Ensure, Turn};
 use crate::RelayList;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::net::saved_acks_among;
 use crate::net::{Found, RelayId, RelaySet};
@@ -40,24 +42,32 @@ impl LeftBehind {
         self.check.is_some()
     }
 
-    pub fn drive(&mut self, core: &mut Core, moved_by: EventId, pass_on: &mut PassOn) {
-        self.sort_new_events(core, moved_by);
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        moved_by: EventId,
+        pass_on: &mut PassOn,
+    ) {
+        self.sort_new_events(fold, moved_by);
         while let Some(&id) = self.unchecked.front() {
             let check = self.check.get_or_insert_with(|| {
                 // Of the many members who have it, a few are enough.
-                let is_staff = rules::is_staff(&core.authority, core.key());
-                let wait = core.crowd_delay(SEARCH_AGAIN.longest);
+                let is_staff = rules::is_staff(&fold.authority, core.key());
+                let wait = core.crowd_delay(fold, SEARCH_AGAIN.longest);
                 Ensure::at(core.io.now + if is_staff { Duration::ZERO } else { wait })
             });
-            let whom =
-                |core: &Core| (!is_left_to_staff(core, id, moved_by)).then(|| core.net.open());
-            match check.poll(core, id, whom) {
+            let whom = |core: &Core| {
+                (!is_left_to_staff(core, fold, id, moved_by)).then(|| core.net.open())
+            };
+            match check.poll(core, fold, id, whom) {
                 Turn::Waiting => return,
                 Turn::Answered(found) if found.holders.len() < core.net.majority() => {
                     if (found.answered - found.holders).is_empty() {
                         return check.ask_again_in(&mut core.io, CITED_AGAIN);
                     }
-                    bring_over(core, id, core.net.all() - found.holders, pass_on);
+                    bring_over(core, fold, keys, id, core.net.all() - found.holders, pass_on);
                 }
                 Turn::Answered(_) | Turn::Spared => {}
             }
@@ -67,8 +77,8 @@ impl LeftBehind {
         }
     }
 
-    fn sort_new_events(&mut self, core: &Core, moved_by: EventId) {
-        let authority = &core.authority;
+    fn sort_new_events(&mut self, fold: &Fold, moved_by: EventId) {
+        let authority = &fold.authority;
         let count = authority.events().len();
         let new = authority.events().rev().take(count - self.sorted).map(|event| event.id());
         // Anyone can make void events. Those that matter are in the past of a head.
@@ -83,22 +93,29 @@ impl LeftBehind {
 }
 
 /// Once staff on the new relays have cited an event, they answer for it.
-fn is_left_to_staff(core: &Core, id: EventId, moved_by: EventId) -> bool {
-    let authority = &core.authority;
+fn is_left_to_staff(core: &Core, fold: &Fold, id: EventId, moved_by: EventId) -> bool {
+    let authority = &fold.authority;
     let joins_both = |head| authority.in_past(id, head) && authority.in_past(moved_by, head);
     !rules::is_staff(authority, core.key()) && authority.heads().any(joins_both)
 }
 
-fn bring_over(core: &mut Core, id: EventId, lacking: RelaySet, pass_on: &mut PassOn) {
+fn bring_over(
+    core: &mut Core,
+    fold: &Fold,
+    keys: &Keys,
+    id: EventId,
+    lacking: RelaySet,
+    pass_on: &mut PassOn,
+) {
     debug!(%id, ?lacking, "bringing over an event that the move missed");
-    pass_on.event(core, id, lacking);
-    if core.authority.event(id).is_some_and(|event| matches!(event.action(), Action::Rotate { .. }))
+    pass_on.event(core, fold, id, lacking);
+    if fold.authority.event(id).is_some_and(|event| matches!(event.action(), Action::Rotate { .. }))
     {
-        pass_on.past(core, id, lacking);
+        pass_on.past(core, fold, id, lacking);
     }
     // A member's own copy is not on the control streams, so nobody would notice it. A head leads to the rest.
-    if core.authority.heads().any(|head| head == id) {
-        core.ask(Ask::Stuck { events: vec![id] });
+    if fold.authority.heads().any(|head| head == id) {
+        core.ask(fold, keys, Ask::Stuck { events: vec![id] });
     }
 }
 
@@ -119,6 +136,7 @@ impl Offers {
     pub fn drive(
         &mut self,
         core: &mut Core,
+        fold: &Fold,
         moved_by: EventId,
         pass_on: &mut PassOn,
         refills: &mut Refills,
@@ -126,15 +144,16 @@ impl Offers {
         for relay in (core.net.former() & core.net.reachable()).iter() {
             let (told, check) =
                 self.0.entry(relay).or_insert((Told::Unasked, Ensure::at(Duration::ZERO)));
-            let Turn::Answered(found) = check.poll(core, moved_by, |_| Some(relay.into())) else {
+            let Turn::Answered(found) = check.poll(core, fold, moved_by, |_| Some(relay.into()))
+            else {
                 continue;
             };
             let holds = !found.holders.is_empty();
             match (*told, holds) {
-                (Told::Unasked, true) => pass_on.past(core, moved_by, relay.into()),
+                (Told::Unasked, true) => pass_on.past(core, fold, moved_by, relay.into()),
                 (Told::Lacking(_), true) => refills.start(core, relay.into(), Extent::Recent),
                 (Told::Yes, true) => {}
-                (_, false) => pass_on.event(core, moved_by, relay.into()),
+                (_, false) => pass_on.event(core, fold, moved_by, relay.into()),
             }
             *told = match (*told, holds) {
                 (_, true) => Told::Yes,
@@ -157,26 +176,42 @@ impl Offers {
 ///
 /// Those that a rescue has left are mostly gone for good, so they count only if one that is in reach has failed too. But
 /// a page is incomplete if none has answered and the listed relays have nothing, as of a private channel that is not copied yet.
-pub fn with_unanswered(core: &Core, found: &Found, has_next: bool, listed: usize) -> usize {
+pub fn with_unanswered(
+    core: &Core,
+    fold: &Fold,
+    found: &Found,
+    has_next: bool,
+    listed: usize,
+) -> usize {
     let is_unseen = !core.net.former().is_empty()
         && silent_former(core, found, has_next) == core.net.former()
         && (found.holders & core.net.all()).is_empty();
-    with_silent(core, found, has_next, listed).max(if is_unseen { core.saved_acks() } else { 0 })
+    with_silent(core, fold, found, has_next, listed).max(if is_unseen {
+        core.saved_acks()
+    } else {
+        0
+    })
 }
 
 /// The same for a search that may well find nothing.
-pub fn with_silent(core: &Core, found: &Found, has_next: bool, listed: usize) -> usize {
+pub fn with_silent(
+    core: &Core,
+    fold: &Fold,
+    found: &Found,
+    has_next: bool,
+    listed: usize,
+) -> usize {
     let silent = silent_former(core, found, has_next);
     let lost =
-        RelayList::of(&core.authority).filter(|_| (silent & core.net.reachable()).is_empty());
+        RelayList::of(&fold.authority).filter(|_| (silent & core.net.reachable()).is_empty());
     let silent = silent - core.net.named(&lost.map(|list| list.lost).unwrap_or_default());
-    let may_hide = may_have_saved_alone(core, silent, core.net.all() - found.answered);
+    let may_hide = may_have_saved_alone(core, fold, silent, core.net.all() - found.answered);
     (listed + silent.len()).max(if may_hide { core.saved_acks() } else { 0 })
 }
 
 /// Whether these relays, of which one is a former one, were once enough to save a message. Under a short list that takes fewer.
-fn may_have_saved_alone(core: &Core, former: RelaySet, listed: RelaySet) -> bool {
-    let mut lists = RelayList::history(&core.authority).map(|(_, list)| list);
+fn may_have_saved_alone(core: &Core, fold: &Fold, former: RelaySet, listed: RelaySet) -> bool {
+    let mut lists = RelayList::history(&fold.authority).map(|(_, list)| list);
     !former.is_empty()
         && lists.any(|list| {
             let relays = core.net.named(&list.listed);

@@ -11,8 +11,10 @@ use folkmoot_protocol::limits::{MAX_BATCH, MAX_EDITS, MAX_NAME_BYTES, MAX_POSTER
 use folkmoot_protocol::text;
 
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::keys::request_keys;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::log::private_channels::{sealed_in, sealing_epoch, to_rotate};
 use crate::log::{roles, rules, urls};
 use crate::signing::seal_text;
@@ -21,8 +23,8 @@ use crate::{InviteTerms, Refusal, RelayList, Setting, StaffCommand, View};
 const BY_ROLE: &str = "that channel is for the holders of a role, so give or take the role instead";
 
 /// Whether the fold, as we have it, lets us do this.
-pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
-    let (authority, me) = (&core.authority, core.key());
+pub fn check(core: &Core, fold: &Fold, keys: &Keys, command: &StaffCommand) -> Result<(), Refusal> {
+    let (authority, me) = (&fold.authority, core.key());
     let permitted =
         |needed| rules::may(authority, me, needed).then_some(()).ok_or(Refusal::NotPermitted);
     let above = |target: &MemberKey| {
@@ -82,8 +84,12 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
             authority.term_for(me, &grant).map_err(|_| Refusal::NotPermitted)?;
             above(to)?;
             // The target of a lowering must not escape it by changing the role.
-            if let Some(id) = role.filter(|_| !only_takes_away(core, command)) {
-                match View::of(core).roles().into_iter().find(|role| role.id == id) {
+            if let Some(id) = role.filter(|_| !only_takes_away(fold, command)) {
+                match View::of(core, fold, &keys.keyring)
+                    .roles()
+                    .into_iter()
+                    .find(|role| role.id == id)
+                {
                     None => invalid("that role has been deleted")?,
                     Some(role) if role.rank < *rank || !role.permissions.contains(*permissions) => {
                         invalid("that role has since lost rank or permissions")?
@@ -91,7 +97,7 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
                     Some(_) => {}
                 }
             }
-            if is_replacement(core, command) { permitted(Permissions::DEMOTE) } else { Ok(()) }
+            if is_replacement(fold, command) { permitted(Permissions::DEMOTE) } else { Ok(()) }
         }
         StaffCommand::Demote(target) if !rules::is_staff(authority, *target) => {
             invalid("that member has no role")
@@ -207,7 +213,8 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
         StaffCommand::Approve(_) | StaffCommand::Decline(_) => permitted(Permissions::ADMIT),
         StaffCommand::WithEdits { removal, edits } => match **removal {
             StaffCommand::Kick { .. } | StaffCommand::Ban { .. } => {
-                check(core, removal).and_then(|()| check(core, &StaffCommand::Edit(edits.clone())))
+                check(core, fold, keys, removal)
+                    .and_then(|()| check(core, fold, keys, &StaffCommand::Edit(edits.clone())))
             }
             _ => invalid("only a kick or a ban can have edits with it"),
         },
@@ -216,9 +223,9 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
 
 /// A grant ends nothing. So it must follow a demotion if it gives less than the holder has, or another role of the same rank,
 /// since chance would otherwise decide which of the two is shown.
-fn is_replacement(core: &Core, command: &StaffCommand) -> bool {
+fn is_replacement(fold: &Fold, command: &StaffCommand) -> bool {
     let &StaffCommand::Grant { to, rank, permissions, role } = command else { return false };
-    core.authority.terms(to).iter().any(|term| {
+    fold.authority.terms(to).iter().any(|term| {
         term.rank > rank
             || !permissions.contains(term.permissions)
             || term.rank == rank && term.role != role
@@ -226,26 +233,26 @@ fn is_replacement(core: &Core, command: &StaffCommand) -> bool {
 }
 
 /// Whether the command is a grant that ends its holder's terms, and gives them nothing new.
-pub fn only_takes_away(core: &Core, command: &StaffCommand) -> bool {
+pub fn only_takes_away(fold: &Fold, command: &StaffCommand) -> bool {
     let &StaffCommand::Grant { to, rank, permissions, .. } = command else { return false };
-    let terms = core.authority.terms(to);
-    is_replacement(core, command)
+    let terms = fold.authority.terms(to);
+    is_replacement(fold, command)
         && terms.iter().any(|term| term.rank >= rank && term.permissions.contains(permissions))
 }
 
 /// Those whose terms the command would end. If there are any, it must be signed only after reading a quorum afresh.
-pub fn ended_terms(core: &Core, command: &StaffCommand) -> Vec<MemberKey> {
+pub fn ended_terms(fold: &Fold, command: &StaffCommand) -> Vec<MemberKey> {
     match command {
         StaffCommand::Demote(target) => vec![*target],
-        StaffCommand::Grant { to, .. } if is_replacement(core, command) => {
+        StaffCommand::Grant { to, .. } if is_replacement(fold, command) => {
             vec![*to]
         }
         StaffCommand::Kick { scope: Scope::Community, targets, .. }
         | StaffCommand::Ban { targets, .. } => {
             let targets = targets.iter().copied();
-            targets.filter(|&target| rules::is_staff(&core.authority, target)).collect()
+            targets.filter(|&target| rules::is_staff(&fold.authority, target)).collect()
         }
-        StaffCommand::WithEdits { removal, .. } => ended_terms(core, removal),
+        StaffCommand::WithEdits { removal, .. } => ended_terms(fold, removal),
         _ => Vec::new(),
     }
 }
@@ -265,9 +272,16 @@ fn admissions(scope: Scope, members: &[MemberKey]) -> Vec<Action> {
 }
 
 /// The actions of a command that has passed `check`, but for rotations and answers to applicants, which are steward's work.
-pub fn actions(core: &mut Core, command: &StaffCommand) -> Result<Vec<Action>, TextError> {
+pub fn actions(
+    core: &mut Core,
+    fold: &Fold,
+    keys: &Keys,
+    command: &StaffCommand,
+) -> Result<Vec<Action>, TextError> {
     let mut seal_reason = |reason: &str| {
-        (!reason.is_empty()).then(|| seal_text(core, text::REASON, reason.as_bytes())).transpose()
+        (!reason.is_empty())
+            .then(|| seal_text(core, fold, keys, text::REASON, reason.as_bytes()))
+            .transpose()
     };
     Ok(match *command {
         StaffCommand::Kick { scope, ref targets, ref reason } => {
@@ -288,9 +302,9 @@ pub fn actions(core: &mut Core, command: &StaffCommand) -> Result<Vec<Action>, T
             // A badge must not show who asks.
             let request_key = match permissions.is_empty() {
                 true => Box::default(),
-                false => request_keys::for_grant(core, to),
+                false => request_keys::for_grant(core, fold, keys, to),
             };
-            let demotion = is_replacement(core, command).then_some(Action::Demote { target: to });
+            let demotion = is_replacement(fold, command).then_some(Action::Demote { target: to });
             demotion
                 .into_iter()
                 .chain([Action::Grant { to, rank, permissions, role, request_key }])
@@ -301,10 +315,12 @@ pub fn actions(core: &mut Core, command: &StaffCommand) -> Result<Vec<Action>, T
             batches(targets).into_iter().map(|targets| Action::Unban { targets }).collect()
         }
         StaffCommand::Resign => vec![Action::Resign],
-        StaffCommand::Edit(ref edits) => editions(core, edits.iter().cloned())?,
-        StaffCommand::WithEdits { ref removal, ref edits } => {
-            [editions(core, edits.iter().cloned())?, actions(core, removal)?].concat()
-        }
+        StaffCommand::Edit(ref edits) => editions(core, fold, keys, edits.iter().cloned())?,
+        StaffCommand::WithEdits { ref removal, ref edits } => [
+            editions(core, fold, keys, edits.iter().cloned())?,
+            actions(core, fold, keys, removal)?,
+        ]
+        .concat(),
         StaffCommand::AddToChannel { channel, ref members } => admissions(channel.scope(), members),
         StaffCommand::GiveRole { role, ref members } => admissions(role.scope(), members),
         StaffCommand::Rotate(_)
@@ -336,6 +352,8 @@ pub fn invite_edits(key: PublicKey, terms: InviteTerms, now: u64) -> Vec<(Field,
 /// Editions that each fit an event, and each need only one permission, since an event acts under one term.
 pub fn editions(
     core: &mut Core,
+    fold: &Fold,
+    keys: &Keys,
     settings: impl Iterator<Item = (Field, Setting)>,
 ) -> Result<Vec<Action>, TextError> {
     let mut events: Vec<(Option<Permissions>, usize, Vec<Edit>)> = Vec::new();
@@ -349,17 +367,17 @@ pub fn editions(
                 let (context, text) = (text::of_field(field), text.as_bytes());
                 Value::Text(match channel {
                     Some(scope) => {
-                        let epoch = sealing_epoch(&core.authority, &core.keyring, scope)
+                        let epoch = sealing_epoch(&fold.authority, &keys.keyring, scope)
                             .ok_or(TextError::NoKey)?;
-                        core.keyring.seal_text(epoch, &context, text, &mut core.io.rng)?
+                        keys.keyring.seal_text(epoch, &context, text, &mut core.io.rng)?
                     }
-                    None => seal_text(core, &context, text)?,
+                    None => seal_text(core, fold, keys, &context, text)?,
                 })
             }
         };
         let edit = Edit { field, value };
         let size = edit.to_bytes().len();
-        let needs = field.permission().filter(|_| core.authority.owner() != Some(core.key()));
+        let needs = field.permission().filter(|_| fold.authority.owner() != Some(core.key()));
         match events.iter_mut().find(|event| {
             event.0 == needs && event.1 + size <= EDITION_BYTES && event.2.len() < MAX_EDITS
         }) {

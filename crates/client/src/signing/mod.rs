@@ -18,8 +18,10 @@ use tracing::warn;
 
 use crate::Refusal;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::Log;
+use crate::log::fold::Fold;
 use crate::log::relay_list::{RelayList, saving_relays};
 use crate::record::Key;
 use crate::wake::{Change, Part};
@@ -67,16 +69,16 @@ impl LatestSecond {
 
 impl Signer {
     /// The parents for an event signed now. If there are too many, merges join them first.
-    pub fn parents(&mut self, core: &mut Core) -> Result<Vec<EventId>, Refusal> {
+    pub fn parents(&mut self, core: &mut Core, fold: &mut Fold) -> Result<Vec<EventId>, Refusal> {
         loop {
-            let mut heads: Vec<_> = core.authority.heads().take(MAX_PARENTS + 1).collect();
+            let mut heads: Vec<_> = fold.authority.heads().take(MAX_PARENTS + 1).collect();
             if heads.len() <= MAX_PARENTS {
                 return Ok(heads);
             }
             // So that the merge confirms no restriction that is unsaved.
             heads.sort_by_key(|&head| !self.is_saved(head));
             // A merge must have the grant that it acts under in its past, which not every head need have.
-            let grant = core
+            let grant = fold
                 .authority
                 .term_for(core.key(), &Action::Resign)
                 .map_err(|_| Refusal::NotPermitted)?;
@@ -84,26 +86,32 @@ impl Signer {
                 heads.into_iter().take(MAX_PARENTS - 1).chain(grant).collect();
             parents.sort_unstable();
             parents.dedup();
-            let merge = self.sign_after(core, parents, Action::Merge { packed: false })?;
-            if !core.authority.heads().any(|head| head == merge) {
+            let merge = self.sign_after(core, fold, parents, Action::Merge { packed: false })?;
+            if !fold.authority.heads().any(|head| head == merge) {
                 return Err(Refusal::NotPermitted);
             }
         }
     }
 
-    pub fn sign(&mut self, core: &mut Core, action: Action) -> Result<EventId, Refusal> {
-        let parents = self.parents(core)?;
-        self.sign_after(core, parents, action)
+    pub fn sign(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        action: Action,
+    ) -> Result<EventId, Refusal> {
+        let parents = self.parents(core, fold)?;
+        self.sign_after(core, fold, parents, action)
     }
 
     pub fn sign_after(
         &mut self,
         core: &mut Core,
+        fold: &mut Fold,
         parents: Vec<EventId>,
         action: Action,
     ) -> Result<EventId, Refusal> {
         let under =
-            core.authority.term_for(core.key(), &action).map_err(|_| Refusal::NotPermitted)?;
+            fold.authority.term_for(core.key(), &action).map_err(|_| Refusal::NotPermitted)?;
         let draft = Draft {
             community: Some(core.address.community),
             under,
@@ -112,15 +120,15 @@ impl Signer {
             action,
         };
         let event = draft.sign(&core.me).map_err(|error| Refusal::Invalid(error.to_string()))?;
-        Ok(self.adopt(core, Arc::new(event)))
+        Ok(self.adopt(core, fold, Arc::new(event)))
     }
 
     /// Takes on an event of ours, new or from before a restart.
-    pub fn adopt(&mut self, core: &mut Core, event: Arc<ControlEvent>) -> EventId {
+    pub fn adopt(&mut self, core: &mut Core, fold: &mut Fold, event: Arc<ControlEvent>) -> EventId {
         let id = event.id();
         // Before the log has it: an event that we might cite must never be one that only we hold.
         core.io.put(Key::Unsaved(id), &**event);
-        self.log.insert(core, event.clone());
+        self.log.insert(core, fold, event.clone());
         self.unsaved.push(Unsaved { event, sent: None });
         id
     }
@@ -128,12 +136,13 @@ impl Signer {
     pub fn adopt_succession(
         &mut self,
         core: &mut Core,
+        fold: &mut Fold,
         event: Arc<ControlEvent>,
         recovery_key: SecretKey,
     ) -> EventId {
         core.io.put(Key::Recovery, &recovery_key);
         self.recovery_key = Some(recovery_key);
-        self.adopt(core, event)
+        self.adopt(core, fold, event)
     }
 
     pub fn is_saved(&self, id: EventId) -> bool {
@@ -154,28 +163,28 @@ impl Signer {
     }
 
     /// Signs one merge after the restrictions that have been saved.
-    pub fn confirm(&mut self, core: &mut Core) {
+    pub fn confirm(&mut self, core: &mut Core, fold: &mut Fold) {
         if self.unconfirmed.is_empty()
             || self.has_unsaved_restriction()
             || !core.net.is_on_listed_relays()
         {
             return;
         }
-        if let Err(refusal) = self.sign(core, Action::Merge { packed: false }) {
+        if let Err(refusal) = self.sign(core, fold, Action::Merge { packed: false }) {
             warn!(%refusal, "cannot confirm that a restriction is saved");
         }
         self.unconfirmed.drain(..).for_each(|id| core.io.delete(Key::Unsaved(id)));
         core.io.raise(Change::Progress(Part::Signer));
     }
 
-    pub fn drive(&mut self, core: &mut Core) {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold) {
         if self.unsaved.is_empty() {
             return;
         }
         self.unsaved.retain(|Unsaved { event, sent }| {
             let saved = sent.filter(|(envelope, _)| core.net.acks(envelope) >= core.net.majority());
             let Some((envelope, _)) = saved else { return true };
-            if !is_beyond_any_move(core, event, &envelope) {
+            if !is_beyond_any_move(core, fold, event, &envelope) {
                 core.net.attend(&core.io);
                 return true;
             }
@@ -219,7 +228,7 @@ impl Signer {
                 None if may_publish => {
                     self.latest.count(core.io.unix_s());
                     unsaved.sent = Some((
-                        publish(core, &unsaved.event, priority, self.recovery_key.as_ref()),
+                        publish(core, fold, &unsaved.event, priority, self.recovery_key.as_ref()),
                         core.io.now,
                     ));
                 }
@@ -231,8 +240,13 @@ impl Signer {
 
 /// Whether enough of the relays that have acknowledged an event were not yet former ones, so that no move leaves it behind.
 /// A list of relays is meant for the relays that it drops too.
-fn is_beyond_any_move(core: &mut Core, event: &ControlEvent, envelope: &NostrId) -> bool {
-    let saving = saving_relays(core);
+fn is_beyond_any_move(
+    core: &mut Core,
+    fold: &Fold,
+    event: &ControlEvent,
+    envelope: &NostrId,
+) -> bool {
+    let saving = saving_relays(core, fold);
     RelayList::set_by(event.action()).is_some()
         || core.net.confirm_acks(envelope, saving) >= core.saved_acks()
 }
@@ -245,11 +259,12 @@ fn needs_replacing(core: &mut Core, (envelope, made): (NostrId, Duration)) -> bo
 
 fn publish(
     core: &mut Core,
+    fold: &Fold,
     event: &ControlEvent,
     priority: Priority,
     recovery_key: Option<&SecretKey>,
 ) -> NostrId {
-    let offset = core.authority.offset(event.id()).unwrap_or(0);
+    let offset = fold.authority.offset(event.id()).unwrap_or(0);
     let (publisher, rng) = core.as_staff();
     let key = recovery_key.filter(|key| key.public() == event.signer()).unwrap_or(publisher.key);
     let envelope = Publisher { key, ..publisher }.control(event, offset, rng);
@@ -268,18 +283,24 @@ fn priority(action: &Action) -> Priority {
 }
 
 /// Seals under the newest text key that we hold. A ban must not wait for a better one.
-pub fn seal_text(core: &mut Core, context: &[u8], text: &[u8]) -> Result<SealedText, TextError> {
-    let counting = core
+pub fn seal_text(
+    core: &mut Core,
+    fold: &Fold,
+    keys: &Keys,
+    context: &[u8],
+    text: &[u8],
+) -> Result<SealedText, TextError> {
+    let counting = fold
         .authority
         .rotations(Scope::Community)
         .rev()
         .filter(|rotation| rotation.verdict.counts());
-    let mut epochs = core
+    let mut epochs = fold
         .authority
         .epoch(Scope::Community)
         .into_iter()
         .chain(counting.map(|rotation| rotation.event.id()));
     let epoch =
-        epochs.find(|&epoch| core.keyring.text_key(epoch).is_some()).ok_or(TextError::NoKey)?;
-    core.keyring.seal_text(epoch, context, text, &mut core.io.rng)
+        epochs.find(|&epoch| keys.keyring.text_key(epoch).is_some()).ok_or(TextError::NoKey)?;
+    keys.keyring.seal_text(epoch, context, text, &mut core.io.rng)
 }

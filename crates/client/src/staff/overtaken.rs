@@ -13,6 +13,7 @@ use folkmoot_protocol::limits::MAX_BATCH;
 
 use crate::StaffCommand;
 use crate::core::Core;
+use crate::log::fold::Fold;
 use crate::signing::actions::only_takes_away;
 
 /// The control events that a command's author had taken into account.
@@ -66,26 +67,36 @@ impl Known {
     }
 
     /// A later event that has settled what `command` is about.
-    pub fn overtaken_by(&self, core: &Core, command: &StaffCommand) -> Option<EventId> {
+    pub fn overtaken_by(
+        &self,
+        core: &Core,
+        fold: &Fold,
+        command: &StaffCommand,
+    ) -> Option<EventId> {
         let is_removal =
-            only_takes_away(core, command) && self.was_meant_to_lower(&core.authority, command);
+            only_takes_away(fold, command) && self.was_meant_to_lower(&fold.authority, command);
         let settles = |event: &ControlEvent| {
-            overtakes(event, core.key(), command) && (!is_removal || is_by_peer(core, event))
+            overtakes(event, core.key(), command) && (!is_removal || is_by_peer(core, fold, event))
         };
-        self.later(&core.authority, settles).next().map(|event| event.id())
+        self.later(&fold.authority, settles).next().map(|event| event.id())
     }
 
     /// The targets of a removal whom an equal or a senior has since decided to keep, each with that decision.
-    pub fn spared(&self, core: &Core, command: &StaffCommand) -> BTreeMap<MemberKey, EventId> {
+    pub fn spared(
+        &self,
+        core: &Core,
+        fold: &Fold,
+        command: &StaffCommand,
+    ) -> BTreeMap<MemberKey, EventId> {
         let decides = |event: &ControlEvent| {
-            !reconsidered(event, core.key(), command).is_empty() && is_by_peer(core, event)
+            !reconsidered(event, core.key(), command).is_empty() && is_by_peer(core, fold, event)
         };
         let mut spared = BTreeMap::new();
-        for event in self.later(&core.authority, decides) {
+        for event in self.later(&fold.authority, decides) {
             let kept = reconsidered(event, core.key(), command).into_iter().filter(|&target| {
                 // A removal is a decision to keep someone only once staff have let them back in.
                 !matches!(event.action(), Action::Kick { .. } | Action::Ban { .. })
-                    || core.authority.is_member(Scope::Community, target)
+                    || fold.authority.is_member(Scope::Community, target)
             });
             spared.extend(kept.map(|target| (target, event.id())));
         }
@@ -94,8 +105,8 @@ impl Known {
 }
 
 /// Whether an event has our rank or a higher one. Nobody whom we can remove has that, nor anyone whom they appoint.
-fn is_by_peer(core: &Core, event: &ControlEvent) -> bool {
-    core.authority.event_rank(event.id()) >= Some(core.authority.rank(core.key()))
+fn is_by_peer(core: &Core, fold: &Fold, event: &ControlEvent) -> bool {
+    fold.authority.event_rank(event.id()) >= Some(fold.authority.rank(core.key()))
 }
 
 /// The targets of a removal on whom `event` is another decision.

@@ -4,13 +4,13 @@ use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
 
 use crate::StaffCommand::{self, Ban, Kick, Unban};
-use crate::core::Core;
+use crate::log::fold::Fold;
 use crate::signing::actions::ended_terms;
 
 /// A removal of staff goes alone and at once, because it holds everyone's sends until its rotation.
-pub fn can_share(core: &Core, command: &StaffCommand) -> bool {
+pub fn can_share(fold: &Fold, command: &StaffCommand) -> bool {
     matches!(command, Ban { .. } | Kick { scope: Scope::Community, .. })
-        && ended_terms(core, command).is_empty()
+        && ended_terms(fold, command).is_empty()
 }
 
 /// Whether two removals have the same terms, and one event has room for the targets of both.

@@ -17,6 +17,7 @@ use super::presence::Presence;
 use crate::core::Core;
 use crate::keys::pieces::PieceStore;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::log::private_channels::{is_newcomer, may_deal_again, may_deal_in_bulk, needs_key};
 
 #[derive(Debug, Default)]
@@ -39,12 +40,12 @@ struct Asked {
 
 impl Asked {
     /// Returns false if the deal is no use, or its pieces cannot be had or are more than its channel can need.
-    fn fetch(&mut self, core: &mut Core, store: &mut PieceStore) -> bool {
-        let (scope, members) = (self.deal.scope, core.authority.member_count(self.deal.scope));
+    fn fetch(&mut self, core: &mut Core, fold: &Fold, store: &mut PieceStore) -> bool {
+        let (scope, members) = (self.deal.scope, fold.authority.member_count(self.deal.scope));
         let is_worth_it = |deal| {
             self.missing.len() <= members / 8
-                && may_deal_in_bulk(&core.authority, scope)
-                && would_mend(core, deal)
+                && may_deal_in_bulk(&fold.authority, scope)
+                && would_mend(core, fold, deal)
         };
         self.is_fetching = self.is_fetching || is_worth_it(&self.deal);
         self.missing.retain(|(route, name)| {
@@ -75,17 +76,18 @@ impl Deals {
     pub fn receive(
         &mut self,
         core: &Core,
+        fold: &Fold,
         member: MemberKey,
         at: u64,
         deal: Deal,
         missing: Vec<(Prefix, PieceName)>,
     ) -> bool {
         let (scope, seen) = (deal.scope, core.io.now);
-        let is_outsider = core.is_settled() && !core.authority.is_member(scope, member);
+        let is_outsider = fold.is_settled() && !fold.authority.is_member(scope, member);
         if is_outsider || action(&deal).dealer() != Some(member) {
             return false;
         }
-        let is_useful = !is_placed(core, &deal) || is_called_for(&core.authority, scope, member);
+        let is_useful = !is_placed(fold, &deal) || is_called_for(&fold.authority, scope, member);
         if self.asked.get(&(scope, member)).is_none_or(|known| known.at <= at) {
             self.asked
                 .insert((scope, member), Asked { deal, missing, is_fetching: false, at, seen });
@@ -108,49 +110,63 @@ impl Deals {
         saving.flat_map(|each| each.pieces).for_each(|piece| core.net.withdraw(&piece));
     }
 
-    pub fn drive(&mut self, core: &mut Core, tools: &mut Tools<'_>, presence: &Presence) {
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        tools: &mut Tools<'_>,
+        presence: &Presence,
+    ) {
         if self.asked.is_empty() && self.saving.is_empty() {
             return;
         }
-        let Some(turn) = presence.turn(core, Scope::Community, Permissions::ROTATE) else { return };
+        let Some(turn) = presence.turn(core, fold, Scope::Community, Permissions::ROTATE) else {
+            return;
+        };
         self.asked.retain(|&(scope, member), Asked { deal, seen, .. }| {
-            match is_placed(core, deal) {
+            match is_placed(fold, deal) {
                 // Its own staff can give a newcomer the earlier keys too.
-                true if presence.has_rotator(core, scope)
-                    && !needs_key(&core.authority, scope)
-                    && is_newcomer(&core.authority, scope, member) =>
+                true if presence.has_rotator(core, fold, scope)
+                    && !needs_key(&fold.authority, scope)
+                    && is_newcomer(&fold.authority, scope, member) =>
                 {
                     false
                 }
-                true => is_called_for(&core.authority, scope, member),
+                true => is_called_for(&fold.authority, scope, member),
                 false => !core.io.due(*seen + CONTROL_LIFETIME),
             }
         });
         let due = self.asked.iter().filter(|((scope, _), asked)| {
             !self.saving.contains_key(scope)
-                && is_placed(core, &asked.deal)
+                && is_placed(fold, &asked.deal)
                 && core.io.due(asked.seen + TURN * turn)
         });
         let mut due = Vec::from_iter(due.map(|(key, _)| *key));
-        self.fetch(core, tools.pieces, &due);
+        self.fetch(core, fold, tools.pieces, &due);
         due.retain(|key| self.asked.get(key).is_some_and(|asked| asked.missing.is_empty()));
         if !due.is_empty() || self.is_busy() {
             core.net.attend(&core.io);
         }
         if tools.ready {
-            self.sign_saved(core, tools);
-            due.into_iter().for_each(|key| self.begin(core, key));
+            self.sign_saved(core, fold, tools);
+            due.into_iter().for_each(|key| self.begin(core, fold, key));
         }
     }
 
     /// One large deal of a channel at a time, the first to come first. Small ones do not wait for it.
-    fn fetch(&mut self, core: &mut Core, store: &mut PieceStore, due: &[(Scope, MemberKey)]) {
+    fn fetch(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        store: &mut PieceStore,
+        due: &[(Scope, MemberKey)],
+    ) {
         for of_a_scope in due.chunk_by(|a, b| a.0 == b.0) {
             let mut large =
                 Vec::from_iter(of_a_scope.iter().filter(|key| !self.asked[key].missing.is_empty()));
             large.sort_by_key(|key| self.asked[key].seen);
             for key in large {
-                if self.asked.get_mut(key).is_some_and(|asked| asked.fetch(core, store)) {
+                if self.asked.get_mut(key).is_some_and(|asked| asked.fetch(core, fold, store)) {
                     break;
                 }
                 self.asked.remove(key);
@@ -158,10 +174,10 @@ impl Deals {
         }
     }
 
-    fn begin(&mut self, core: &mut Core, key @ (scope, _): (Scope, MemberKey)) {
+    fn begin(&mut self, core: &mut Core, fold: &Fold, key @ (scope, _): (Scope, MemberKey)) {
         if !self.saving.contains_key(&scope)
             && let Some(Asked { deal, .. }) = self.asked.remove(&key)
-            && would_mend(core, &deal)
+            && would_mend(core, fold, &deal)
         {
             let publish = |(route, bytes): &(_, Box<[u8]>)| {
                 let (publisher, rng) = core.as_staff();
@@ -173,7 +189,7 @@ impl Deals {
         }
     }
 
-    fn sign_saved(&mut self, core: &mut Core, tools: &mut Tools<'_>) {
+    fn sign_saved(&mut self, core: &mut Core, fold: &mut Fold, tools: &mut Tools<'_>) {
         let is_saved = |core: &Core, pieces: &[NostrId]| {
             pieces.iter().all(|piece| core.net.acks(piece) >= core.net.quorum())
         };
@@ -181,13 +197,13 @@ impl Deals {
             is_saved(core, &saving.pieces) || core.io.due(saving.since + CONTROL_LIFETIME)
         });
         for (_, Saving { deal, pieces, .. }) in Vec::from_iter(over) {
-            let is_fit = is_saved(core, &pieces) && would_mend(core, &deal);
+            let is_fit = is_saved(core, &pieces) && would_mend(core, fold, &deal);
             pieces
                 .into_iter()
                 .for_each(|piece| core.net.release(piece, core.io.now + CONTROL_LIFETIME));
             if is_fit
                 && let Err(refusal) =
-                    tools.signer.sign_after(core, deal.parents.clone(), action(&deal))
+                    tools.signer.sign_after(core, fold, deal.parents.clone(), action(&deal))
             {
                 tracing::warn!(%refusal, "cannot sign the keys that a member has dealt");
             }
@@ -199,8 +215,8 @@ fn action(deal: &Deal) -> Action {
     Action::Rotate { scope: deal.scope, keys: deal.keys.clone() }
 }
 
-fn is_placed(core: &Core, deal: &Deal) -> bool {
-    deal.parents.iter().all(|&parent| core.authority.is_placed(parent))
+fn is_placed(fold: &Fold, deal: &Deal) -> bool {
+    deal.parents.iter().all(|&parent| fold.authority.is_placed(parent))
 }
 
 fn is_called_for(authority: &Authority, scope: Scope, dealer: MemberKey) -> bool {
@@ -211,19 +227,19 @@ fn is_called_for(authority: &Authority, scope: Scope, dealer: MemberKey) -> bool
 }
 
 /// Tries the rotation on a copy of the fold.
-fn would_mend(core: &Core, deal: &Deal) -> bool {
+fn would_mend(core: &Core, fold: &Fold, deal: &Deal) -> bool {
     let action = action(deal);
-    if action.dealer().is_none_or(|dealer| !is_called_for(&core.authority, deal.scope, dealer)) {
+    if action.dealer().is_none_or(|dealer| !is_called_for(&fold.authority, deal.scope, dealer)) {
         return false;
     }
-    let Ok(under) = core.authority.term_for(core.key(), &action) else { return false };
+    let Ok(under) = fold.authority.term_for(core.key(), &action) else { return false };
     let (community, parents) = (Some(core.address.community), deal.parents.clone());
     let draft = Draft { community, under, parents, at: core.io.unix_s(), action };
-    let mut trial = Authority::clone(&core.authority);
+    let mut trial = Authority::clone(&fold.authority);
     draft.sign(&core.me).map(Arc::new).is_ok_and(|rotation| {
         let id = rotation.id();
         trial.insert(rotation).is_ok()
-            && core.authority.epoch(deal.scope).is_none_or(|epoch| trial.in_past(epoch, id))
+            && fold.authority.epoch(deal.scope).is_none_or(|epoch| trial.in_past(epoch, id))
             && trial.epoch(deal.scope) == Some(id)
             && !needs_key(&trial, deal.scope)
     })

@@ -14,6 +14,7 @@ use crate::Joining;
 use crate::core::Core;
 use crate::io::Recent;
 use crate::limits::{DEFERRED_REQUEST_WAIT, DEFERRED_REQUESTS, KEPT_REQUESTS, RACE_S};
+use crate::log::fold::Fold;
 use crate::log::invites;
 use crate::net::Incoming;
 
@@ -45,7 +46,13 @@ impl Deferred {
 
     /// Whether any steward would grant it unasked, if it is genuine. Only one for each account may wait, so that forgeries in
     /// the name of someone who is being admitted are still found to be junk.
-    pub fn would_take(&self, core: &Core, request: &Unsealed, incoming: &Incoming) -> bool {
+    pub fn would_take(
+        &self,
+        core: &Core,
+        fold: &Fold,
+        request: &Unsealed,
+        incoming: &Incoming,
+    ) -> bool {
         let &Request { member, at, ask: Ask::Join { ref invite, .. }, .. } = request.claims()
         else {
             return false;
@@ -53,14 +60,14 @@ impl Deferred {
         let (id, now) = (InviteId::of(invite.key), core.io.unix_s());
         // Requests come in longer batches than control events, so the admission is often here first.
         let is_recent = |admission: &ControlEvent| admission.at().abs_diff(now) <= RACE_S;
-        let is_routine = || match core.authority.is_member(Scope::Community, member) {
-            true => core
+        let is_routine = || match fold.authority.is_member(Scope::Community, member) {
+            true => fold
                 .authority
                 .admissions(Scope::Community, member)
                 .last()
                 .is_some_and(|last| is_recent(last)),
             false => {
-                invites::joining(&core.authority, member, id, at, now) == Joining::AwaitingSteward
+                invites::joining(&fold.authority, member, id, at, now) == Joining::AwaitingSteward
             }
         };
         incoming.live
@@ -76,10 +83,15 @@ impl Deferred {
     }
 
     /// Gives the next one that has waited long enough and is still unanswered.
-    pub fn pop_unanswered(&mut self, core: &mut Core, is_in_reserve: bool) -> Option<Waiting> {
+    pub fn pop_unanswered(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        is_in_reserve: bool,
+    ) -> Option<Waiting> {
         loop {
             let first = self.waiting.front()?;
-            if core.authority.is_member(Scope::Community, first.request.claims().member) {
+            if fold.authority.is_member(Scope::Community, first.request.claims().member) {
                 self.answered.insert(first.request.claims().member, ());
                 self.waiting.pop_front();
             } else if !is_in_reserve || core.io.due(first.seen + DEFERRED_REQUEST_WAIT) {

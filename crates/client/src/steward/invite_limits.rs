@@ -16,6 +16,7 @@ use tracing::debug;
 
 use crate::core::Core;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::log::{invites, rules};
 use crate::net::{Purpose, Search, SearchId};
 use crate::wake::{Change, Part};
@@ -67,8 +68,8 @@ impl Book {
     }
 
     /// An admission by anyone else would be void.
-    fn standing<'a>(&'a self, core: &Core) -> impl Iterator<Item = (Name, &'a Claim)> {
-        let stands = |signer, claim: &Claim| !claim.held.is_empty() && may_admit(core, signer);
+    fn standing<'a>(&'a self, fold: &Fold) -> impl Iterator<Item = (Name, &'a Claim)> {
+        let stands = |signer, claim: &Claim| !claim.held.is_empty() && may_admit(fold, signer);
         let all = self.claims.iter();
         all.filter_map(move |(&(name, by), claim)| stands(by, claim).then_some((name, claim)))
     }
@@ -130,7 +131,13 @@ impl InviteLimits {
     }
 
     /// Gives up the places of all but those for whom an admission has been signed.
-    pub fn settle(&mut self, core: &mut Core, ours: Reservation, admitted: &BTreeSet<MemberKey>) {
+    pub fn settle(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        ours: Reservation,
+        admitted: &BTreeSet<MemberKey>,
+    ) {
         let Reservation { mut wanted, name, stage, .. } = ours;
         match stage {
             Stage::Saving(envelopes) => envelopes.iter().for_each(|each| core.net.withdraw(each)),
@@ -138,10 +145,10 @@ impl InviteLimits {
             Stage::Waiting(_) | Stage::Read => {}
         }
         for (&invite, members) in &mut wanted {
-            let is_in = |member| invites::has_admitted(&core.authority, invite, member);
+            let is_in = |member| invites::has_admitted(&fold.authority, invite, member);
             members.retain(|member| !admitted.contains(member) && !is_in(*member));
             let book = self.books.entry(invite).or_default();
-            let has_rival = book.standing(core).any(|(other, _)| other != name);
+            let has_rival = book.standing(fold).any(|(other, _)| other != name);
             book.refusals = if has_rival && !members.is_empty() { book.refusals + 1 } else { 0 };
             if book.refusals > 0 {
                 book.retry_at = core.io.now + core.io.backoff(CLAIM_AGAIN, book.refusals - 1);
@@ -169,10 +176,10 @@ impl InviteLimits {
     }
 
     /// The pool has checked the envelope's signature.
-    pub fn receive(&mut self, core: &Core, event: &Received) {
+    pub fn receive(&mut self, core: &Core, fold: &Fold, event: &Received) {
         let payload = core.address.control.open(&event.content);
         if let Ok(Payload::Claim { invite, name, applicants, held }) = payload
-            && may_admit(core, event.pubkey)
+            && may_admit(fold, event.pubkey)
             && let Some(book) = self.books.get_mut(&invite)
             && let named @ ..CLAIMED_BY_ONE = book.named.entry(event.pubkey).or_default()
         {
@@ -184,8 +191,8 @@ impl InviteLimits {
     }
 
     /// Whether someone holds a place for this applicant, which no other can then have.
-    pub fn is_claimed(&self, core: &Core, invite: InviteId, member: &MemberKey) -> bool {
-        let mut claims = self.books.get(&invite).into_iter().flat_map(|book| book.standing(core));
+    pub fn is_claimed(&self, fold: &Fold, invite: InviteId, member: &MemberKey) -> bool {
+        let mut claims = self.books.get(&invite).into_iter().flat_map(|book| book.standing(fold));
         claims.any(|(_, claim)| claim.held.contains(&hashed(member)))
     }
 
@@ -195,19 +202,19 @@ impl InviteLimits {
     }
 
     /// Those of `wanted` for whom we have claimed no place, or the log and the other claims leave none.
-    pub fn surplus(&mut self, core: &Core, ours: &Reservation, wanted: &Places) -> Places {
+    pub fn surplus(&mut self, fold: &Fold, ours: &Reservation, wanted: &Places) -> Places {
         let mut surplus = Places::new();
         for (&invite, members) in wanted {
-            let Some(left) = invites::uses_left(&core.authority, invite) else { continue };
+            let Some(left) = invites::uses_left(&fold.authority, invite) else { continue };
             let book = self.books.entry(invite).or_default();
             if book.claims.keys().any(|&(name, _)| name != ours.name) {
-                let counted = admitted_by(core, invite);
+                let counted = admitted_by(fold, invite);
                 for claim in book.claims.values_mut() {
                     claim.held.retain(|each| !counted.contains(each));
                 }
             }
             book.claims.retain(|_, claim| !claim.held.is_empty() || claim.date_s >= book.read_s);
-            let others = book.standing(core).filter(|&(name, _)| name != ours.name);
+            let others = book.standing(fold).filter(|&(name, _)| name != ours.name);
             let mut taken = BTreeSet::from_iter(others.flat_map(|(_, it)| &it.held).copied());
             let claimed = ours.claimed(&invite);
             for member in members {
@@ -223,18 +230,18 @@ impl InviteLimits {
     }
 
     /// Ends a reservation that has taken too long, since others read back only so far.
-    pub fn drive(&mut self, core: &mut Core, ours: &mut Option<Reservation>) {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, ours: &mut Option<Reservation>) {
         if let Some(expired) = ours.take_if(|ours| core.io.due(ours.began + CONTROL_LIFETIME)) {
-            self.settle(core, expired, &BTreeSet::new());
+            self.settle(core, fold, expired, &BTreeSet::new());
         }
         while let Some(ours) = ours
-            && let Some(next) = self.step(core, ours)
+            && let Some(next) = self.step(core, fold, ours)
         {
             ours.stage = next;
         }
     }
 
-    fn step(&mut self, core: &mut Core, ours: &Reservation) -> Option<Stage> {
+    fn step(&mut self, core: &mut Core, fold: &Fold, ours: &Reservation) -> Option<Stage> {
         let quorum = core.net.quorum();
         match ours.stage {
             Stage::Saving(ref envelopes) => {
@@ -244,7 +251,7 @@ impl InviteLimits {
                 Some(Stage::Waiting(core.io.now))
             }
             Stage::Waiting(until) => core.io.due(until).then(|| {
-                let search = self.search(core, &ours.wanted).enough(quorum);
+                let search = self.search(core, fold, &ours.wanted).enough(quorum);
                 let search = core.net.search(search, &core.io);
                 Stage::Reading { search, began_s: core.io.unix_s() }
             }),
@@ -257,7 +264,7 @@ impl InviteLimits {
                         book.read_s = began_s.saturating_sub(STALE_S);
                     }
                 }
-                Some(match is_read && !self.awaits_rivals(core, ours) {
+                Some(match is_read && !self.awaits_rivals(core, fold, ours) {
                     true => Stage::Read,
                     false => Stage::Waiting(core.io.now + SEARCH_AGAIN.first),
                 })
@@ -267,36 +274,36 @@ impl InviteLimits {
     }
 
     /// Of approvals that do not fit together, the one with the lowest name gives the others time to give way.
-    fn awaits_rivals(&mut self, core: &Core, ours: &Reservation) -> bool {
+    fn awaits_rivals(&mut self, core: &Core, fold: &Fold, ours: &Reservation) -> bool {
         if !ours.is_approval || core.io.now >= ours.began + RIVAL_CLAIM_WAIT {
             return false;
         }
-        let surplus = self.surplus(core, ours, &ours.wanted);
+        let surplus = self.surplus(fold, ours, &ours.wanted);
         let may_win = |invite: &InviteId| {
-            invites::uses_left(&core.authority, *invite) >= Some(ours.wanted[invite].len() as u64)
-                && self.books[invite].standing(core).all(|(name, _)| ours.name <= name)
+            invites::uses_left(&fold.authority, *invite) >= Some(ours.wanted[invite].len() as u64)
+                && self.books[invite].standing(fold).all(|(name, _)| ours.name <= name)
         };
         !surplus.is_empty() && surplus.keys().all(may_win)
     }
 
-    fn search(&self, core: &Core, wanted: &Places) -> Search {
+    fn search(&self, core: &Core, fold: &Fold, wanted: &Places) -> Search {
         let addresses = wanted.keys().map(|&invite| core.at(Place::Claims(invite))).collect();
         let read_s = wanted.keys().map(|invite| self.books.get(invite).map_or(0, |it| it.read_s));
-        let staff = core.authority.staff().into_iter().map(|(key, _)| key);
+        let staff = fold.authority.staff().into_iter().map(|(key, _)| key);
         Search::new(Purpose::Claims, addresses)
-            .by(staff.filter(|&key| may_admit(core, key)).collect())
+            .by(staff.filter(|&key| may_admit(fold, key)).collect())
             .since(read_s.min().unwrap_or(0))
     }
 }
 
-fn may_admit(core: &Core, key: MemberKey) -> bool {
-    rules::may(&core.authority, key, Permissions::ADMIT)
+fn may_admit(fold: &Fold, key: MemberKey) -> bool {
+    rules::may(&fold.authority, key, Permissions::ADMIT)
 }
 
 /// Those whom the log counts among the invite's uses.
-fn admitted_by(core: &Core, invite: InviteId) -> BTreeSet<Applicant> {
-    let counts = |event: &ControlEvent| core.authority.event_rank(event.id()).is_some();
-    let admissions = core.authority.events().flat_map(|event| match event.action() {
+fn admitted_by(fold: &Fold, invite: InviteId) -> BTreeSet<Applicant> {
+    let counts = |event: &ControlEvent| fold.authority.event_rank(event.id()).is_some();
+    let admissions = fold.authority.events().flat_map(|event| match event.action() {
         Action::Admit { invite: Some(by), members, .. } if *by == invite && counts(event) => {
             &members[..]
         }

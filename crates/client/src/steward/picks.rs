@@ -17,6 +17,7 @@ use super::presence::Presence;
 use crate::core::Core;
 use crate::io::Recent;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::log::{roles, rules};
 use crate::net::batching::Batches;
 
@@ -49,13 +50,20 @@ impl Default for Picks {
 
 impl Picks {
     /// Returns whether an honest client may have sent it just now.
-    pub fn receive(&mut self, core: &Core, request: &Request, role: RoleId, on: bool) -> bool {
+    pub fn receive(
+        &mut self,
+        core: &Core,
+        fold: &Fold,
+        request: &Request,
+        role: RoleId,
+        on: bool,
+    ) -> bool {
         let (&Request { member, round, at, .. }, now) = (request, core.io.now);
         let (asker, pick) = ((role, member), Pick { round, at, on });
-        let is_known = core.authority.is_member(Scope::Community, member)
-            && roles::exists(&core.authority, role);
+        let is_known = fold.authority.is_member(Scope::Community, member)
+            && roles::exists(&fold.authority, role);
         let latest = self.latest.get(&asker).copied();
-        if core.is_settled() && !is_known || latest > Some(pick) {
+        if fold.is_settled() && !is_known || latest > Some(pick) {
             return false;
         }
         self.latest.insert(asker, pick);
@@ -68,7 +76,7 @@ impl Picks {
         // Whoever is left out asks again.
         if is_modest
             && self.waiting.len() < KEPT_REQUESTS
-            && rules::may_in(&core.authority, core.key(), role.scope(), Permissions::GIVE_ROLES)
+            && rules::may_in(&fold.authority, core.key(), role.scope(), Permissions::GIVE_ROLES)
         {
             self.spent.insert(member, spent + PICK_COST);
             self.waiting.insert(asker, (pick, spent.saturating_sub(PICK_BURST).max(now)));
@@ -84,17 +92,18 @@ impl Picks {
     pub fn drive(
         &mut self,
         core: &mut Core,
+        fold: &mut Fold,
         tools: &mut Tools<'_>,
         presence: &Presence,
         key_delivery: &mut KeyDelivery,
     ) {
         if self.waiting.is_empty()
-            || !core.is_settled()
+            || !fold.is_settled()
             || !core.io.due(self.batches.next(&core.net, PICK_INTERVAL))
         {
             return;
         }
-        let due = self.due(core, presence);
+        let due = self.due(core, fold, presence);
         if due.is_empty() {
             return;
         }
@@ -105,7 +114,7 @@ impl Picks {
         for ((role, on), mut members) in due {
             members.iter().for_each(|&member| _ = self.waiting.remove(&(role, member)));
             members.sort_unstable();
-            match tools.signer.sign(core, action(role.scope(), on, &members)) {
+            match tools.signer.sign(core, fold, action(role.scope(), on, &members)) {
                 Ok(_) if on => key_delivery.welcome(role.scope(), members),
                 Ok(_) => {}
                 Err(refusal) => tracing::warn!(%refusal, "cannot answer a request for a role"),
@@ -118,9 +127,10 @@ impl Picks {
     fn due(
         &mut self,
         core: &mut Core,
+        fold: &Fold,
         presence: &Presence,
     ) -> BTreeMap<(RoleId, bool), Vec<MemberKey>> {
-        let (authority, me) = (core.authority.clone(), core.key());
+        let (authority, me) = (fold.authority.clone(), core.key());
         let is_able = |key, (role, member): Asker, on| match on {
             true => rules::may_in(&authority, key, role.scope(), Permissions::GIVE_ROLES),
             false => roles::may_take(&authority, key, role, member),
@@ -129,7 +139,7 @@ impl Picks {
         for (&asker @ (role, member), &(pick, allowed)) in &self.waiting {
             let alike = (role, pick.on, authority.rank(member));
             let turn = *turns.entry(alike).or_insert_with(|| match is_able(me, asker, pick.on) {
-                true => presence.turn_among(core, |key| is_able(key, asker, pick.on)),
+                true => presence.turn_among(core, fold, |key| is_able(key, asker, pick.on)),
                 false => Some(0),
             });
             if turn.is_some_and(|turn| core.io.due(allowed + (PICK_INTERVAL + TURN) * turn)) {

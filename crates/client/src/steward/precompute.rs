@@ -11,6 +11,7 @@ use folkmoot_protocol::wire::NostrId;
 use super::Tools;
 use crate::core::Core;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::wake::{Change, Part};
 
 #[derive(Debug, Default)]
@@ -64,12 +65,13 @@ impl Precomputer {
     pub fn drive(
         &mut self,
         core: &mut Core,
+        fold: &Fold,
         tools: &mut Tools<'_>,
         scope: Scope,
         forest: &mut Forest,
         wanted: bool,
     ) {
-        self.counted &= wanted && !core.news.in_fold();
+        self.counted &= wanted && !fold.news.in_fold();
         if let Some(unsaved) = &mut self.unsaved {
             let (now, began) = (core.io.now, unsaved.began);
             if unsaved.drive(core, tools, scope) {
@@ -91,7 +93,7 @@ impl Precomputer {
         if !wanted || self.counted || !core.io.due(self.rest_until) {
             return;
         }
-        let authority = core.authority.clone();
+        let authority = fold.authority.clone();
         let roster = ScopeRoster(&authority, scope);
         // A small community's every cohort is quick to make.
         self.counted = roster.count() <= SMALL_ROSTER || forest.arrears(&roster) < ARREARS;

@@ -8,6 +8,7 @@ use folkmoot_protocol::ids::EventId;
 
 use crate::core::Core;
 use crate::limits::{ASK_AGAIN, MERGE_AFTER, PACK_AT_EVENTS, TURN};
+use crate::log::fold::Fold;
 use crate::replication::holding::Look;
 use crate::signing::confirmation;
 
@@ -32,11 +33,11 @@ impl Unconfirmed {
         }
     }
 
-    pub fn take_in_news(&mut self, core: &mut Core) {
-        if !core.news.in_fold() {
+    pub fn take_in_news(&mut self, core: &mut Core, fold: &Fold) {
+        if !fold.news.in_fold() {
             return;
         }
-        let authority = &core.authority;
+        let authority = &fold.authority;
         let lacks_merge = |id| {
             authority.verdict(id).is_some_and(|verdict| verdict.counts())
                 && authority.merges_after(id).next().is_none()
@@ -44,9 +45,9 @@ impl Unconfirmed {
         let is_one =
             |event: &&Arc<ControlEvent>| confirmation::is_needed(event) && lacks_merge(event.id());
         // Anything older has a pack's merge after it.
-        let found = match core.news.revised {
+        let found = match fold.news.revised {
             true => authority.events().rev().take(PACK_AT_EVENTS).find(is_one),
-            false => core.news.placed.iter().rfind(is_one),
+            false => fold.news.placed.iter().rfind(is_one),
         };
         match (found.map(|event| event.id()), &mut self.newest) {
             (Some(newer), Some((id, _))) => *id = newer,
@@ -57,13 +58,13 @@ impl Unconfirmed {
     }
 
     /// Whether it is our turn to confirm one, and a majority of the relays has shown it.
-    pub fn is_due(&mut self, core: &mut Core, turn: u32) -> bool {
+    pub fn is_due(&mut self, core: &mut Core, fold: &Fold, turn: u32) -> bool {
         let Some((id, stage)) = &mut self.newest else { return false };
         match stage {
             Stage::Waiting { since } if core.io.due(*since + MERGE_AFTER + TURN * turn) => {
-                *stage = Stage::Looking(Look::start(core, *id, core.net.open()));
+                *stage = Stage::Looking(Look::start(core, fold, *id, core.net.open()));
             }
-            Stage::Looking(look) => match look.finished(core) {
+            Stage::Looking(look) => match look.finished(core, fold) {
                 Some(found) if found.holders.len() >= core.net.majority() => *stage = Stage::Saved,
                 Some(_) => {
                     let since = core.io.now + core.io.backoff(ASK_AGAIN, self.looks_in_vain);

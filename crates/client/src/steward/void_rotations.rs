@@ -10,16 +10,17 @@ use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Field};
 use folkmoot_protocol::ids::EventId;
 
-use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::{CITED_VOID_BYTES, CITED_VOID_ROTATIONS};
+use crate::log::fold::Fold;
 use crate::log::rules::ended_term;
 
 /// One that nothing cites: a rotation that we have opened, or the making of a channel. Former staff can make any number, so only a few of each are taken.
-pub fn uncited(core: &Core) -> Option<EventId> {
-    let authority = &*core.authority;
-    let rotations = core.scopes.iter().flat_map(|&scope| authority.rotations(scope));
+pub fn uncited(fold: &Fold, keys: &Keys) -> Option<EventId> {
+    let authority = &*fold.authority;
+    let rotations = fold.scopes.iter().flat_map(|&scope| authority.rotations(scope));
     let void = rotations.filter(|each| !each.verdict.counts()).map(|each| each.event);
-    let opened = void.filter(|event| core.keyring.secret(event.id()).is_some());
+    let opened = void.filter(|event| keys.keyring.secret(event.id()).is_some());
     // The newest has its signer's others in its past.
     let channels = authority.events().rev().filter(|event| makes_a_channel(authority, event));
     let (cited, uncited): (Vec<_>, Vec<_>) =

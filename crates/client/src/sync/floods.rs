@@ -15,6 +15,7 @@ use tracing::info;
 use super::ledger::{Ledger, Meter};
 use crate::core::Core;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::net::{Incoming, Topic};
 
 #[derive(Debug, Default)]
@@ -31,14 +32,21 @@ pub struct Floods {
 
 impl Floods {
     /// Counts an envelope from a stream. Its signature must hold, or a relay could frame anyone.
-    pub fn count(&mut self, core: &Core, ledger: &mut Ledger, incoming: &Incoming) {
+    pub fn count(&mut self, core: &Core, fold: &Fold, ledger: &mut Ledger, incoming: &Incoming) {
         let (envelope, is_control) =
             (&incoming.event, matches!(incoming.topic, Some(Topic::Control(_))));
         if incoming.topic.is_some()
-            && core.is_junior(envelope.pubkey)
+            && core.is_junior(fold, envelope.pubkey)
             && envelope.authenticate().is_ok()
         {
-            Self::count_signed(core, ledger, envelope.pubkey, envelope.content.len(), is_control);
+            Self::count_signed(
+                core,
+                fold,
+                ledger,
+                envelope.pubkey,
+                envelope.content.len(),
+                is_control,
+            );
             let newest = self.newest.entry(envelope.pubkey).or_default();
             newest.insert((envelope.created_at, envelope.id), envelope.content.len());
             if newest.len() > NEWEST_CONTROL as usize {
@@ -50,12 +58,13 @@ impl Floods {
     /// The same for anything that is known to be by `author`.
     pub fn count_signed(
         core: &Core,
+        fold: &Fold,
         ledger: &mut Ledger,
         author: MemberKey,
         bytes: usize,
         is_control: bool,
     ) {
-        if core.is_junior(author) {
+        if core.is_junior(fold, author) {
             ledger.charge(author, Meter::Busy, bytes, core.io.now);
             if is_control {
                 ledger.charge(author, Meter::Flood, bytes, core.io.now);
@@ -67,6 +76,7 @@ impl Floods {
     pub fn ignored(
         &mut self,
         core: &mut Core,
+        fold: &Fold,
         ledger: &Ledger,
         ends_a_term: bool,
     ) -> BTreeSet<MemberKey> {
@@ -88,7 +98,7 @@ impl Floods {
                 || (has_stock && newest.sum::<usize>() > STAFF_HEAP_BYTES);
             let is_in_the_way =
                 ledger.is_over(flooder, Meter::Flood, core.io.now) || (self.has_waited && is_busy);
-            if is_in_the_way && core.is_junior(flooder) && self.ignored.insert(flooder) {
+            if is_in_the_way && core.is_junior(fold, flooder) && self.ignored.insert(flooder) {
                 info!(%flooder, "ending a term without reading the rest of a flood");
             }
         }
@@ -96,13 +106,13 @@ impl Floods {
     }
 
     /// Keeps the line for an ending that has had to wait. Call it once the streams have left out those who are ignored.
-    pub fn clear_line(&mut self, core: &mut Core) {
+    pub fn clear_line(&mut self, core: &mut Core, fold: &Fold) {
         let cleared = self.has_waited.then_some(self.ignored.len());
         if std::mem::replace(&mut self.cleared, cleared) == cleared {
             return;
         }
-        let staff = core.authority.staff().into_iter().map(|(key, _)| key);
-        let peers = staff.filter(|&key| !core.is_junior(key)).take(FILTER_AUTHORS).collect();
+        let staff = fold.authority.staff().into_iter().map(|(key, _)| key);
+        let peers = staff.filter(|&key| !core.is_junior(fold, key)).take(FILTER_AUTHORS).collect();
         core.net.keep_line_for(self.has_waited.then_some(peers), &core.io);
     }
 }

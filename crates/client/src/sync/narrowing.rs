@@ -9,6 +9,7 @@ use folkmoot_protocol::ids::MemberKey;
 
 use crate::core::Core;
 use crate::limits::{DEMOTED_BYTES, DEMOTION_SPREAD};
+use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::wake::{Change, Part};
 
@@ -26,27 +27,30 @@ struct PutOff {
 
 impl Narrowing {
     /// The staff are now those that we listen to, less some.
-    pub fn put_off(&mut self, core: &mut Core) {
-        let version = core.authority.staff_version();
-        let first =
-            || PutOff { version, until: core.io.now + core.crowd_delay(DEMOTION_SPREAD), bytes: 0 };
+    pub fn put_off(&mut self, core: &mut Core, fold: &Fold) {
+        let version = fold.authority.staff_version();
+        let first = || PutOff {
+            version,
+            until: core.io.now + core.crowd_delay(fold, DEMOTION_SPREAD),
+            bytes: 0,
+        };
         self.0.get_or_insert_with(first).version = version;
     }
 
-    pub fn can_wait(&self, core: &mut Core) -> bool {
+    pub fn can_wait(&self, core: &mut Core, fold: &Fold) -> bool {
         self.0.as_ref().is_some_and(|put_off| {
-            put_off.version == core.authority.staff_version()
+            put_off.version == fold.authority.staff_version()
                 && put_off.bytes <= DEMOTED_BYTES
-                && core.is_settled()
+                && fold.is_settled()
                 && !core.net.awaits_staff()
                 && !core.io.due(put_off.until)
         })
     }
 
     /// Counts something that came on a stream of control events.
-    pub fn note(&mut self, core: &mut Core, author: MemberKey, bytes: usize) {
+    pub fn note(&mut self, core: &mut Core, fold: &Fold, author: MemberKey, bytes: usize) {
         if let Some(put_off) = &mut self.0
-            && !rules::is_staff(&core.authority, author)
+            && !rules::is_staff(&fold.authority, author)
         {
             put_off.bytes += bytes;
             core.io.raise(Change::Progress(Part::Sync));

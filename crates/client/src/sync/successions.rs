@@ -13,6 +13,7 @@ use folkmoot_protocol::wire::{NostrId, Place};
 use crate::Connection;
 use crate::core::Core;
 use crate::limits::{MISSED_TOGETHER, NEWEST_ROTATIONS, NEWEST_SUCCESSIONS, POSTDATED_S};
+use crate::log::fold::Fold;
 use crate::net::{Incoming, Purpose, RelayId, RelaySet, Search};
 use crate::wake::{Change, Part};
 
@@ -38,12 +39,12 @@ impl Successions {
         }
     }
 
-    pub fn drive(&mut self, core: &mut Core) {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold) {
         let may_be_buried = self.missed.len() >= NEWEST_ROTATIONS as usize;
         if may_be_buried {
             self.missed.clear();
         }
-        let Some(author) = core.authority.recovery_key() else { return };
+        let Some(author) = fold.authority.recovery_key() else { return };
         if may_be_buried || self.has_postdated {
             self.asked.retain(|&relay, asked_on| core.net.connection(relay) == *asked_on);
         }

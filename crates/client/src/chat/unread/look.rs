@@ -15,10 +15,12 @@ use folkmoot_protocol::wire::{Received, Tag};
 use super::Secrets;
 use super::tally::{Seen, Tally, Watch};
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::keys::epochs::Epochs;
 use crate::keys::opening::{self, Opened};
 use crate::keys::{missing_keys, write_keys};
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::net::{Found, Purpose, RelayId, Search, SearchId, WriteKeys};
 
@@ -75,11 +77,14 @@ pub struct Look {
 impl Look {
     pub fn new(
         core: &Core,
+        fold: &Fold,
+        keys: &Keys,
         relay: RelayId,
         watches: BTreeMap<ChannelId, Watch>,
         secrets: &Secrets,
     ) -> Self {
-        let (batches, tally) = (batches(core, &watches, secrets).into(), Tally::new(watches));
+        let (batches, tally) =
+            (batches(core, fold, keys, &watches, secrets).into(), Tally::new(watches));
         let (question, locked) = Default::default();
         Self { relay, tally, batches, question, stage: Stage::BetweenQuestions, locked }
     }
@@ -93,16 +98,16 @@ impl Look {
         self.tally.take_news()
     }
 
-    pub fn receive(&mut self, core: &Core, event: Received) {
+    pub fn receive(&mut self, core: &Core, fold: &Fold, keys: &Keys, event: Received) {
         let Question { open, answer, .. } = &mut self.question;
         let mut asked = event.addresses.iter().filter_map(|address| open.get_key_value(address));
         let Some((&address, &channel)) = asked.next() else { return };
         answer.push((address, event.created_at));
         if self.tally.count(channel, event.id.short(), event.created_at, event.size()) {
-            match opening::open(core, &event) {
-                Some(Opened::Message(message)) => self.note(core, channel, &message),
+            match opening::open(core, fold, keys, &event) {
+                Some(Opened::Message(message)) => self.note(core, fold, channel, &message),
                 Some(Opened::Locked { own, .. })
-                    if event.write_key() == core.keyring.write_key(own) =>
+                    if event.write_key() == keys.keyring.write_key(own) =>
                 {
                     self.locked.push((channel, event))
                 }
@@ -111,11 +116,11 @@ impl Look {
         }
     }
 
-    fn note(&mut self, core: &Core, channel: ChannelId, message: &Message) {
+    fn note(&mut self, core: &Core, fold: &Fold, channel: ChannelId, message: &Message) {
         let (id, sent_ms, author) = (message.id, message.sent_ms, message.content.author);
         let seen = match message.content.body {
             _ if message.content.channel != channel => return,
-            ref body if body.is_post() && is_news(core, message) => {
+            ref body if body.is_post() && is_news(core, fold, message) => {
                 Seen::Post { author, id, sent_ms }
             }
             Body::Delete { of } => Seen::Deletion { author, of },
@@ -124,7 +129,13 @@ impl Look {
         self.tally.note(channel, seen);
     }
 
-    pub fn drive(&mut self, core: &mut Core, epochs: &Epochs) -> Progress {
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        epochs: &Epochs,
+    ) -> Progress {
         loop {
             self.stage = match self.stage {
                 Stage::BetweenQuestions if self.batches.is_empty() => return Progress::Whole,
@@ -137,7 +148,7 @@ impl Look {
                     None => return Progress::Running,
                 },
                 Stage::Opening(found, deadline) => {
-                    if !self.unlock(core, epochs, deadline) {
+                    if !self.unlock(core, fold, keys, epochs, deadline) {
                         return Progress::Running;
                     }
                     self.tally.end_answer();
@@ -178,22 +189,30 @@ impl Look {
     }
 
     /// Says whether every envelope has been judged. One whose key does not come in time may be a post.
-    fn unlock(&mut self, core: &mut Core, epochs: &Epochs, deadline: Duration) -> bool {
+    fn unlock(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        epochs: &Epochs,
+        deadline: Duration,
+    ) -> bool {
         for (channel, event) in std::mem::take(&mut self.locked) {
-            let mut lacking = match opening::open(core, &event) {
+            let mut lacking = match opening::open(core, fold, keys, &event) {
                 Some(Opened::Locked { community, own }) => vec![community, own],
                 Some(Opened::Message(message)) => {
-                    self.note(core, channel, &message);
+                    self.note(core, fold, channel, &message);
                     continue;
                 }
                 None => continue,
             };
-            lacking.retain(|&epoch| core.keyring.secret(epoch).is_none());
-            if !lacking.iter().all(|&epoch| missing_keys::is_owed(core, epoch)) {
+            lacking.retain(|&epoch| keys.keyring.secret(epoch).is_none());
+            if !lacking.iter().all(|&epoch| missing_keys::is_owed(core, fold, keys, epoch)) {
                 continue;
             }
-            lacking.iter().for_each(|&epoch| _ = epochs.want(core, epoch));
-            if lacking.iter().all(|&epoch| epochs.is_coming(core, epoch)) && !core.io.due(deadline)
+            lacking.iter().for_each(|&epoch| _ = epochs.want(core, keys, epoch));
+            if lacking.iter().all(|&epoch| epochs.is_coming(core, fold, epoch))
+                && !core.io.due(deadline)
             {
                 self.locked.push((channel, event));
             } else {
@@ -225,8 +244,8 @@ impl Look {
 }
 
 /// Whether a post would count as unread once it was stored.
-fn is_news(core: &Core, message: &Message) -> bool {
-    let (authority, author) = (&*core.authority, message.content.author);
+fn is_news(core: &Core, fold: &Fold, message: &Message) -> bool {
+    let (authority, author) = (&*fold.authority, message.content.author);
     let removals = authority.removals(message.content.channel.scope(), author);
     let is_silenced = removals.iter().filter(|removal| removal.stands).any(|removal| {
         let left_at = rules::is_leave(removal.event.action()).then(|| removal.event.at());
@@ -236,7 +255,13 @@ fn is_news(core: &Core, message: &Message) -> bool {
 }
 
 /// In the order in which they are asked about.
-fn batches(core: &Core, watches: &BTreeMap<ChannelId, Watch>, secrets: &Secrets) -> Vec<Batch> {
+fn batches(
+    core: &Core,
+    fold: &Fold,
+    keys: &Keys,
+    watches: &BTreeMap<ChannelId, Watch>,
+    secrets: &Secrets,
+) -> Vec<Batch> {
     let mut groups = BTreeMap::<(Scope, bool), Vec<_>>::new();
     for (&channel, watch) in watches {
         let group = groups.entry((channel.scope(), watch.quiet_before.is_none()));
@@ -244,19 +269,27 @@ fn batches(core: &Core, watches: &BTreeMap<ChannelId, Watch>, secrets: &Secrets)
     }
     let mut batches = Vec::new();
     for ((scope, is_first), group) in groups {
-        let keys = BTreeMap::from_iter(write_keys::of(core, scope).map(|key| (key.epoch, key)));
+        let write_keys = BTreeMap::from_iter(
+            write_keys::of(core, fold, keys, scope).map(|key| (key.epoch, key)),
+        );
         let earliest = group.iter().map(|&(_, since)| since).min().unwrap_or_default();
         for (age, used) in secrets[&scope].iter().rev().enumerate() {
             if used.until < earliest {
                 continue;
             }
-            let keys = used.epochs.iter().filter_map(|epoch| keys.get(epoch));
-            let keys = keys.filter(|key| key.was_used_since(earliest));
-            let keys = WriteKeys::from_iter(keys.map(|key| (key.key, key.closing)));
+            let write_keys = used.epochs.iter().filter_map(|epoch| write_keys.get(epoch));
+            let write_keys = write_keys.filter(|key| key.was_used_since(earliest));
+            let write_keys = WriteKeys::from_iter(write_keys.map(|key| (key.key, key.closing)));
             let owed = group.iter().filter(|&&(_, since)| since <= used.until);
             let channels = Vec::from_iter(owed.map(|&(channel, _)| channel));
-            if !keys.is_empty() {
-                batches.push(Batch { is_first, age, secret: used.secret.clone(), keys, channels });
+            if !write_keys.is_empty() {
+                batches.push(Batch {
+                    is_first,
+                    age,
+                    secret: used.secret.clone(),
+                    keys: write_keys,
+                    channels,
+                });
             }
         }
     }

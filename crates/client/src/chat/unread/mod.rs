@@ -16,9 +16,11 @@ use self::look::{Look, Progress};
 use self::tally::Watch;
 use crate::Event;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::keys::address_use::{self, AddressUse};
 use crate::keys::epochs::Epochs;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::net::{Incoming, RelayId, RelaySet};
 use crate::record::Key;
 
@@ -88,22 +90,22 @@ impl Unread {
         self.passed_on.extend(self.reported.remove_entry(&channel));
     }
 
-    pub fn receive(&mut self, core: &Core, incoming: Incoming) {
+    pub fn receive(&mut self, core: &Core, fold: &Fold, keys: &Keys, incoming: Incoming) {
         if let Some(asking) = self.asking.get_mut(&incoming.receipt.relay) {
-            asking.look.receive(core, incoming.event);
+            asking.look.receive(core, fold, keys, incoming.event);
         }
     }
 
-    pub fn drive(&mut self, core: &mut Core, epochs: &Epochs) {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, epochs: &Epochs) {
         if std::mem::replace(&mut self.list, core.net.list_edit()) != self.list {
             self.asked = RelaySet::default();
         }
         // A key that is about to open may lead to more addresses.
-        let may_ask = !self.watched.is_empty() && core.is_settled() && !epochs.is_opening();
+        let may_ask = !self.watched.is_empty() && fold.is_settled() && !epochs.is_opening();
         if may_ask
             && core.io.due(self.due)
             && let Some(relay) = self.next_relay(core)
-            && let Some(asking) = self.ask(core, relay)
+            && let Some(asking) = self.ask(core, fold, keys, relay)
         {
             self.asking.insert(relay, asking);
             self.asked.insert(relay);
@@ -111,7 +113,7 @@ impl Unread {
             self.rest(core);
         }
         for (relay, mut asking) in std::mem::take(&mut self.asking) {
-            let progress = asking.look.drive(core, epochs);
+            let progress = asking.look.drive(core, fold, keys, epochs);
             for (channel, sent_ms) in asking.look.take_news() {
                 if self.watched.get(&channel).is_some_and(|&read_ms| read_ms < sent_ms) {
                     self.watched.remove(&channel);
@@ -147,19 +149,19 @@ impl Unread {
         unasked.or_else(|| in_turn().filter(|_| self.asking.is_empty()))
     }
 
-    fn ask(&self, core: &Core, relay: RelayId) -> Option<Asking> {
+    fn ask(&self, core: &Core, fold: &Fold, keys: &Keys, relay: RelayId) -> Option<Asking> {
         let (_, url) = core.net.all_urls().find(|&(each, _)| each == relay)?;
         let secrets: Secrets =
-            core.scopes.iter().map(|&scope| (scope, address_use::of(core, scope))).collect();
+            fold.scopes.iter().map(|&scope| (scope, address_use::of(fold, keys, scope))).collect();
         let now = core.io.unix_s();
         // One from the future was noted by a fast clock.
         let earlier = self.quiet.get(&url).filter(|quiet| {
-            quiet.before <= now && quiet.premises == premises(core, &secrets, quiet.before)
+            quiet.before <= now && quiet.premises == premises(fold, &secrets, quiet.before)
         });
         let located = self.watched.iter().filter(|(channel, _)| {
-            let epoch = core.authority.epoch(channel.scope());
+            let epoch = fold.authority.epoch(channel.scope());
             secrets.contains_key(&channel.scope())
-                && epoch.is_some_and(|epoch| core.keyring.text_key(epoch).is_some())
+                && epoch.is_some_and(|epoch| keys.keyring.text_key(epoch).is_some())
         });
         let watches = BTreeMap::from_iter(located.map(|(&channel, &read_ms)| {
             let quiet = earlier.filter(|quiet| quiet.channels.binary_search(&channel).is_ok());
@@ -168,8 +170,8 @@ impl Unread {
         }));
         let slack = if core.net.tells_time() { RESUME_SLACK_S } else { UNCORRECTED_SLACK_S };
         let (channels, before) = (watches.keys().copied().collect(), now.saturating_sub(slack));
-        let quiet = Quiet { channels, before, premises: premises(core, &secrets, before) };
-        Some(Asking { url, look: Look::new(core, relay, watches, &secrets), quiet })
+        let quiet = Quiet { channels, before, premises: premises(fold, &secrets, before) };
+        Some(Asking { url, look: Look::new(core, fold, keys, relay, watches, &secrets), quiet })
     }
 
     fn record(&mut self, core: &mut Core, Asking { url, look, mut quiet }: Asking) {
@@ -190,9 +192,9 @@ impl Unread {
 /// Stands for the list of relays, and for how many of `secrets` claim to have come into use before this Unix second.
 ///
 /// If another secret turns up, an answer has left it out. If the list changes, the relay may have been given what others held.
-fn premises(core: &Core, secrets: &Secrets, before: u64) -> u64 {
-    let first = secrets.values().flatten().filter_map(|used| core.authority.event(used.epochs[0]));
-    let list = core.relay_list_edit().and_then(|edit| edit.0.first_chunk().copied());
+fn premises(fold: &Fold, secrets: &Secrets, before: u64) -> u64 {
+    let first = secrets.values().flatten().filter_map(|used| fold.authority.event(used.epochs[0]));
+    let list = fold.relay_list_edit().and_then(|edit| edit.0.first_chunk().copied());
     first.filter(|rotation| rotation.at() < before).count() as u64
         ^ list.map_or(0, u64::from_le_bytes)
 }

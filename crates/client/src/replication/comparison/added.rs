@@ -10,8 +10,10 @@ use folkmoot_protocol::ids::{EventId, Scope};
 use super::Subject;
 use super::marks::{Covered, Marks};
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::COPY_CHECK_WAIT;
 use crate::log::earlier_lists::EarlierList;
+use crate::log::fold::Fold;
 use crate::log::relay_list::has_history;
 use crate::net::saved_acks_among;
 use crate::net::{Incoming, RelayId, RelaySet, SearchId};
@@ -29,15 +31,23 @@ struct Shown {
 pub struct CopyMarks(BTreeMap<Scope, Shown>);
 
 impl CopyMarks {
-    pub fn receive(&mut self, core: &Core, Incoming { receipt, event, .. }: &Incoming) {
+    pub fn receive(
+        &mut self,
+        core: &Core,
+        fold: &Fold,
+        Incoming { receipt, event, .. }: &Incoming,
+    ) {
         let is_there = |marks: &&Marks| {
             marks.address(core, receipt.relay).is_some_and(|ours| event.addresses == [ours])
         };
         for Shown { places, covered } in self.0.values_mut() {
             if let Some(marks) = places.values().find(is_there)
-                && marks.is_believed(core, event)
+                && marks.is_believed(fold, event)
             {
-                extend(covered.entry(receipt.relay).or_default(), &marks.read(core, event).covered);
+                extend(
+                    covered.entry(receipt.relay).or_default(),
+                    &marks.read(core, fold, event).covered,
+                );
             }
         }
     }
@@ -51,9 +61,9 @@ pub(super) fn extend(covered: &mut Covered, more: &Covered) {
 }
 
 /// The short lists under which something may have been said in `scope`.
-fn lists_of(core: &Core, scope: Scope) -> impl Iterator<Item = &EarlierList> {
-    let short = core.earlier_lists.iter().filter(|list| list.is_short);
-    short.filter(move |list| has_history(core, list.replaced_by, scope))
+fn lists_of(fold: &Fold, scope: Scope) -> impl Iterator<Item = &EarlierList> {
+    let short = fold.earlier_lists.iter().filter(|list| list.is_short);
+    short.filter(move |list| has_history(fold, list.replaced_by, scope))
 }
 
 impl EarlierList {
@@ -66,16 +76,22 @@ impl EarlierList {
 }
 
 /// Whether a mark that is read as `covered` would show a copy of a short list's relay that the `marked` ones do not.
-pub(super) fn is_news(core: &Core, subject: Subject, covered: &Covered, marked: &Covered) -> bool {
+pub(super) fn is_news(
+    core: &Core,
+    fold: &Fold,
+    subject: Subject,
+    covered: &Covered,
+    marked: &Covered,
+) -> bool {
     let Subject::Chat(scope) = subject else { return false };
-    lists_of(core, scope)
+    lists_of(fold, scope)
         .any(|list| !(list.copied(core, covered) - list.copied(core, marked)).is_empty())
 }
 
 /// Whether these listed relays were enough to save a message of `scope` that no other is known to have been given.
-fn may_hide(core: &Core, known: &CopyMarks, scope: Scope, silent: RelaySet) -> bool {
+fn may_hide(core: &Core, fold: &Fold, known: &CopyMarks, scope: Scope, silent: RelaySet) -> bool {
     let shown = known.0.get(&scope);
-    lists_of(core, scope).any(|list| {
+    lists_of(fold, scope).any(|list| {
         let marked = shown.into_iter().flat_map(|shown| &shown.covered);
         // The next list may have arrived long after its date, and until then the first relays were marked as usual.
         let first = core.net.named(&list.relays);
@@ -86,13 +102,13 @@ fn may_hide(core: &Core, known: &CopyMarks, scope: Scope, silent: RelaySet) -> b
 }
 
 /// The epochs under which a copy may have been marked, the likeliest first. A private channel's marks move at each rotation.
-fn marked_epochs(core: &Core, scope: Scope) -> VecDeque<EventId> {
-    let (authority, current) = (&core.authority, core.authority.epoch(scope));
+fn marked_epochs(fold: &Fold, scope: Scope) -> VecDeque<EventId> {
+    let (authority, current) = (&fold.authority, fold.authority.epoch(scope));
     let counting = authority.rotations(scope).filter(|rotation| rotation.verdict.counts());
     let all = counting.map(|rotation| rotation.event.id()).filter(|_| scope != Scope::Community);
     let all = Vec::from_iter(all);
     let is_older = |&epoch: &EventId| {
-        lists_of(core, scope).all(|list| authority.in_past(epoch, list.replaced_by))
+        lists_of(fold, scope).all(|list| authority.in_past(epoch, list.replaced_by))
     };
     let since = all[all.iter().rposition(is_older).unwrap_or(0)..].iter().copied();
     current.into_iter().chain(since.filter(|&epoch| Some(epoch) != current)).collect()
@@ -109,18 +125,31 @@ pub struct CopyCheck {
 }
 
 impl CopyCheck {
-    pub fn new(core: &Core, known: &CopyMarks, scopes: BTreeSet<Scope>, silent: RelaySet) -> Self {
-        let in_doubt = scopes.into_iter().filter(|&scope| may_hide(core, known, scope, silent));
-        let unasked = in_doubt.map(|scope| (scope, marked_epochs(core, scope))).collect();
+    pub fn new(
+        core: &Core,
+        fold: &Fold,
+        known: &CopyMarks,
+        scopes: BTreeSet<Scope>,
+        silent: RelaySet,
+    ) -> Self {
+        let in_doubt =
+            scopes.into_iter().filter(|&scope| may_hide(core, fold, known, scope, silent));
+        let unasked = in_doubt.map(|scope| (scope, marked_epochs(fold, scope))).collect();
         Self { unasked, silent, searches: Vec::new(), deadline: core.io.now + COPY_CHECK_WAIT }
     }
 
     /// Once it is over, says whether a message may be hidden.
-    pub fn poll(&mut self, core: &mut Core, known: &mut CopyMarks) -> Option<bool> {
+    pub fn poll(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        known: &mut CopyMarks,
+    ) -> Option<bool> {
         self.searches.retain(|&search| core.net.finished(search).is_none());
-        self.unasked.retain(|&scope, _| may_hide(core, known, scope, self.silent));
+        self.unasked.retain(|&scope, _| may_hide(core, fold, known, scope, self.silent));
         if self.searches.is_empty() {
-            self.ask(core, known);
+            self.ask(core, fold, keys, known);
         }
         if !self.unasked.is_empty() && !self.searches.is_empty() && !core.io.due(self.deadline) {
             return None;
@@ -129,16 +158,17 @@ impl CopyCheck {
         Some(!self.unasked.is_empty())
     }
 
-    fn ask(&mut self, core: &mut Core, known: &mut CopyMarks) {
+    fn ask(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, known: &mut CopyMarks) {
         for (&scope, epochs) in &mut self.unasked {
-            let placed =
-                |epoch| Some((epoch, Marks::placed_under(core, Subject::Chat(scope), epoch)?));
+            let placed = |epoch| {
+                Some((epoch, Marks::placed_under(core, fold, keys, Subject::Chat(scope), epoch)?))
+            };
             let Some((epoch, marks)) = std::iter::from_fn(|| epochs.pop_front()).find_map(placed)
             else {
                 continue;
             };
             for relay in (core.net.open() - self.silent).iter() {
-                self.searches.push(core.net.search(marks.search(core, relay), &core.io));
+                self.searches.push(core.net.search(marks.search(core, fold, relay), &core.io));
             }
             known.0.entry(scope).or_default().places.insert(epoch, marks);
         }

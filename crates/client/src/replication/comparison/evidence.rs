@@ -10,10 +10,12 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::wire::Place;
 
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::keys::attestations::is_owners;
 use crate::keys::mention_groups;
 use crate::keys::traces::TraceSearch;
 use crate::limits::{COMPARISON_SEARCH, TRACE_AGAIN};
+use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::net::{Incoming, RelayId, RelaySet};
 use crate::replication::refill_chat::post;
@@ -30,31 +32,38 @@ impl EvidenceCopy {
     /// For the chat of `scope` from the Unix second `since` to `until`, some of which `targets` lack. `None` if no traces can be lacking.
     pub fn of_traces(
         core: &mut Core,
+        fold: &Fold,
+        keys: &mut Keys,
         scope: Scope,
         (since, until): (u64, Option<u64>),
         (sources, targets): (RelaySet, RelaySet),
     ) -> Option<Self> {
         let targets = targets - core.net.with_feeds();
         let sources = best_sources(sources - core.net.with_feeds(), targets)?;
-        let mut channels = rules::channels_ever(&core.authority, scope);
+        let mut channels = rules::channels_ever(&fold.authority, scope);
         channels.extend(mention_groups::all().filter(|_| scope == Scope::Community));
-        let search = TraceSearch::begin(core, channels, since, until, sources)?;
+        let search = TraceSearch::begin(core, fold, keys, channels, since, until, sources)?;
         Some(Self { search, sources, targets, began: core.io.now })
     }
 
     /// For the epochs of `scope` that we cannot open, and so cannot attest to ourselves.
     pub fn of_attestations(
         core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
         scope: Scope,
         since: u64,
         (sources, targets): (RelaySet, RelaySet),
     ) -> Option<Self> {
         let sources = best_sources(sources, targets)?;
-        let mut unopened = Vec::from_iter(core.authority.rotation_ids(scope));
-        unopened.retain(|&epoch| core.keyring.text_key(epoch).is_none() && !is_owners(core, epoch));
+        let mut unopened = Vec::from_iter(fold.authority.rotation_ids(scope));
+        unopened.retain(|&epoch| {
+            keys.keyring.text_key(epoch).is_none() && !is_owners(core, fold, epoch)
+        });
         unopened.first()?;
         let search = TraceSearch::of_attestations(
             core,
+            keys,
             unopened.into_iter().map(Place::Attestations),
             since,
             sources,
@@ -72,9 +81,9 @@ impl EvidenceCopy {
     }
 
     /// It waits as a page of history would, and on a slow line until one source has answered.
-    pub fn is_awaited(&mut self, core: &mut Core) -> bool {
-        self.search.is_awaited(core, RelaySet::default(), self.began, self.began)
-            || (self.search.is_running(core)
+    pub fn is_awaited(&mut self, core: &mut Core, fold: &Fold, keys: &mut Keys) -> bool {
+        self.search.is_awaited(core, fold, keys, RelaySet::default(), self.began, self.began)
+            || (self.search.is_running(core, fold, keys)
                 && self.search.unread(core) == self.sources
                 && !core.io.due(self.began + COMPARISON_SEARCH))
     }

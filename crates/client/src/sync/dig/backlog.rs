@@ -10,7 +10,9 @@ use folkmoot_protocol::codec_struct;
 use super::list::{LeftOut, List};
 use super::spans::Span;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::net::RelaySet;
 use crate::record::Key;
 use crate::wake::{Change, Part};
@@ -80,10 +82,10 @@ impl Backlog {
         self.list.take().into_iter().for_each(|mut list| list.pause(core));
     }
 
-    pub fn drive(&mut self, core: &mut Core) {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
         while !self.stored.owed.is_empty() {
             self.list = self.list.take().or_else(|| self.next_list(core));
-            let ended = self.list.take_if(|list| !list.drive(core, &mut self.left_out));
+            let ended = self.list.take_if(|list| !list.drive(core, fold, keys, &mut self.left_out));
             let Some(list) = ended else { return };
             self.settle(core, list.unanswered);
         }

@@ -13,6 +13,7 @@ use folkmoot_protocol::wire::Place;
 
 use crate::core::Core;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::log::payload::DecodedPayload;
 use crate::log::{self, rules};
 use crate::net::Patience;
@@ -62,7 +63,13 @@ impl RotationBursts {
         self.signers.values().any(is_open)
     }
 
-    pub fn note(&mut self, core: &mut Core, incoming: &Incoming, payload: Option<&DecodedPayload>) {
+    pub fn note(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        incoming: &Incoming,
+        payload: Option<&DecodedPayload>,
+    ) {
         let is_rotation = matches!(payload, Some(DecodedPayload::Event(event))
             if matches!(event.action(), Action::Rotate { .. }));
         if !is_rotation && self.signers.is_empty() {
@@ -71,10 +78,10 @@ impl RotationBursts {
         let (envelope, publisher) = (&incoming.event, incoming.event.pubkey);
         let list = self.signers.get(&publisher).and_then(|signer| signer.list.as_ref());
         let is_listed = list.is_some_and(|list| core.net.is_from(list.search, incoming));
-        let is_watched = core.is_settled()
+        let is_watched = fold.is_settled()
             && !(core.net.open() - core.net.with_feeds()).is_empty()
-            && rules::is_staff(&core.authority, publisher);
-        let is_new = (is_listed || is_watched) && is_new_rotation(core, publisher, payload);
+            && rules::is_staff(&fold.authority, publisher);
+        let is_new = (is_listed || is_watched) && is_new_rotation(fold, publisher, payload);
         // Its signature must hold, or a relay could end a list.
         if !(is_listed || is_new) || envelope.authenticate().is_err() {
             return;
@@ -97,12 +104,12 @@ impl RotationBursts {
     }
 
     /// `has_answers` says that the relays in reach have been read since we last connected.
-    pub fn drive(&mut self, core: &mut Core, has_answers: bool) {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, has_answers: bool) {
         for (&key, signer) in &mut self.signers {
             // Whoever is about to be removed may have filled that address.
             let may_list = has_answers && !core.net.is_line_kept();
             let is_wanted =
-                signer.left_out_until <= core.io.now && rules::is_staff(&core.authority, key);
+                signer.left_out_until <= core.io.now && rules::is_staff(&fold.authority, key);
             if let Some(list) = signer.list.take_if(|_| !may_list || !is_wanted) {
                 core.net.cancel(list.search);
                 signer.add(list.burst);
@@ -116,12 +123,12 @@ impl RotationBursts {
     }
 }
 
-fn is_new_rotation(core: &Core, signer: MemberKey, payload: Option<&DecodedPayload>) -> bool {
+fn is_new_rotation(fold: &Fold, signer: MemberKey, payload: Option<&DecodedPayload>) -> bool {
     let Some(DecodedPayload::Event(event)) = payload else { return false };
     matches!(event.action(), Action::Rotate { .. })
         && event.signer() == signer
-        && !core.authority.holds(event.id())
-        && log::verified(&core.authority, event, &*core.work).is_some()
+        && !fold.authority.holds(event.id())
+        && log::verified(&fold.authority, event, &*fold.work).is_some()
 }
 
 impl Signer {

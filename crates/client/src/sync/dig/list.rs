@@ -15,7 +15,9 @@ use folkmoot_protocol::wire::{NostrId, Place};
 
 use super::spans::Span;
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::net::Patience;
 use crate::net::{Found, Incoming, Purpose, RelaySet, Search, SearchId};
 use crate::wake::{Change, Part};
@@ -89,18 +91,24 @@ impl List {
     }
 
     /// Asks for the first page before the relays' first answers are in.
-    pub fn early(core: &mut Core, span: Span, left_out: &LeftOut) -> Option<Self> {
+    pub fn early(
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        span: Span,
+        left_out: &LeftOut,
+    ) -> Option<Self> {
         let mut list = Self::new(span);
-        list.page = Some(Page { is_early: true, ..list.ask(core, left_out)? });
+        list.page = Some(Page { is_early: true, ..list.ask(core, fold, keys, left_out)? });
         // Much of the log may be yet to come.
         list.held_left = None;
         Some(list)
     }
 
     /// Returns whether an early list is still worth having.
-    pub fn watch_early(&mut self, core: &mut Core, left_out: &mut LeftOut) -> bool {
-        if core.is_settled() {
-            self.leave_out_flooders(core, left_out);
+    pub fn watch_early(&mut self, core: &mut Core, fold: &Fold, left_out: &mut LeftOut) -> bool {
+        if fold.is_settled() {
+            self.leave_out_flooders(core, fold, left_out);
         }
         if self.page.as_ref().is_some_and(|page| page.is_wasteful(core)) {
             self.pause(core);
@@ -144,8 +152,14 @@ impl List {
     }
 
     /// Returns whether there is more to wait for.
-    pub fn drive(&mut self, core: &mut Core, left_out: &mut LeftOut) -> bool {
-        self.leave_out_flooders(core, left_out);
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        left_out: &mut LeftOut,
+    ) -> bool {
+        self.leave_out_flooders(core, fold, left_out);
         if let Some(page) = &mut self.page {
             let found = match self.is_at_leisure {
                 true => core.net.finished(page.search),
@@ -154,7 +168,7 @@ impl List {
             let Some(found) = found else { return true };
             let whole =
                 self.close_page(core).filter(|page| !page.is_short || found.continuing.is_empty());
-            if whole.is_some_and(|page| !self.turn(core, &page, &found)) {
+            if whole.is_some_and(|page| !self.turn(core, fold, &page, &found)) {
                 return false;
             }
         }
@@ -162,13 +176,13 @@ impl List {
         if core.net.is_line_kept() {
             return true;
         }
-        self.page = self.ask(core, left_out);
+        self.page = self.ask(core, fold, keys, left_out);
         self.page.is_some()
     }
 
-    fn leave_out_flooders(&mut self, core: &mut Core, left_out: &mut LeftOut) {
+    fn leave_out_flooders(&mut self, core: &mut Core, fold: &Fold, left_out: &mut LeftOut) {
         let Some(page) = &self.page else { return };
-        let mut spent = page.add_to(self.spent.clone(), &core.authority, self.is_at_leisure);
+        let mut spent = page.add_to(self.spent.clone(), &fold.authority, self.is_at_leisure);
         spent.retain(|&(_, allowance), bytes| *bytes > allowance);
         if !spent.is_empty() {
             for (publisher, allowance) in spent.into_keys() {
@@ -185,7 +199,7 @@ impl List {
     }
 
     /// Moves past a page that has been answered. Returns whether any of the span is left.
-    fn turn(&mut self, core: &Core, page: &Page, found: &Found) -> bool {
+    fn turn(&mut self, core: &Core, fold: &Fold, page: &Page, found: &Found) -> bool {
         self.is_unsure |= found.answered.len() < core.net.majority();
         let unanswered = RelaySet::ALL - found.answered - found.former_answered;
         self.unanswered = self.unanswered | unanswered;
@@ -195,7 +209,7 @@ impl List {
         // A relay that ran out of room has sent at least this many, so none has stopped before this one's date.
         if let Some(&(Reverse(date), _)) = page.envelopes.keys().nth(UNKNOWN_REMOVALS - 1) {
             let is_free = self.is_at_leisure && self.span.until != Some(date);
-            self.spent = page.add_to(std::mem::take(&mut self.spent), &core.authority, is_free);
+            self.spent = page.add_to(std::mem::take(&mut self.spent), &fold.authority, is_free);
             self.span.until = Some(date);
             return true;
         }
@@ -205,7 +219,13 @@ impl List {
         page.since > self.span.since && !(self.is_at_leisure && self.unanswered == RelaySet::ALL)
     }
 
-    fn ask(&mut self, core: &mut Core, left_out: &LeftOut) -> Option<Page> {
+    fn ask(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        left_out: &LeftOut,
+    ) -> Option<Page> {
         let Span { since, until, .. } = self.span;
         let staff = Vec::from_iter(
             self.span.staff.iter().copied().filter(|key| !left_out.contains_key(key)),
@@ -215,9 +235,9 @@ impl List {
         // A span that ends in the past may reach back to the genesis, but few of the staff are in it.
         let held = match until {
             Some(_) if staff.len() <= FEW_SIGNERS => {
-                Vec::from_iter(core.authority.events_by(&staff))
+                Vec::from_iter(fold.authority.events_by(&staff))
             }
-            _ => Vec::from_iter(core.authority.events_since(since)),
+            _ => Vec::from_iter(fold.authority.events_since(since)),
         };
         let held = held.into_iter().filter(|event| {
             dates.contains(&event.at()) && belongs(event) && signers.contains(&event.signer())
@@ -228,7 +248,7 @@ impl List {
         let cut = cut_to_page(&mut held, size, core.io.unix_s());
         let since = cut.filter(|_| has_more_pages).unwrap_or(since);
 
-        let is_short = !core.is_settled();
+        let is_short = !fold.is_settled();
         let room = if is_short { FEW_REMOVALS / 2 } else { UNKNOWN_REMOVALS };
         let addresses = vec![core.at(Place::Removals), core.at(Place::Rotations)];
         let search = Search::new(Purpose::Control, addresses).by(staff).checked();
@@ -236,8 +256,8 @@ impl List {
             search.since(since).until(until).sample((held.len() + room).max(FEW_REMOVALS) as u32);
         let search =
             search.but_for(held.iter().map(|&(_, id)| core.at(Place::Event(id))).collect());
-        let epoch = core.authority.epoch(Scope::Community);
-        let has_key = epoch.is_some_and(|epoch| core.keyring.secret(epoch).is_some());
+        let epoch = fold.authority.epoch(Scope::Community);
+        let has_key = epoch.is_some_and(|epoch| keys.keyring.secret(epoch).is_some());
         let search = match until {
             _ if self.is_at_leisure => {
                 search.on(RelaySet::ALL - self.unanswered).at(Priority::Refill).patient(true)

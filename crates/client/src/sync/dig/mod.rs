@@ -23,7 +23,9 @@ use self::bursts::RotationBursts;
 use self::list::{Excess, LeftOut, List};
 use self::spans::{Marks, Span};
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::log::payload::DecodedPayload;
 use crate::log::rules;
 use crate::net::{Incoming, RelaySet, Topic};
@@ -109,14 +111,20 @@ impl Dig {
         self.stage == Stage::Listing || self.bursts.is_searching()
     }
 
-    pub fn note(&mut self, core: &mut Core, incoming: &Incoming, payload: Option<&DecodedPayload>) {
-        self.bursts.note(core, incoming, payload);
+    pub fn note(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        incoming: &Incoming,
+        payload: Option<&DecodedPayload>,
+    ) {
+        self.bursts.note(core, fold, incoming, payload);
         let event = match payload {
             Some(DecodedPayload::Event(event)) => Some(&**event),
             _ => None,
         };
         if incoming.topic.is_some() {
-            return self.crowding.note(core, incoming, event);
+            return self.crowding.note(core, fold, incoming, event);
         }
         let lists = self.recent.lists.iter_mut().chain(&mut self.older.lists);
         for list in lists.chain(&mut self.backlog.list) {
@@ -125,26 +133,26 @@ impl Dig {
     }
 
     /// `has_answers` says that the relays in reach have been read since we last connected.
-    pub fn drive(&mut self, core: &mut Core, has_answers: bool) {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, has_answers: bool) {
         let incomplete = core.net.take_control_incomplete();
         self.incomplete = self.incomplete | incomplete;
         self.incomplete_since = self.incomplete_since | incomplete;
         if !has_answers {
-            self.ask_early(core);
+            self.ask_early(core, fold, keys);
         } else if self.stage != Stage::Done {
-            self.list(core);
+            self.list(core, fold, keys);
         }
         match self.stage {
-            Stage::Done => self.backlog.drive(core),
+            Stage::Done => self.backlog.drive(core, fold, keys),
             _ => self.backlog.pause(core),
         }
-        self.bursts.drive(core, has_answers);
+        self.bursts.drive(core, fold, has_answers);
     }
 
     /// For the first stewards. Once on a connection, it takes up what the marks would have everyone pass over.
-    pub fn audit(&mut self, core: &mut Core) {
+    pub fn audit(&mut self, core: &mut Core, fold: &Fold) {
         if self.stage == Stage::Done {
-            let (authority, now) = (core.authority.clone(), core.io.unix_s());
+            let (authority, now) = (fold.authority.clone(), core.io.unix_s());
             self.backlog.audit(core, |from| Marks::of(&authority, now).recent(from), self.mark);
         }
     }
@@ -157,8 +165,8 @@ impl Dig {
             && !list::has_stock_relays(core)
     }
 
-    fn ask_early(&mut self, core: &mut Core) {
-        let stage = match core.is_settled() {
+    fn ask_early(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
+        let stage = match fold.is_settled() {
             _ if core.net.open().is_empty() || core.net.is_line_kept() => Stage::Offline,
             true => Stage::Settled,
             false => Stage::Connected,
@@ -170,13 +178,13 @@ impl Dig {
         }
         if stage > self.stage && !self.is_unbroken(core) {
             self.stage = stage;
-            let marks = Marks::of(&core.authority, core.io.unix_s());
-            let span = self.recent_span(core, &marks, marks.last());
+            let marks = Marks::of(&fold.authority, core.io.unix_s());
+            let span = self.recent_span(fold, &marks, marks.last());
             let earlier = self.take_early_list(core, span.as_ref());
-            let early = earlier.or_else(|| List::early(core, span?, &self.left_out));
+            let early = earlier.or_else(|| List::early(core, fold, keys, span?, &self.left_out));
             self.recent.lists.extend(early);
         }
-        self.recent.lists.retain_mut(|list| list.watch_early(core, &mut self.left_out));
+        self.recent.lists.retain_mut(|list| list.watch_early(core, fold, &mut self.left_out));
     }
 
     /// The list that went out early, if it has asked for all of `span`.
@@ -189,24 +197,24 @@ impl Dig {
         None
     }
 
-    fn list(&mut self, core: &mut Core) {
+    fn list(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
         if self.stage != Stage::Listing {
-            self.crowding.judge(core);
+            self.crowding.judge(fold);
             if self.is_unbroken(core) {
                 std::mem::take(&mut self.recent).pause(core);
                 return self.stage = Stage::Done;
             }
             (self.stage, self.has_dug) = (Stage::Listing, false);
             self.incomplete_since = RelaySet::default();
-            if !self.begin(core) {
+            if !self.begin(core, fold) {
                 return self.finish(core);
             }
         }
         // Both are driven, whatever the first says.
-        while !(self.recent.drive(core, &mut self.left_out)
-            | self.older.drive(core, &mut self.left_out))
+        while !(self.recent.drive(core, fold, keys, &mut self.left_out)
+            | self.older.drive(core, fold, keys, &mut self.left_out))
         {
-            if !self.take_up(core, &Marks::of(&core.authority, core.io.unix_s())) {
+            if !self.take_up(fold, &Marks::of(&fold.authority, core.io.unix_s())) {
                 core.io.raise(Change::Progress(Part::Sync));
                 return self.finish(core);
             }
@@ -214,13 +222,13 @@ impl Dig {
     }
 
     /// Returns whether there is anything to list.
-    fn begin(&mut self, core: &mut Core) -> bool {
-        let marks = Marks::of(&core.authority, core.io.unix_s());
+    fn begin(&mut self, core: &mut Core, fold: &Fold) -> bool {
+        let marks = Marks::of(&fold.authority, core.io.unix_s());
         if std::mem::replace(&mut self.mark, marks.last()) != marks.last() {
             std::mem::take(&mut self.older).pause(core);
         }
-        let early = self.take_early_list(core, self.recent_span(core, &marks, self.mark).as_ref());
-        let has_lists = self.take_up(core, &marks);
+        let early = self.take_early_list(core, self.recent_span(fold, &marks, self.mark).as_ref());
+        let has_lists = self.take_up(fold, &marks);
         if let Some(early) = early {
             self.recent.lists = vec![early];
         }
@@ -228,24 +236,24 @@ impl Dig {
     }
 
     /// Starts a round with what the earlier ones have left. Returns whether there is anything to list.
-    fn take_up(&mut self, core: &Core, marks: &Marks) -> bool {
+    fn take_up(&mut self, fold: &Fold, marks: &Marks) -> bool {
         // A newer mark would open a gap between the two jobs. An older one means that what we have found has voided the last.
         self.mark = self.mark.min(marks.last());
-        self.recent.take_up(self.recent_span(core, marks, self.mark));
+        self.recent.take_up(self.recent_span(fold, marks, self.mark));
         let doubted =
             Vec::from_iter(marks.doubted(self.checked_until, self.mark).map(|each| each.0));
-        let held = core.authority.events_by(&doubted).filter(|event| list::belongs(event));
+        let held = fold.authority.events_by(&doubted).filter(|event| list::belongs(event));
         let held = Vec::from_iter(held.map(|event| (event.signer(), event.at())));
         self.older.take_up(marks.older(self.checked_until, self.mark, || held.iter().copied()));
         !self.recent.lists.is_empty() || !self.older.lists.is_empty()
     }
 
     /// The time since `mark`, unless the relays' newest events have shown all of it.
-    fn recent_span(&self, core: &Core, marks: &Marks, mark: u64) -> Option<Span> {
+    fn recent_span(&self, fold: &Fold, marks: &Marks, mark: u64) -> Option<Span> {
         let span = marks.recent(mark);
         let mut by_rank = BTreeMap::<_, usize>::new();
-        for event in core.authority.events_since(span.since) {
-            *by_rank.entry(core.authority.rank(event.signer())).or_default() += 1;
+        for event in fold.authority.events_since(span.since) {
+            *by_rank.entry(fold.authority.rank(event.signer())).or_default() += 1;
         }
         self.crowding.may_bury(span, by_rank.into_values().max().unwrap_or(0))
     }
@@ -295,8 +303,8 @@ impl Job {
     }
 
     /// Returns whether there is more to wait for.
-    fn drive(&mut self, core: &mut Core, left_out: &mut LeftOut) -> bool {
-        for ended in self.lists.extract_if(.., |list| !list.drive(core, left_out)) {
+    fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, left_out: &mut LeftOut) -> bool {
+        for ended in self.lists.extract_if(.., |list| !list.drive(core, fold, keys, left_out)) {
             self.is_unsure |= ended.is_unsure;
             self.unanswered = self.unanswered | ended.unanswered;
             self.listed.push((ended.whole, ended.unanswered));
@@ -310,7 +318,7 @@ impl Job {
 }
 
 impl Crowding {
-    fn note(&mut self, core: &Core, incoming: &Incoming, event: Option<&Unverified>) {
+    fn note(&mut self, core: &Core, fold: &Fold, incoming: &Incoming, event: Option<&Unverified>) {
         let envelope = &incoming.event;
         // Relays go by the envelope's date, and our count of recent events goes by the event's.
         let original = event.filter(|event| {
@@ -325,7 +333,7 @@ impl Crowding {
                 None => self.among_rotations = true,
             }
             if original.is_none()
-                && rules::is_staff(&core.authority, envelope.pubkey)
+                && rules::is_staff(&fold.authority, envelope.pubkey)
                 && !self.suspects.contains(&envelope.pubkey)
                 && envelope.authenticate().is_ok()
             {
@@ -334,8 +342,8 @@ impl Crowding {
         }
     }
 
-    fn judge(&mut self, core: &Core) {
-        let authority = &core.authority;
+    fn judge(&mut self, fold: &Fold) {
+        let authority = &fold.authority;
         let counts = |id| {
             let action = authority.event(id).map(|event| event.action());
             authority.event_rank(id).is_some() && matches!(action, Some(Action::Rotate { .. }))

@@ -1,0 +1,93 @@
+//! The folded log and what follows from it, which this folder owns and every part may read.
+
+use std::sync::Arc;
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, ControlEvent, Field};
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
+
+use super::backdated::Arrivals;
+use super::conversations::Conversations;
+use super::earlier_lists::EarlierLists;
+use super::work::{Alone, Work};
+use super::{LogState, OWNER, Owner};
+use crate::lent::Lent;
+
+#[derive(Debug)]
+pub struct Fold {
+    pub authority: Lent<Arc<Authority>, Owner>,
+    /// When the events arrived that claim to be much older.
+    pub arrivals: Lent<Arc<Arrivals>, Owner>,
+    pub conversations: Lent<Arc<Conversations>, Owner>,
+    /// [`CatchUp`](crate::sync::catch_up::CatchUp) says when it changes.
+    pub log_state: Lent<LogState, Owner>,
+    /// The scopes that we are a member of, less the roles that have no channel.
+    pub scopes: Lent<Vec<Scope>, Owner>,
+    pub earlier_lists: Lent<EarlierLists, Owner>,
+    /// What has been taken in since the parts last looked.
+    pub news: News,
+    pub work: Box<dyn Work>,
+}
+
+impl Fold {
+    /// All that a client starts with is news.
+    pub fn new(authority: Arc<Authority>) -> Self {
+        Self {
+            authority: Lent::new(authority, OWNER),
+            arrivals: Lent::default(),
+            conversations: Lent::default(),
+            log_state: Lent::default(),
+            scopes: Lent::default(),
+            earlier_lists: Lent::default(),
+            news: News::everything(),
+            work: Box::new(Alone),
+        }
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.scopes.contains(&Scope::Community)
+    }
+
+    /// Whose roster and epochs a channel or a direct conversation goes by.
+    pub fn scope_of(&self, channel: ChannelId) -> Scope {
+        self.conversations.scope_of(channel)
+    }
+
+    /// See [`LogState::Settled`].
+    pub fn is_settled(&self) -> bool {
+        *self.log_state == LogState::Settled
+    }
+
+    /// See [`LogState::Informed`].
+    pub fn is_informed(&self) -> bool {
+        *self.log_state >= LogState::Informed
+    }
+
+    /// The edit that set the owner's newest list of relays.
+    pub fn relay_list_edit(&self) -> Option<EventId> {
+        self.authority.edition(Field::Relays).map(|(_, edit)| edit)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct News {
+    pub placed: Vec<Arc<ControlEvent>>,
+    /// Verdicts on earlier events may have changed, so nothing worked out from the fold can be relied on.
+    pub revised: bool,
+}
+
+impl News {
+    /// Has every part work out afresh what it keeps from the fold.
+    pub fn everything() -> Self {
+        Self { placed: Vec::new(), revised: true }
+    }
+
+    pub fn in_fold(&self) -> bool {
+        self.revised || !self.placed.is_empty()
+    }
+
+    /// Whether the fold may have changed in a way that `test` picks out.
+    pub fn has(&self, test: impl Fn(&Action) -> bool) -> bool {
+        self.revised || self.placed.iter().any(|event| test(event.action()))
+    }
+}
