@@ -45,7 +45,7 @@ test("a request becomes a conversation, with unread marks that follow the member
   await expect(cyn.button("Accept")).toBeHidden();
   await cyn.say("At dawn");
   await expect(entry(bede, "Cyn")).toContainText("2 unread");
-  expect(bede.bot.directs.map(({ text }) => text)).toEqual(["Yes", "At dawn"]);
+  await expect.poll(() => bede.bot.directs.map(({ text }) => text)).toEqual(["Yes", "At dawn"]);
   await bede.inspect("direct-unread");
 
   const phone = await link(world, bede);

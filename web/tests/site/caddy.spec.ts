@@ -3,20 +3,12 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
-import { type AddressInfo, createServer } from "node:net";
 import { join, resolve } from "node:path";
+import { claimPort } from "../ports.ts";
 import type { World } from "../world.ts";
 import { expect, PHONE, terminal, test } from "./site.ts";
 
 const CADDY = process.env.CADDY ?? "caddy";
-
-async function freePort(): Promise<number> {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), "close");
-  return port;
-}
 
 function caddyfile({ folder, relays }: World, host: string): string {
   const headers = readFileSync("site/_headers", "utf8").matchAll(/^ +([\w-]+): (.*)$/gm);
@@ -42,7 +34,7 @@ function caddyfile({ folder, relays }: World, host: string): string {
 }
 
 test("browsers and a native member talk over HTTPS and wss://", async ({ world, site, playwright }) => {
-  const host = `localhost:${await freePort()}`;
+  const host = `localhost:${await claimPort()}`;
   writeFileSync(join(world.folder, "Caddyfile"), caddyfile(world, host));
   const env = { PATH: process.env.PATH, HOME: world.folder };
   const caddy = spawn(CADDY, ["run"], { cwd: world.folder, env, stdio: "ignore" });
