@@ -13,6 +13,13 @@ with each new community and each change of relays, and in a browser it is all th
 
 The first design had one-use envelope keys. The address would have linked the envelopes anyway, and with a fixed author for each relay nobody else can write there.
 
+## Old lists
+
+A test failed once, in CI: a community that had been left and removed was to stay away from a new device. The log had no detail, and reading the code showed two faults.
+The removal was written only to the relays still in use, so the old community's own relays listed it for ever. And a restore stopped at a majority of the relays named,
+though a majority means nothing here: each relay has the list as of its last visit. Now the next round tells the relays that were left, and a restore waits for all.
+Each has a test that failed before. Trying until every such relay has taken it was rejected, since one that refused could then watch the member's address for good.
+
 ## Read marks
 
 The first idea was one date for each channel. That marks a mention read on the laptop when the phone has shown only what came after it, which is the

@@ -2,8 +2,10 @@
 
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Backup } from "../src/api/types.ts";
 import { lastCode, link, passes } from "./devices.ts";
+import type { Front } from "./front.ts";
 import { expect, invite, type Member, NATIVE, test, type World } from "./world.ts";
 
 const SECRET = "ebb and flow and ebb";
@@ -49,7 +51,7 @@ test("a code and its digits link a device, and the token alone does not", NATIVE
   await ada.page.getByLabel("The six digits").fill(digits);
   await ada.submit("Link it");
   await expect(phone.post("Written on the laptop")).toBeVisible();
-  expect(phone.key).toBe(ada.key);
+  await expect.poll(() => phone.key).toBe(ada.key);
   for (const device of [ada, phone]) await expect.poll(() => ready(device)?.otherDevices).toBe(1);
 });
 
@@ -82,6 +84,7 @@ test("what is read on one device is read on the other, but not a mention that ne
     await expect(device.channel("asks")).toContainText("1");
   }
 
+  await expect.poll(() => phone.bot.mentions).toHaveLength(1);
   // The phone has shown only what came after the mention.
   const [asks, after] = [bede.bot.channel("asks"), (phone.bot.mentions[0]?.at ?? 0) + 1];
   await phone.bot.call("markRead", { channel: asks, from: after, at: after + 1 });
@@ -161,6 +164,42 @@ test("a community that the member has left and removed does not come back", asyn
   const device = await restore(world, file);
   expect(await device.bot.call("restore", { from: await invite(ada.bot) })).toEqual([stays]);
   for (const each of [bede, device]) expect(ready(each)?.communities).toEqual([stays]);
+});
+
+test("the relays of a community that the member has left are told so, though no other uses them", async ({ world }) => {
+  const [, bede] = await world.community("Ada", "Bede");
+  const [left, from] = [bede.bot.community?.id ?? "", world.relays[7]?.url ?? ""];
+  await expect(() => bede.bot.call("restore", { from })).toPass();
+  await bede.bot.call("leave", {});
+  await expect(bede.text("You left this community.")).toBeVisible();
+  await bede.bot.call("forget", { target: left });
+  const keyOnly = await bede.backup(SECRET);
+  // Each round begins when the one before it has ended, so the second of these shows that the first after `forget` is over.
+  for (const relay of world.relays.slice(0, 2)) {
+    const id = await bede.bot.call("create", { name: "Allotments", relays: [relay.url] });
+    await bede.backup(SECRET);
+    await expect.poll(() => ready(bede)?.restorable).toContain(id);
+  }
+  const device = await restore(world, keyOnly);
+  expect(await device.bot.call("restore", { from }).catch(String)).not.toContain(left);
+  expect(ready(device)?.communities).not.toContain(left);
+});
+
+test("a restore waits for a slow relay, whose list may be the only one with a community", async ({ world }) => {
+  const [slow] = (await world.front()) as [Front];
+  const [ada] = await world.community("Ada");
+  const [first, from] = [ada.bot.community?.id ?? "", await invite(ada.bot)];
+  const file = await ada.backup(SECRET);
+  await expect.poll(() => ready(ada)?.restorable).toEqual([first]);
+  await ada.client.kill();
+  writeFileSync(file, JSON.stringify({ ...JSON.parse(readFileSync(file, "utf8")), communities: [] }));
+  const device = await restore(world, file);
+
+  slow.holds = () => true;
+  const restored = device.bot.call("restore", { from });
+  expect(await Promise.race([restored, sleep(2000, "waiting")])).toBe("waiting");
+  slow.release();
+  expect(await restored).toEqual([first]);
 });
 
 test("a relay's old list does not bring back a community that the member has left", async ({ world }) => {

@@ -96,6 +96,17 @@ impl Notes {
         self.marks.remove(&id);
     }
 
+    /// The relays whose list has a community that the member has left. Each is given once, so none can keep a device coming back.
+    pub fn take_outdated(&mut self) -> Vec<String> {
+        let current = addresses(&self.account).map(|address| address.community).collect();
+        let outdated = self.listed.iter_mut().filter(|(_, ids)| !ids.is_subset(&current));
+        let take = |(url, ids): (&String, &mut BTreeSet<_>)| {
+            *ids = &*ids & &current;
+            url.clone()
+        };
+        outdated.map(take).collect()
+    }
+
     pub fn release(&mut self, id: CommunityId) {
         self.held.remove(&id);
     }

@@ -84,7 +84,7 @@ impl Rounds {
         })
     }
 
-    async fn round(&mut self, account: &Account, tour: Tour) -> Result<()> {
+    async fn round(&mut self, account: &Account, mut tour: Tour) -> Result<()> {
         let devices = self.devices.clone();
         lock(&devices.notes).note_in_use(now_ms());
         // If a crash lost this device's id after the relays had it, it would pass for a second device, and no backup be asked for.
@@ -92,6 +92,9 @@ impl Rounds {
             devices.store().await?;
         }
         self.visited.extend(tour.keys().cloned());
+        for url in lock(&devices.notes).take_outdated() {
+            tour.entry(url).or_default();
+        }
         let mut unserved = BTreeSet::from_iter(tour.values().flatten().copied());
         let visit = async |url: String, communities: Vec<CommunityId>| {
             let shelf = devices.take(&url, &communities).await;
@@ -206,14 +209,12 @@ impl Devices {
             });
         }
         let mut outcome = Err(anyhow!("no relay was named"));
+        // All are waited for, since a community that shares one of them is listed only there.
         while let Some(shelf) = reads.next().await {
             outcome = match shelf {
                 Ok(shelf) => Ok(outcome.unwrap_or(false) || shelf.get::<Record>(ACCOUNT).is_some()),
                 Err(error) => outcome.map_err(|_| error),
             };
-            if matches!(outcome, Ok(true)) && 2 * reads.len() < relays.len() {
-                break;
-            }
         }
         // Any one relay's list may be old. The notes have the newest entries of all.
         let (has_list, listed) =
