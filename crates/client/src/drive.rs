@@ -177,13 +177,10 @@ impl Client {
             Part::Replication => self.drive_replication(pass),
             Part::Moving => {
                 self.follow_relay_list();
-                self.moving.drive(
-                    &mut self.core,
-                    &self.fold,
-                    &mut self.keys,
-                    &mut self.replication,
-                    &self.void_search,
-                );
+                let Self { core, fold, keys, replication, void_search, .. } = self;
+                let mut orders = replication.orders();
+                self.moving.drive(core, fold, keys, &mut orders, void_search);
+                replication.carry_out(core, fold, orders.finish());
             }
             Part::Status if core.io.is_paused() && !self.fold.news.in_fold() => {
                 core.net.flush(&mut core.io)
@@ -330,13 +327,14 @@ impl Client {
     fn drive_steward(&mut self, pass: &mut Pass) {
         let ready = self.readiness(pass).0.may_sign_unasked();
         let has_started = self.readiness(pass).0.has_started();
-        let (signer, epochs, pieces, junk) =
-            (&mut self.signer, &self.epochs, &mut self.pieces, &mut self.reader.junk);
+        let (pen, epochs, pieces, junk) =
+            (self.signer.pen(), &self.epochs, &mut self.pieces, &mut self.reader.junk);
         let (withholding, ends_a_flood) =
             (&self.catch_up.withholding, self.catch_up.ignores_anyone());
-        let tools =
-            Tools { signer, epochs, pieces, junk, ready, has_started, ends_a_flood, withholding };
-        self.steward.drive(&mut self.core, &mut self.fold, &mut self.keys, tools);
+        let mut tools =
+            Tools { pen, epochs, pieces, junk, ready, has_started, ends_a_flood, withholding };
+        self.steward.drive(&mut self.core, &mut self.fold, &mut self.keys, &mut tools);
+        self.signer.take(&mut self.core, &mut self.fold, tools.pen.finish());
         // What is signed from here on is news for the next pass.
         self.begin_news();
     }
@@ -350,18 +348,22 @@ impl Client {
     fn drive_staff(&mut self, pass: &mut Pass) {
         if !self.fold.news.in_fold() {
             let ready = self.readiness(pass).0.may_sign() && !self.withdrawals.is_in_doubt();
-            self.staff.drive(
-                &mut self.core,
-                &mut self.fold,
-                &self.keys,
-                &mut self.signer,
-                &mut self.steward,
-                ready,
-            );
+            let Self { core, fold, keys, signer, staff, steward, .. } = self;
+            signer.confirm(core, fold);
+            let (mut pen, ready) = (signer.pen(), ready && !signer.log.signed.in_fold());
+            for errand in staff.drive(core, fold, keys, &mut pen, steward, ready) {
+                if let Some(answer) = steward.run_errand(core, fold, keys, &mut pen, errand) {
+                    staff.take_answer(core, fold, answer);
+                }
+            }
+            signer.take(core, fold, pen.finish());
+            staff.report_saved(core, signer);
             self.begin_news();
         }
         if !self.fold.news.in_fold() {
-            self.rescue.drive(&mut self.core, &mut self.fold, &self.catch_up, &mut self.signer);
+            let mut pen = self.signer.pen();
+            self.rescue.drive(&mut self.core, &mut self.fold, &self.catch_up, &mut pen);
+            self.signer.take(&mut self.core, &mut self.fold, pen.finish());
             if self.ownership.has_work(&self.core, &self.fold) {
                 let may_sign = self.readiness(pass).0.may_sign();
                 self.drive_ownership(may_sign);

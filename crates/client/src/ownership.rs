@@ -14,7 +14,7 @@ use crate::log::fold::Fold;
 use crate::log::payload::DecodedPayload;
 use crate::log::succession::{OwnerKeys, next_number, sign, thiefs_guests};
 use crate::record::Key;
-use crate::signing::Signer;
+use crate::signing::Pen;
 use crate::wake::Change;
 use crate::{Client, Event, Now, Outcome, Refusal, Setting, StaffCommand, Succession, Task, View};
 
@@ -63,10 +63,10 @@ impl Order {
         &self,
         core: &mut Core,
         fold: &mut Fold,
-        signer: &mut Signer,
+        pen: &mut Pen<'_>,
     ) -> Result<EventId, Refusal> {
         let Self { keys, heir, last_good, bans, .. } = self;
-        let parents = last_good.map_or_else(|| signer.parents(core, fold), |id| Ok(vec![id]))?;
+        let parents = last_good.map_or_else(|| pen.parents(core, fold), |id| Ok(vec![id]))?;
         let first = RequestKey::of_owner(&keys.founder);
         let request_key =
             RequestKey::for_grant(&[&first], *heir, core.address.community, &mut core.io.rng)
@@ -74,7 +74,7 @@ impl Order {
         let number = next_number(&fold.authority);
         let action = Action::Succeed { number, heir: *heir, bans: bans.clone(), request_key };
         let event = sign(&fold.authority, &keys.recovery, parents, core.io.unix_s(), action)?;
-        Ok(signer.adopt_succession(core, fold, event, keys.recovery.clone()))
+        Ok(pen.place_succession(core, fold, event, keys.recovery.clone()))
     }
 }
 
@@ -167,7 +167,10 @@ impl Client {
     fn succeed(&mut self, order: &Order) -> Result<EventId, Refusal> {
         let (core, founder) = (&mut self.core, &order.keys.founder);
         let was_member = self.fold.is_member();
-        let id = order.sign(core, &mut self.fold, &mut self.signer)?;
+        let mut pen = self.signer.pen();
+        let id = order.sign(core, &mut self.fold, &mut pen);
+        self.signer.take(core, &mut self.fold, pen.finish());
+        let id = id?;
         if order.heir != core.key() {
             return Ok(id);
         } else if !was_member {

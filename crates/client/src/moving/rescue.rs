@@ -10,7 +10,7 @@ use crate::core::Core;
 use crate::limits::SLOWER_RELAYS_WAIT;
 use crate::log::LogState;
 use crate::log::fold::Fold;
-use crate::signing::Signer;
+use crate::signing::Pen;
 use crate::sync::catch_up::CatchUp;
 use crate::{Event, Outcome, Refusal, RelayList, Task};
 
@@ -59,7 +59,7 @@ impl Rescue {
         core: &mut Core,
         fold: &mut Fold,
         catch_up: &CatchUp,
-        signer: &mut Signer,
+        pen: &mut Pen<'_>,
     ) {
         let (task, result) = match &self.0 {
             Some(Stage::Merging { task, relays, since }) => {
@@ -75,12 +75,12 @@ impl Rescue {
                 let lost = [old.listed, old.former].concat();
                 let list = RelayList::new(relays.clone(), lost.clone()).with_lost(&lost);
                 let edit = Edit { field: Field::Relays, value: Value::Plain(list.to_text()) };
-                match signer.sign(core, fold, Action::Edit { edits: vec![edit] }) {
+                match pen.sign(core, fold, Action::Edit { edits: vec![edit] }) {
                     Ok(edit) => return self.0 = Some(Stage::Signed { task: *task, edit }),
                     Err(refusal) => (*task, Err(refusal)),
                 }
             }
-            Some(Stage::Signed { task, edit }) if signer.is_saved(*edit) => {
+            Some(Stage::Signed { task, edit }) if pen.is_saved(*edit) => {
                 (*task, Ok(Outcome::Saved(vec![*edit])))
             }
             Some(Stage::Signed { .. }) | None => return,

@@ -2,20 +2,21 @@
 
 pub mod actions;
 pub mod confirmation;
+mod pen;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::control::{Action, ControlEvent, Draft, SealedText};
+use folkmoot_protocol::control::{Action, ControlEvent, SealedText};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::TextError;
-use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::NostrId;
 use tracing::warn;
 
+pub use self::pen::{Pen, Signed};
 use crate::Refusal;
 use crate::core::Core;
 use crate::keys::Keys;
@@ -40,7 +41,7 @@ pub struct Signer {
     /// Saved, and still to be [confirmed](confirmation). Their records are kept until then.
     unconfirmed: Vec<EventId>,
     /// Nothing new goes out before this, while the ending of a term waits for its rotation.
-    pub withheld_until: Duration,
+    withheld_until: Duration,
     /// Signs the envelopes of an unsaved succession, since clients do not yet listen to the heir.
     pub recovery_key: Option<SecretKey>,
     latest: LatestSecond,
@@ -68,81 +69,43 @@ impl LatestSecond {
 }
 
 impl Signer {
-    /// The parents for an event signed now. If there are too many, merges join them first.
-    pub fn parents(&mut self, core: &mut Core, fold: &mut Fold) -> Result<Vec<EventId>, Refusal> {
-        loop {
-            let mut heads: Vec<_> = fold.authority.heads().take(MAX_PARENTS + 1).collect();
-            if heads.len() <= MAX_PARENTS {
-                return Ok(heads);
-            }
-            // So that the merge confirms no restriction that is unsaved.
-            heads.sort_by_key(|&head| !self.is_saved(head));
-            // A merge must have the grant that it acts under in its past, which not every head need have.
-            let grant = fold
-                .authority
-                .term_for(core.key(), &Action::Resign)
-                .map_err(|_| Refusal::NotPermitted)?;
-            let mut parents: Vec<_> =
-                heads.into_iter().take(MAX_PARENTS - 1).chain(grant).collect();
-            parents.sort_unstable();
-            parents.dedup();
-            let merge = self.sign_after(core, fold, parents, Action::Merge { packed: false })?;
-            if !fold.authority.heads().any(|head| head == merge) {
-                return Err(Refusal::NotPermitted);
+    pub fn pen(&self) -> Pen<'_> {
+        Pen::new(self)
+    }
+
+    /// Takes on what a part has signed in its turn.
+    pub fn take(&mut self, core: &mut Core, fold: &mut Fold, signed: Vec<Signed>) {
+        for each in signed {
+            match each {
+                Signed::Event(event, step) => {
+                    self.log.record_own(core, fold, &step);
+                    self.unsaved.push(Unsaved { event, sent: None });
+                }
+                Signed::WithRecoveryKey(key) => self.recovery_key = Some(key),
+                Signed::WithheldUntil(time) => self.withheld_until = time,
             }
         }
     }
 
+    /// Signs outside any other part's turn.
     pub fn sign(
         &mut self,
         core: &mut Core,
         fold: &mut Fold,
         action: Action,
     ) -> Result<EventId, Refusal> {
-        let parents = self.parents(core, fold)?;
-        self.sign_after(core, fold, parents, action)
-    }
-
-    pub fn sign_after(
-        &mut self,
-        core: &mut Core,
-        fold: &mut Fold,
-        parents: Vec<EventId>,
-        action: Action,
-    ) -> Result<EventId, Refusal> {
-        let under =
-            fold.authority.term_for(core.key(), &action).map_err(|_| Refusal::NotPermitted)?;
-        let draft = Draft {
-            community: Some(core.address.community),
-            under,
-            parents,
-            at: core.io.unix_s(),
-            action,
-        };
-        let event = draft.sign(&core.me).map_err(|error| Refusal::Invalid(error.to_string()))?;
-        Ok(self.adopt(core, fold, Arc::new(event)))
-    }
-
-    /// Takes on an event of ours, new or from before a restart.
-    pub fn adopt(&mut self, core: &mut Core, fold: &mut Fold, event: Arc<ControlEvent>) -> EventId {
-        let id = event.id();
-        // Before the log has it: an event that we might cite must never be one that only we hold.
-        core.io.put(Key::Unsaved(id), &**event);
-        self.log.insert(core, fold, event.clone());
-        self.unsaved.push(Unsaved { event, sent: None });
+        let mut pen = self.pen();
+        let id = pen.sign(core, fold, action);
+        self.take(core, fold, pen.finish());
         id
     }
 
-    pub fn adopt_succession(
-        &mut self,
-        core: &mut Core,
-        fold: &mut Fold,
-        event: Arc<ControlEvent>,
-        recovery_key: SecretKey,
-    ) -> EventId {
-        core.io.put(Key::Recovery, &recovery_key);
-        self.recovery_key = Some(recovery_key);
-        self.adopt(core, fold, event)
+    /// Takes on the genesis, or an event of ours from before a restart.
+    pub fn adopt(&mut self, core: &mut Core, fold: &mut Fold, event: Arc<ControlEvent>) -> EventId {
+        let mut pen = self.pen();
+        let id = pen.place(core, fold, event);
+        self.take(core, fold, pen.finish());
+        id
     }
 
     pub fn is_saved(&self, id: EventId) -> bool {
@@ -157,15 +120,10 @@ impl Signer {
         self.unsaved.len()
     }
 
-    /// Whether a merge signed now would confirm a restriction that the relays may not have.
-    pub fn has_unsaved_restriction(&self) -> bool {
-        self.unsaved.iter().any(|unsaved| confirmation::is_needed(&unsaved.event))
-    }
-
     /// Signs one merge after the restrictions that have been saved.
     pub fn confirm(&mut self, core: &mut Core, fold: &mut Fold) {
         if self.unconfirmed.is_empty()
-            || self.has_unsaved_restriction()
+            || self.pen().has_unsaved_restriction()
             || !core.net.is_on_listed_relays()
         {
             return;

@@ -203,7 +203,7 @@ impl Deals {
                 .for_each(|piece| core.net.release(piece, core.io.now + CONTROL_LIFETIME));
             if is_fit
                 && let Err(refusal) =
-                    tools.signer.sign_after(core, fold, deal.parents.clone(), action(&deal))
+                    tools.pen.sign_after(core, fold, deal.parents.clone(), action(&deal))
             {
                 tracing::warn!(%refusal, "cannot sign the keys that a member has dealt");
             }

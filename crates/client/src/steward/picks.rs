@@ -114,7 +114,7 @@ impl Picks {
         for ((role, on), mut members) in due {
             members.iter().for_each(|&member| _ = self.waiting.remove(&(role, member)));
             members.sort_unstable();
-            match tools.signer.sign(core, fold, action(role.scope(), on, &members)) {
+            match tools.pen.sign(core, fold, action(role.scope(), on, &members)) {
                 Ok(_) if on => key_delivery.welcome(role.scope(), members),
                 Ok(_) => {}
                 Err(refusal) => tracing::warn!(%refusal, "cannot answer a request for a role"),

@@ -1,0 +1,87 @@
+//! What a member of staff's commands ask of her steward.
+
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+
+use super::Steward;
+use crate::Refusal;
+use crate::core::Core;
+use crate::keys::Keys;
+use crate::limits::ENDING_WAITS;
+use crate::log::fold::Fold;
+use crate::log::private_channels::needs_key;
+use crate::signing::Pen;
+use crate::wake::{Change, Part};
+
+#[derive(Debug)]
+pub enum Errand {
+    /// Asked again until it is answered.
+    Rotate(Scope),
+    /// So is this.
+    Approve(Vec<MemberKey>),
+    /// Change a private channel's key at once, if it has to be and we may.
+    NeedKey(Scope),
+    /// Give these new members the scope's keys.
+    Welcome(Scope, Vec<MemberKey>),
+    /// Rotate after the ending of a term that has just been signed.
+    FollowEnding,
+}
+
+impl Steward {
+    /// Gives the events of a rotation or an approval, once those are signed.
+    pub fn run_errand(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        keys: &Keys,
+        pen: &mut Pen<'_>,
+        errand: Errand,
+    ) -> Option<Result<Vec<EventId>, Refusal>> {
+        match errand {
+            Errand::Rotate(scope) => {
+                return self.rotators.entry(scope).or_default().demand(core).map(|id| Ok(vec![id]));
+            }
+            Errand::Approve(members) => return self.approve(core, fold, keys, pen, &members),
+            Errand::NeedKey(scope) => {
+                if needs_key(&fold.authority, scope)
+                    && self.rotators.get_mut(&scope).is_some_and(|rotator| rotator.need_key())
+                {
+                    core.io.raise(Change::Progress(Part::Steward));
+                }
+            }
+            Errand::Welcome(scope, members) => self.key_delivery.welcome(scope, members),
+            Errand::FollowEnding => {
+                // An ending holds everyone's sends until a rotation follows it, so it waits for one that will be quick.
+                if self.rotators.entry(Scope::Community).or_default().follow_ending() {
+                    pen.withhold_until(core.io.now + ENDING_WAITS);
+                }
+            }
+        }
+        None
+    }
+
+    /// `None` while the requests are still being read.
+    fn approve(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        keys: &Keys,
+        pen: &mut Pen<'_>,
+        members: &[MemberKey],
+    ) -> Option<Result<Vec<EventId>, Refusal>> {
+        let unknown =
+            members.iter().find(|&&member| !self.join_requests.can_approve(core, fold, member));
+        if let Some(&member) = unknown {
+            self.join_requests.abandon_approval(core, fold);
+            let is_known = self.has_read_requests(core, keys) && !self.deferred.has(member);
+            return is_known.then_some(Err(Refusal::NoSuchApplicant(member)));
+        }
+        self.join_requests.approve(
+            core,
+            fold,
+            keys,
+            pen,
+            &mut self.key_delivery,
+            members.iter().copied().collect(),
+        )
+    }
+}
