@@ -3,6 +3,9 @@
 //! All the relays of a pass go through the pages together. So one that is slow, or makes trouble, is split off into a
 //! patient pass of its own, which begins at the same page and holds up nobody else.
 
+mod batches;
+mod ending;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -10,9 +13,9 @@ use folkmoot_feeds::ShortId;
 use folkmoot_pool::Budget;
 use folkmoot_protocol::ids::PublicKey;
 use folkmoot_protocol::wire::Received;
-use rand::Rng;
 use tracing::{debug, trace};
 
+use self::batches::is_fit;
 use super::authors::{Authors, Round};
 use super::evidence::{EvidenceCopy, TracedSpans};
 use super::pace::Pace;
@@ -26,8 +29,7 @@ use crate::keys::member_keys::{Derived, MemberKeys};
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::net::{Found, Incoming, Listed, Purpose, RelayId, RelaySet, Search, SearchId};
-use crate::replication::refill::{self, is_of_the_log};
-use crate::replication::refill_chat::{self, ChatCopies};
+use crate::replication::refill_chat::ChatCopies;
 use crate::wake::{Change, Part};
 
 /// What a pass has to do.
@@ -466,235 +468,6 @@ impl Pass {
             }
         }
     }
-
-    fn begin_batch(&mut self, context: &mut Context<'_>) -> Option<Stage> {
-        let ended = self
-            .evidence
-            .extract_if(.., |copy| !copy.is_awaited(context.core, context.fold, context.keys));
-        Vec::from_iter(ended).into_iter().for_each(|copy| copy.end(context.core));
-        if !self.evidence.is_empty() {
-            return None;
-        } else if self.page.holders.is_empty() {
-            return Some(self.end_page(context));
-        } else if !self.has_room(context) {
-            return None;
-        }
-        let Share { sources, targets, .. } = self.share;
-        let count = if context.job.terms.is_thrifty { THRIFTY_BATCH } else { COMPARISON_PAGE };
-        let targets = targets - expired(context.core, context.job, self.share.until);
-        self.batch = self.page.take_lacking((sources, targets), self.sample, count);
-        let wanted = self.batch.iter().filter(|(id, _)| !self.page.envelopes.contains_key(id));
-        let givers = sources & context.core.net.with_feeds();
-        let wanted = Vec::from_iter(wanted.map(|&(id, holders)| (id, holders & givers)));
-        if wanted.is_empty() {
-            return Some(Stage::Keys);
-        }
-        self.start(context.core, |search| search.of_listed(wanted)).map(Stage::Fetching)
-    }
-
-    fn end_fetch(&mut self, context: &mut Context<'_>, search: SearchId) -> Option<Stage> {
-        let core = &mut *context.core;
-        let Found { answered, failed, .. } = self.finished(core, search)?;
-        let unserved = self.batch.iter().filter(|(id, _)| !self.page.envelopes.contains_key(id));
-        let owing = unserved.fold(RelaySet::default(), |all, &(_, holders)| all | holders);
-        self.drop_sources(core, owing - answered - failed);
-        self.note_flawed(core, owing & self.share.sources);
-        Some(Stage::Keys)
-    }
-
-    fn copy_batch(&mut self, context: &mut Context<'_>) -> Option<Stage> {
-        let Context { core, fold, keys, epochs, job, junk, .. } = context;
-        let subject = job.terms.subject;
-        let events = self.batch.iter().filter_map(|(id, _)| self.page.envelopes.get(id));
-        let mut needed =
-            Vec::from_iter(events.flat_map(|event| subject.epochs_of(core, fold, event)));
-        needed.sort_unstable();
-        needed.dedup();
-        let coming =
-            needed.into_iter().filter(|&epoch| is_coming(core, fold, keys, epochs, epoch)).count();
-        if coming > 0 && !core.io.due(self.stage_began + REFILL_KEY_WAIT) {
-            return None;
-        }
-        for (id, holders) in std::mem::take(&mut self.batch) {
-            let Some(event) = self.page.envelopes.remove(&id) else { continue };
-            let expired =
-                event.write_key().map(|_| core.net.expired_at(event.created_at, core.io.unix_s()));
-            let lacking = self.share.targets - holders - expired.unwrap_or_default();
-            if self.sample == Some(id)
-                && job.authors.is_none()
-                && !is_fit(core, fold, keys, subject, &event)
-            {
-                let ids: usize = self.page.counts().map(|(_, count)| count).sum();
-                junk.charge(ids * size_of::<ShortId>(), MEMBERS_COMPARISON_JUNK, core.io.now);
-            }
-            if lacking.is_empty() {
-                continue;
-            } else if Some(event.created_at) <= self.found.next {
-                self.beyond.insert(id, event.created_at);
-            } else if self.copy(core, fold, keys, job, lacking, &event) {
-                self.has_copied = true;
-                lacking.iter().for_each(|relay| *job.copied.copies.entry(relay).or_default() += 1);
-            } else if holders.len() <= core.net.most_liars() {
-                let blame =
-                    |relay| self.faults.entry(relay).or_default().junk_bytes += event.size();
-                holders.iter().for_each(blame);
-            }
-        }
-        let most = match self.share.is_patient {
-            false => COMPARISON_JUNK_NOTICED,
-            true if job.terms.is_requested => usize::MAX,
-            true => COMPARISON_JUNK_BYTES,
-        };
-        let spent = self.faults.iter().filter(|(_, faults)| faults.junk_bytes > most);
-        self.drop_sources(core, spent.map(|(&relay, _)| relay).collect());
-        if self.lists_due <= core.io.now {
-            self.lists_due = core.io.now + LISTS_WAIT;
-            self.chat.finish(core, fold);
-        }
-        Some(Stage::BetweenBatches)
-    }
-
-    /// Returns whether it was fit to copy.
-    fn copy(
-        &mut self,
-        core: &mut Core,
-        fold: &Fold,
-        keys: &Keys,
-        job: &mut Job,
-        relays: RelaySet,
-        event: &Received,
-    ) -> bool {
-        if job.terms.subject != Subject::Log {
-            let is_fit = self.chat.copy(core, fold, keys, relays, event);
-            if is_fit && job.terms.reach == Reach::Whole {
-                for epoch in job.terms.subject.epochs_of(core, fold, event) {
-                    self.chat.attest(core, fold, keys, relays, epoch);
-                }
-            }
-            return is_fit;
-        }
-        let Some(envelope) = event.authenticate().ok().filter(|_| is_of_the_log(core, fold, event))
-        else {
-            return false;
-        };
-        if refill::is_marker(core, fold, &envelope) {
-            relays
-                .iter()
-                .for_each(|relay| job.markers.entry(relay).or_default().push(envelope.clone()));
-        } else {
-            for relay in relays.iter() {
-                core.net.post_copy(job.terms.copier(), envelope.clone(), relay, &core.io);
-            }
-        }
-        true
-    }
-
-    fn end_page(&mut self, Context { core, fold, job, pace, .. }: &mut Context<'_>) -> Stage {
-        let bytes = job.copied.bytes - std::mem::replace(&mut job.paced_bytes, job.copied.bytes);
-        if let Some(rate) = job.slowed_to().filter(|_| !self.has_copied) {
-            pace.audits.charge(bytes, rate, core.io.now);
-        }
-        let continuing = self.found.continuing | self.page.overflowed;
-        let is_barren = !self.has_copied && continuing.len() <= core.net.most_liars().max(1);
-        let goes_on = u32::from(!continuing.is_empty());
-        self.barren_pages = if is_barren { self.barren_pages + goes_on } else { 0 };
-        let most =
-            if continuing.len() > 1 { BARREN_PAGES_OF_SEVERAL } else { COMPARISON_BARREN_PAGES };
-        if self.barren_pages > most {
-            self.share.sources = self.share.sources - continuing;
-            self.share.targets = self.share.targets - continuing;
-        }
-        let has_more = !(continuing & self.share.sources).is_empty() || !self.beyond.is_empty();
-        let is_kept = !(self.share.targets - expired(core, job, self.found.next)).is_empty();
-        let next = self.found.next.filter(|&next| has_more && is_kept && next >= job.terms.since);
-        self.share.until = next.and_then(|next| match &mut job.terms.reach {
-            Reach::Whole => Some(next),
-            _ if self.has_copied => Some(next),
-            Reach::Spots { bytes, .. } if job.copied.bytes < *bytes => Some(next),
-            Reach::Spots { skips: skips @ 1.., .. } => {
-                (*skips, self.has_skipped) = (*skips - 1, true);
-                let founded = fold.authority.genesis().map_or(0, |genesis| genesis.at());
-                Some(core.io.rng.random_range(founded.min(next)..=next))
-            }
-            Reach::Spots { .. } | Reach::WhileLacking => None,
-        });
-        if self.share.until.is_none() {
-            return self.end_round(core, fold, job);
-        }
-        job.copied.is_long |= !matches!(job.terms.reach, Reach::Spots { .. });
-        self.leave_pacing_relays(core, fold);
-        if self.has_copied || job.terms.is_requested {
-            return Stage::BetweenPages;
-        }
-        Stage::Resting(core.io.now + (COMPARISON_RESTS * self.relays_took).min(COMPARISON_REST))
-    }
-
-    /// Begins again with the next batch of the members' keys, if there is one.
-    fn end_round(&mut self, core: &mut Core, fold: &Fold, job: &mut Job) -> Stage {
-        let batches = job.authors.as_ref().map_or(0, |authors| authors.all.batches());
-        match &mut self.share.round {
-            Some(round) if round.batch + 1 < batches && !self.share.sources.is_empty() => {
-                (round.batch, self.share.until) = (round.batch + 1, round.until);
-                self.beyond.clear();
-                job.copied.is_long = true;
-                Stage::Addresses(core.io.now)
-            }
-            _ => self.finish(core, fold),
-        }
-    }
-
-    /// Where few relays have more, liars can choose where each page ends, and could end it after one second. So those that keep
-    /// ending pages far sooner than a source needs go on without it.
-    fn leave_pacing_relays(&mut self, core: &mut Core, fold: &Fold) {
-        let (Share { sources, targets, .. }, pacing) = (self.share, self.found.pacing);
-        let is_wanted = |source: RelayId| !(targets - source.into()).is_empty();
-        let is_held_back = ((sources & self.found.holders) - pacing).iter().any(is_wanted);
-        self.held_back_pages += u32::from(is_held_back);
-        let can_part = !(targets - pacing).is_empty() || !(sources & pacing).is_empty();
-        if self.held_back_pages < HELD_BACK_PAGES || !can_part {
-            return;
-        }
-        self.chat.finish(core, fold);
-        self.held_back_pages = 0;
-        let shares = [(sources & pacing, targets), (sources - pacing, targets & pacing)];
-        let shares = shares
-            .into_iter()
-            .filter(|(sources, targets)| !sources.is_empty() && !targets.is_empty());
-        self.split_off.extend(shares.map(|(sources, targets)| Share {
-            sources,
-            targets,
-            ..self.share
-        }));
-        (self.share.sources, self.share.targets) = (sources - pacing, targets - pacing);
-    }
-
-    fn finish(&mut self, core: &mut Core, fold: &Fold) -> Stage {
-        self.page = Page::default();
-        self.chat.finish(core, fold);
-        Stage::Draining
-    }
-
-    fn drain(&mut self, Context { core, job, .. }: &mut Context<'_>) -> Option<Stage> {
-        for target in self.share.targets.iter() {
-            let sources = self.share.sources - self.share.flawed;
-            let copier = job.terms.copier();
-            let is_drained = |core: &Core| core.net.copies(copier, target) == 0;
-            let is_whole = job.terms.reach == Reach::Whole && !sources.is_empty();
-            if is_whole
-                && is_drained(core)
-                && let Some(markers) = job.markers.get_mut(&target)
-            {
-                refill::post_markers(core, copier, markers, target, job.terms.is_requested);
-            }
-            if is_drained(core) {
-                if is_whole && job.markers.get(&target).is_none_or(Vec::is_empty) {
-                    job.credit(target, sources);
-                }
-                self.share.targets = self.share.targets - target.into();
-            }
-        }
-        None
-    }
 }
 
 /// The relays that keep nothing of the job's subject from the Unix second `until` or before.
@@ -709,13 +482,6 @@ fn apart(core: &Core, relays: RelaySet) -> Vec<RelaySet> {
         vec![relays]
     } else {
         relays.iter().map(RelaySet::from).collect()
-    }
-}
-
-fn is_fit(core: &Core, fold: &Fold, keys: &Keys, subject: Subject, event: &Received) -> bool {
-    match subject {
-        Subject::Log => is_of_the_log(core, fold, event),
-        Subject::Chat(_) => refill_chat::is_fit(core, fold, keys, event),
     }
 }
 

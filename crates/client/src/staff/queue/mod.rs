@@ -1,33 +1,32 @@
 //! Staff commands, from being accepted to being saved.
 
+mod signing;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use folkmoot_protocol::codec::{Codec, DecodeError};
-use folkmoot_protocol::control::{Action, Field, Permissions};
+use folkmoot_protocol::control::Field;
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::invite::Invite;
-use folkmoot_protocol::keys::TextError;
 use folkmoot_protocol::{codec_enum, codec_struct};
 
 use super::overtaken::{Known, overtakes, reconsidered};
-use super::removals;
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::private_channels::{sealed_in, sealing_epoch};
-use crate::log::rules;
 use crate::net::batching::Batches;
 use crate::record::Key;
-use crate::signing::actions::{actions, check, editions, ended_terms, invite_edits};
+use crate::signing::actions::{check, ended_terms};
 use crate::signing::{Pen, Signer};
 use crate::steward::{Errand, Steward};
 use crate::wake::{Change, Part};
 use crate::withdrawals::{self, Name, Picks};
 use crate::{
-    Event, InviteTerms, Outcome, QueuedWork, Refusal, Setting, StaffCommand, Task, View, WorkId,
+    Event, InviteTerms, Outcome, QueuedWork, Refusal, Setting, StaffCommand, Task, WorkId,
 };
 
 codec_enum!(Setting { 0 => Flag(flag), 1 => Number(number), 2 => Text(text) });
@@ -174,15 +173,6 @@ pub struct StaffQueue {
     removals: Batches,
     /// Counted apart, so that no ban waits because of a pardon.
     pardons: Batches,
-}
-
-/// A command cannot be signed yet.
-struct Wait;
-
-impl From<TextError> for Wait {
-    fn from(_: TextError) -> Self {
-        Self
-    }
 }
 
 type Done = Result<(Vec<EventId>, Option<Box<Invite>>), Refusal>;
@@ -345,131 +335,6 @@ impl StaffQueue {
         }
     }
 
-    /// Signs one job or one batch. That must be taken in by everything else before the next job looks at it.
-    fn sign_next(
-        &mut self,
-        core: &mut Core,
-        fold: &mut Fold,
-        keys: &Keys,
-        pen: &mut Pen<'_>,
-        steward: &Steward,
-        errands: &mut Vec<Errand>,
-    ) {
-        self.let_remedy_overtake_rotation(core, fold, keys);
-        while self.leave_out_spared(core, fold) {}
-        let is_removal = |job: &&Job| removals::can_share(fold, &job.order.command);
-        let count = self.jobs.iter().take_while(is_removal).count();
-        let is_pardon = |job: &&Job| matches!(job.order.command, StaffCommand::Unban(_));
-        let pardons = self.jobs.iter().take_while(is_pardon).count();
-        if count > 0 {
-            // Waiting for more must not hold up another command, or make these miss our own rotation.
-            let is_urgent = count < self.jobs.len()
-                || steward.preparing_since().is_some_and(|since| !self.removals.any_since(since));
-            if (is_urgent || core.io.due(self.removals.next(&core.net, BATCH_INTERVAL)))
-                && self.sign_together(core, fold, keys, pen, count)
-            {
-                self.removals.published(core.io.now);
-            }
-        } else if pardons > 0 {
-            let is_urgent = pardons < self.jobs.len();
-            if (is_urgent || core.io.due(self.pardons.next(&core.net, BATCH_INTERVAL)))
-                && self.sign_together(core, fold, keys, pen, pardons)
-            {
-                self.pardons.published(core.io.now);
-            }
-        } else if let Some(job) = self.jobs.front_mut()
-            && let Ok(done) = carry_out(job, core, fold, keys, pen, steward, errands)
-            && let Some(job) = self.jobs.pop_front()
-        {
-            self.finish(core, fold, job, done);
-        }
-    }
-
-    /// Sets aside as much of the first job as would overrule a newer decision, and says whether there was any. The rest of
-    /// a kick or a ban goes on as a job of its own, since one pardon must not save a whole raid.
-    fn leave_out_spared(&mut self, core: &mut Core, fold: &Fold) -> bool {
-        let spared = self.jobs.front().map(|job| job.spared(core, fold)).unwrap_or_default();
-        let Some(&decision) = spared.values().next() else { return false };
-        let Some(mut job) = self.jobs.pop_front() else { return false };
-        let mut reason = settled_by(decision);
-        let part = |is_spared| {
-            removals::only(&job.order.command, |target| spared.contains_key(target) == is_spared)
-        };
-        if let (Some(left_out), Some(command)) = (part(true), part(false)) {
-            let mut name: [u8; 16] = crypto::random(&mut core.io.rng);
-            name[..8].copy_from_slice(&job.name[..8]);
-            let order = Order { command, known: job.order.known.clone(), ..job.order };
-            core.io.put(Key::Staff(name), &order);
-            self.jobs.push_front(Job { task: None, name, order, ..job });
-            job.order.command = left_out;
-            reason += &format!(" for {} of its accounts. The others are removed", spared.len());
-        }
-        self.finish(core, fold, job, Err(Refusal::Invalid(reason)));
-        true
-    }
-
-    /// Staff can keep a rotation waiting for as long as they sit, so the ending of a term must not wait behind one.
-    /// Full relays can too, so neither must a change of relays. They can keep an approval waiting as well.
-    fn let_remedy_overtake_rotation(&mut self, core: &Core, fold: &Fold, keys: &Keys) {
-        let is_remedy = |job: &Job| job.changes_relays() || job.ends_a_term(core, fold, keys);
-        let may_wait = |job: &Job| {
-            matches!(job.order.command, StaffCommand::Rotate(_) | StaffCommand::Approve(_))
-        };
-        if self.jobs.front().is_some_and(may_wait)
-            && let Some(remedy) = self.jobs.iter().rposition(is_remedy)
-        {
-            self.jobs.make_contiguous()[..=remedy].sort_by_key(may_wait);
-        }
-    }
-
-    /// Signs the first `count` jobs, which are all removals or all pardons, in as few events as their terms allow. Says whether it signed any.
-    fn sign_together(
-        &mut self,
-        core: &mut Core,
-        fold: &mut Fold,
-        keys: &Keys,
-        pen: &mut Pen<'_>,
-        count: usize,
-    ) -> bool {
-        let mut has_signed = false;
-        // One that has to be divided waits until it is the first.
-        let mut count = self
-            .jobs
-            .iter()
-            .take(count)
-            .take_while(|job| job.spared(core, fold).is_empty())
-            .count();
-        while let Some(first) = self.jobs.front().filter(|_| count > 0) {
-            if let Err(refusal) = vet(first, core, fold, keys)
-                && let Some(job) = self.jobs.pop_front()
-            {
-                self.finish(core, fold, job, Err(refusal));
-                count -= 1;
-                continue;
-            }
-            let (mut shared, mut places) = (self.jobs[0].order.command.clone(), vec![0]);
-            for (place, job) in self.jobs.iter().enumerate().take(count).skip(1) {
-                if removals::fits(&shared, &job.order.command) && vet(job, core, fold, keys).is_ok()
-                {
-                    removals::add(&mut shared, &job.order.command);
-                    places.push(place);
-                }
-            }
-            let Ok(actions) = actions(core, fold, keys, &shared) else { break };
-            let events: Result<Vec<_>, _> =
-                actions.into_iter().map(|action| pen.sign(core, fold, action)).collect();
-            has_signed = true;
-            count -= places.len();
-            let done = places.into_iter().enumerate();
-            let done: Vec<_> =
-                done.filter_map(|(gone, place)| self.jobs.remove(place - gone)).collect();
-            for job in done {
-                self.finish(core, fold, job, events.clone().map(|events| (events, None)));
-            }
-        }
-        has_signed
-    }
-
     fn finish(&mut self, core: &mut Core, fold: &Fold, job: Job, done: Done) {
         if done.is_err() {
             withdrawals::withdraw(core, job.withdrawal(core));
@@ -518,97 +383,4 @@ impl StaffQueue {
 /// The random half of a job's name.
 fn work_id(name: [u8; 16]) -> WorkId {
     WorkId(u128::from_be_bytes(name) as u64)
-}
-
-fn settled_by(later: EventId) -> String {
-    format!("it was queued before log entry {later:.8}, which has settled the matter")
-}
-
-/// Whether a job may still be carried out.
-fn vet(job: &Job, core: &Core, fold: &Fold, keys: &Keys) -> Result<(), Refusal> {
-    if job.task.is_none() && matches!(job.order.command, StaffCommand::Invite(_)) {
-        return Err(Refusal::Invalid("nobody is waiting for its link any more".into()));
-    }
-    if job.is_unwatched(core)
-        && let Some(later) = job.order.known.overtaken_by(core, fold, &job.order.command)
-    {
-        return Err(Refusal::Invalid(settled_by(later)));
-    }
-    check(core, fold, keys, &job.order.command)
-}
-
-fn carry_out(
-    job: &mut Job,
-    core: &mut Core,
-    fold: &mut Fold,
-    keys: &Keys,
-    pen: &mut Pen<'_>,
-    steward: &Steward,
-    errands: &mut Vec<Errand>,
-) -> Result<Done, Wait> {
-    if let Err(refusal) = vet(job, core, fold, keys) {
-        return Ok(Err(refusal));
-    }
-    let ending = !ended_terms(fold, &job.order.command).is_empty();
-    if ending {
-        // Whatever the target did that was saved before now must be in the ending's past, or it would be voided.
-        let began = *job.began.get_or_insert_with(|| {
-            core.net.sync(&core.io);
-            core.io.now
-        });
-        core.has_read_since(began).then_some(()).ok_or(Wait)?;
-    }
-    let awaited = Vec::from_iter(job.awaited_keys(fold, keys));
-    if !awaited.is_empty() {
-        errands.extend(awaited.into_iter().map(Errand::NeedKey));
-        let why = "the private channel has no key to seal that with yet, so try again when it has";
-        let has_waited = core.io.due(*job.began.get_or_insert(core.io.now) + NAME_WAITS);
-        return has_waited.then(|| Err(Refusal::Invalid(why.into()))).ok_or(Wait);
-    }
-    if matches!(job.order.command, StaffCommand::Grant { .. })
-        && !ending
-        && steward.awaits_request_key()
-    {
-        return Err(Wait);
-    }
-    let mut invite = None;
-    let actions = match job.order.command {
-        StaffCommand::Rotate(scope) => {
-            job.began.get_or_insert(core.io.now);
-            errands.push(Errand::Rotate(scope));
-            return Err(Wait);
-        }
-        StaffCommand::Approve(ref members) => {
-            errands.push(Errand::Approve(members.clone()));
-            return Err(Wait);
-        }
-        StaffCommand::Decline(ref members) => {
-            let edits = steward.decline(core, fold, keys, members).ok_or(Wait)?;
-            editions(core, fold, keys, edits.into_iter())?
-        }
-        StaffCommand::Invite(terms) => {
-            let (view, secret) =
-                (View::of(core, fold, &keys.keyring), crypto::random(&mut core.io.rng));
-            let made = Invite { address: view.address(&core.address), secret, name: view.name() };
-            let edits = invite_edits(made.key().public(), terms, core.io.unix_s());
-            invite = Some(Box::new(made));
-            editions(core, fold, keys, edits.into_iter())?
-        }
-        _ => actions(core, fold, keys, &job.order.as_of(core.io.unix_s()))?,
-    };
-    let welcomed = match &job.order.command {
-        StaffCommand::AddToChannel { channel, members } => Some((channel.scope(), members.clone())),
-        StaffCommand::GiveRole { role, members } => Some((role.scope(), members.clone())),
-        StaffCommand::Grant { to, .. } if !fold.authority.is_member(Scope::Community, *to) => {
-            Some((Scope::Community, vec![*to]))
-        }
-        _ => None,
-    };
-    let events: Result<Vec<_>, _> =
-        actions.into_iter().map(|action: Action| pen.sign(core, fold, action)).collect();
-    errands.extend(welcomed.map(|(scope, members)| Errand::Welcome(scope, members)));
-    if ending && rules::may(&fold.authority, core.key(), Permissions::ROTATE) {
-        errands.push(Errand::FollowEnding);
-    }
-    Ok(events.map(|events| (events, invite)))
 }

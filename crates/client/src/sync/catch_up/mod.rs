@@ -3,19 +3,18 @@
 //! The relays' newest events name their parents, so whatever is missing shows as a gap. A small gap is closed by id.
 //! A large one is climbed from our own newest event upwards: through the packs, and then the loose events after them.
 
+mod searching;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use folkmoot_feeds::Priority;
-use folkmoot_pool::Backoff;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Permissions, Rank};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_PARENTS;
-use folkmoot_protocol::request::Ask;
-use folkmoot_protocol::wire::{OFFSET_BUCKET_BYTES, Place, Tag};
 
+use self::searching::by_id;
 use super::first_answers::FirstAnswers;
 use super::ledger::flooders;
 use super::orphans;
@@ -26,7 +25,7 @@ use crate::limits::*;
 use crate::log::LogState;
 use crate::log::fold::Fold;
 use crate::log::{Log, rules};
-use crate::net::{Purpose, RelaySet, Search, SearchId, Topic};
+use crate::net::{RelaySet, SearchId, Topic};
 use crate::wake::{Change, Part};
 use crate::{Reach, RelayList};
 
@@ -433,249 +432,6 @@ impl CatchUp {
         !by_staff.is_empty() || (!fold.is_settled() && may_be_staff())
     }
 
-    /// What the relays have announced is probably the missing past, and one fetch brings all of it. A search costs a list on
-    /// every relay for each level.
-    fn leaves_it_to_the_streams(&self, core: &mut Core, fold: &Fold) -> bool {
-        let wait = match is_pressing(fold) {
-            true => core.net.control_interval().min(ANNOUNCED_PAST_WAIT),
-            false => core.net.control_interval(),
-        };
-        self.is_near(core, fold)
-            && self.effort == 0
-            && core.net.expects_control()
-            && !core.io.due(self.next_pass + wait)
-    }
-
-    fn search(&mut self, core: &mut Core, fold: &Fold, log: &mut Log) {
-        // Junk has turned up, so the search is made again for the staff's envelopes alone.
-        if let Some(pass) = self.pass.take_if(|pass| pass.by_anyone && !core.net.staff().is_empty())
-        {
-            core.net.cancel(pass.search);
-            self.begin(core, fold, log, pass.phase, pass.from);
-        }
-        let Some(Pass { phase, search, from, began, .. }) = self.pass else {
-            if !core.net.reachable().is_empty()
-                && core.io.due(self.next_pass)
-                && !self.leaves_it_to_the_streams(core, fold)
-            {
-                let phase = if self.is_near(core, fold) && self.effort == 0 {
-                    Phase::FetchById
-                } else {
-                    Phase::Packs(FIRST_PACK_BUCKETS)
-                };
-                if self.effort == 0 {
-                    // Until we are caught up, anyone may be staff.
-                    let staff = |event: &&Arc<ControlEvent>| {
-                        !fold.is_settled() || rules::is_staff(&fold.authority, event.signer())
-                    };
-                    self.sought_for =
-                        fold.authority.waiting().filter(staff).map(|event| event.id()).collect();
-                }
-                (self.passes, self.effort) = (self.passes + 1, self.effort + 1);
-                self.lacked = lacked_by_staff(&fold.authority, &self.ignored);
-                self.begin(core, fold, log, phase, (log.finds, fold.authority.frontier()));
-            }
-            return;
-        };
-        // The relays that we picked may be liars that never finish their answers.
-        if !self.asks_all && core.io.due(began + THRIFTY_WAIT + 2 * core.net.round_trip()) {
-            self.asks_all = true;
-            core.net.keep_to(search, RelaySet::ALL);
-        }
-        // Usually the first to answer have it all, and stragglers are not worth waiting for. More relays than can lie are
-        // enough, since one of them is also in the majority that saved any event.
-        let enough = |found: &crate::net::Found| {
-            self.fruitless == 0
-                && !matches!(phase, Phase::Parents | Phase::Signer(_))
-                && found.answered.len() > core.net.most_liars()
-        };
-        let Some(found) =
-            core.net.so_far(search).filter(enough).or_else(|| core.net.finished(search))
-        else {
-            return;
-        };
-        core.net.cancel(search);
-        let climbed = (fold.authority.frontier().saturating_sub(from.1)) / OFFSET_BUCKET_BYTES;
-        if fold.is_settled() && self.sought_for.iter().all(|&id| fold.authority.is_placed(id)) {
-            (self.effort, self.fetches_by_id) = (0, 0);
-            if self.passes < PATIENT_PASSES {
-                (self.pass, self.next_pass) = (None, core.io.now + grace(core, fold));
-                return core.io.raise(Change::Progress(Part::Sync));
-            }
-        }
-        match phase {
-            Phase::FetchById if log.finds != from.0 && self.fetches_by_id < FETCHES_BY_ID => {
-                self.fetches_by_id += 1;
-                self.begin(core, fold, log, Phase::FetchById, (log.finds, from.1))
-            }
-            // Asking for the packs costs a relay a look-up for each bucket, and a busy moment has everyone asking.
-            Phase::FetchById => self.begin(core, fold, log, Phase::Loose, from),
-            Phase::Packs(count) if climbed > count * 3 / 4 => self.begin(
-                core,
-                fold,
-                log,
-                Phase::Packs(PACK_BUCKETS),
-                (from.0, fold.authority.frontier()),
-            ),
-            Phase::Packs(_) => self.begin(core, fold, log, Phase::Loose, from),
-            Phase::Loose => self.begin(core, fold, log, Phase::Parents, from),
-            Phase::Signer(signer) => {
-                self.listed = (found.answered.len() >= core.net.majority()).then_some((signer, 0));
-                self.lacked = lacked_by_staff(&fold.authority, &self.ignored);
-                self.begin(core, fold, log, Phase::Parents, (log.finds, fold.authority.frontier()))
-            }
-            Phase::Parents => {
-                self.pass = None;
-                core.io.raise(Change::Progress(Part::Sync));
-                // Passes that keep finding something must still end, or a flood could hold sends for ever.
-                let progressed =
-                    log.finds != from.0 && (climbed > 0 || self.passes < PATIENT_PASSES);
-                // But a fork can put the real events below our frontier, and then each pass finds only one of them.
-                let found_cited = self.lacked.iter().any(|&id| fold.authority.holds(id));
-                // An honest signer's own events are all at the control address, and what they cite is by other staff. So
-                // once we have read those, a gap that is still theirs alone has no end, however much it yields.
-                let is_long = (progressed || found_cited) && self.effort >= PATIENT_PASSES;
-                if is_long && let Some(signer) = orphans::lone_signer(&fold.authority) {
-                    match &mut self.listed {
-                        Some((listed, searches)) if *listed == signer => *searches += 1,
-                        _ => return self.begin(core, fold, log, Phase::Signer(signer), from),
-                    }
-                    if self.listed.is_some_and(|(_, searches)| searches > FETCHES_BY_ID)
-                        && found.answered.len() >= core.net.quorum()
-                    {
-                        self.stalled = true;
-                        return self.give_up(core, fold, log, found.answered);
-                    }
-                }
-                if found_cited && climbed == 0 && self.passes >= PATIENT_PASSES {
-                    self.effort += 1;
-                    // The packs and loose events have been no help, so go straight on to the next parent.
-                    self.lacked = lacked_by_staff(&fold.authority, &self.ignored);
-                    let from = (log.finds, fold.authority.frontier());
-                    return self.begin(core, fold, log, Phase::Parents, from);
-                }
-                // Former staff signed what the staff cite, so a pass that kept to the staff's envelopes proves nothing.
-                let was_narrowed = self.passes.is_multiple_of(2)
-                    && !core.net.staff().is_empty()
-                    && !self.lacked.is_empty();
-                let progressed = progressed || found_cited || was_narrowed;
-                self.stalled = !progressed;
-                if progressed {
-                    // What waits now is new, and its past is not further down.
-                    if self.sought_for.iter().all(|&id| fold.authority.is_placed(id)) {
-                        self.effort = 0;
-                    }
-                    self.next_pass = core.io.now;
-                } else if found.answered.len() < core.net.quorum()
-                    && fold.authority.genesis().is_some()
-                {
-                    self.next_pass = core.io.now + SEARCH_AGAIN.first;
-                } else {
-                    self.give_up(core, fold, log, found.answered);
-                }
-            }
-        }
-    }
-
-    fn give_up(&mut self, core: &mut Core, fold: &Fold, log: &mut Log, answered: RelaySet) {
-        log.drop_stash(core, fold);
-        let (staff, others): (Vec<_>, Vec<_>) = fold
-            .authority
-            .waiting()
-            .map(|event| event.signer())
-            .partition(|&signer| rules::is_staff(&fold.authority, signer));
-        for signer in staff {
-            let asked = self.waited_for.entry(signer).or_default();
-            *asked = *asked | answered;
-        }
-        others.into_iter().for_each(|signer| log.note_junk(core, fold, signer));
-        self.next_pass = core.io.now + core.io.backoff(SEARCH_AGAIN, self.fruitless);
-        self.fruitless += u32::from(fold.authority.genesis().is_some() || self.fruitless < 3);
-        if self.complain_at.is_none() {
-            let wait = core
-                .io
-                .backoff(Backoff { first: GAP_GRACE, longest: ASK_AGAIN.longest }, self.fruitless)
-                + core.crowd_delay(fold, SEARCH_AGAIN.longest);
-            self.complain_at = Some(core.io.now + wait);
-        }
-    }
-
-    fn begin(&mut self, core: &mut Core, fold: &Fold, log: &Log, phase: Phase, from: (u64, u64)) {
-        // A branch that was signed far from ours lies below our frontier, so each pass starts lower.
-        let reach =
-            if self.fruitless == 0 { (1 << self.effort.saturating_sub(1).min(8)) - 1 } else { 0 };
-        let bucket = fold.authority.frontier() / OFFSET_BUCKET_BYTES;
-        let buckets = |place: fn(u64) -> Place<'static>, count: u64| -> Vec<Tag> {
-            (bucket.saturating_sub(reach)..bucket + count)
-                .map(|bucket| core.at(place(bucket)))
-                .collect()
-        };
-        let loose =
-            if fold.is_settled() && self.effort <= 1 { NEAR_BUCKETS } else { LOOSE_BUCKETS };
-        let thrifty = match self.effort > 2 || self.asks_all {
-            true => RelaySet::ALL,
-            false => core.net.thrifty(self.passes as usize),
-        };
-        let search = match phase {
-            Phase::Packs(count) => Search::new(Purpose::Control, buckets(Place::Packs, count))
-                .on(thrifty)
-                .by(core.net.staff().to_vec()),
-            Phase::Loose => Search::new(Purpose::Control, buckets(Place::Loose, loose))
-                .by(core.net.staff().to_vec()),
-            Phase::Signer(signer) => {
-                Search::new(Purpose::Control, vec![core.at(Place::Control)]).by(vec![signer])
-            }
-            Phase::FetchById => {
-                by_id(core, self.missing(core, fold, log)).on(thrifty).by(core.net.staff().to_vec())
-            }
-            // Whoever signed a cited event may be staff no longer, so the authors can be narrowed only now and then.
-            Phase::Parents if self.passes.is_multiple_of(2) => {
-                by_id(core, self.missing(core, fold, log)).by(core.net.staff().to_vec())
-            }
-            Phase::Parents => by_id(core, self.missing(core, fold, log)),
-        };
-        // A flood must not go ahead of the streams, since its author's removal comes by one of those.
-        let is_urgent = fold.is_settled()
-            && fold.authority.waiting().any(is_rotation)
-            && flooders(&fold.authority).next().is_none();
-        let search = if is_urgent { search.at(Priority::Rotation) } else { search };
-        self.pass = Some(Pass {
-            phase,
-            by_anyone: core.net.staff().is_empty(),
-            search: core.net.search(search, &core.io),
-            from,
-            began: core.io.now,
-        });
-    }
-
-    /// What staff events wait for comes first.
-    fn missing(&self, core: &Core, fold: &Fold, log: &Log) -> Vec<EventId> {
-        let authority = &fold.authority;
-        let urgent = lacked_by_staff(authority, &self.ignored);
-        let genesis = Some(core.address.community.genesis()).filter(|&id| !authority.holds(id));
-        let mut seen = BTreeSet::new();
-        let all = genesis
-            .into_iter()
-            .chain(urgent)
-            .chain(orphans::missing_grants(authority).take(MAX_PARENTS))
-            .chain(log.stash_needs(authority))
-            .chain(authority.waiting_for().filter(|_| self.ignored.is_empty()));
-        all.filter(|&id| seen.insert(id)).take(FILTER_ADDRESSES).collect()
-    }
-
-    /// Whoever cites an event answers for it, so the stewards are told what no relay has.
-    fn complain(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
-        if self.complain_at.is_some_and(|at| core.io.due(at)) {
-            self.complain_at = None;
-            let events: Vec<_> =
-                self.missing(core, fold, &Log::default()).into_iter().take(MAX_PARENTS).collect();
-            // A newcomer's own admission may be among what waits.
-            if !self.waited_for.is_empty() {
-                core.ask(fold, keys, Ask::Stuck { events });
-            }
-        }
-    }
-
     fn follow_unresolved_heads(&mut self, core: &mut Core, fold: &Fold) {
         if self.unresolved_head_search.is_some_and(|search| core.net.finished(search).is_some()) {
             self.unresolved_head_search = None;
@@ -747,8 +503,4 @@ fn is_pressing(fold: &Fold) -> bool {
 fn grace(core: &Core, fold: &Fold) -> Duration {
     let most = if is_pressing(fold) { READER_CONTROL.whole } else { Duration::MAX };
     GAP_GRACE + core.net.control_interval().min(most) + 2 * core.net.round_trip()
-}
-
-fn by_id(core: &Core, ids: Vec<EventId>) -> Search {
-    Search::new(Purpose::Control, ids.into_iter().map(|id| core.at(Place::Event(id))).collect())
 }

@@ -1,0 +1,155 @@
+//! Fetching what a page has shown to be lacking, and copying what is fit to be copied.
+
+use folkmoot_feeds::ShortId;
+use folkmoot_protocol::wire::Received;
+
+use super::{Context, Pass, Share, Stage, expired, is_coming};
+use crate::core::Core;
+use crate::keys::Keys;
+use crate::limits::*;
+use crate::log::fold::Fold;
+use crate::net::{Found, RelaySet, SearchId};
+use crate::replication::comparison::{Job, Reach, Subject};
+use crate::replication::refill::{self, is_of_the_log};
+use crate::replication::refill_chat;
+
+impl Pass {
+    pub(super) fn begin_batch(&mut self, context: &mut Context<'_>) -> Option<Stage> {
+        let ended = self
+            .evidence
+            .extract_if(.., |copy| !copy.is_awaited(context.core, context.fold, context.keys));
+        Vec::from_iter(ended).into_iter().for_each(|copy| copy.end(context.core));
+        if !self.evidence.is_empty() {
+            return None;
+        } else if self.page.holders.is_empty() {
+            return Some(self.end_page(context));
+        } else if !self.has_room(context) {
+            return None;
+        }
+        let Share { sources, targets, .. } = self.share;
+        let count = if context.job.terms.is_thrifty { THRIFTY_BATCH } else { COMPARISON_PAGE };
+        let targets = targets - expired(context.core, context.job, self.share.until);
+        self.batch = self.page.take_lacking((sources, targets), self.sample, count);
+        let wanted = self.batch.iter().filter(|(id, _)| !self.page.envelopes.contains_key(id));
+        let givers = sources & context.core.net.with_feeds();
+        let wanted = Vec::from_iter(wanted.map(|&(id, holders)| (id, holders & givers)));
+        if wanted.is_empty() {
+            return Some(Stage::Keys);
+        }
+        self.start(context.core, |search| search.of_listed(wanted)).map(Stage::Fetching)
+    }
+
+    pub(super) fn end_fetch(
+        &mut self,
+        context: &mut Context<'_>,
+        search: SearchId,
+    ) -> Option<Stage> {
+        let core = &mut *context.core;
+        let Found { answered, failed, .. } = self.finished(core, search)?;
+        let unserved = self.batch.iter().filter(|(id, _)| !self.page.envelopes.contains_key(id));
+        let owing = unserved.fold(RelaySet::default(), |all, &(_, holders)| all | holders);
+        self.drop_sources(core, owing - answered - failed);
+        self.note_flawed(core, owing & self.share.sources);
+        Some(Stage::Keys)
+    }
+
+    pub(super) fn copy_batch(&mut self, context: &mut Context<'_>) -> Option<Stage> {
+        let Context { core, fold, keys, epochs, job, junk, .. } = context;
+        let subject = job.terms.subject;
+        let events = self.batch.iter().filter_map(|(id, _)| self.page.envelopes.get(id));
+        let mut needed =
+            Vec::from_iter(events.flat_map(|event| subject.epochs_of(core, fold, event)));
+        needed.sort_unstable();
+        needed.dedup();
+        let coming =
+            needed.into_iter().filter(|&epoch| is_coming(core, fold, keys, epochs, epoch)).count();
+        if coming > 0 && !core.io.due(self.stage_began + REFILL_KEY_WAIT) {
+            return None;
+        }
+        for (id, holders) in std::mem::take(&mut self.batch) {
+            let Some(event) = self.page.envelopes.remove(&id) else { continue };
+            let expired =
+                event.write_key().map(|_| core.net.expired_at(event.created_at, core.io.unix_s()));
+            let lacking = self.share.targets - holders - expired.unwrap_or_default();
+            if self.sample == Some(id)
+                && job.authors.is_none()
+                && !is_fit(core, fold, keys, subject, &event)
+            {
+                let ids: usize = self.page.counts().map(|(_, count)| count).sum();
+                junk.charge(ids * size_of::<ShortId>(), MEMBERS_COMPARISON_JUNK, core.io.now);
+            }
+            if lacking.is_empty() {
+                continue;
+            } else if Some(event.created_at) <= self.found.next {
+                self.beyond.insert(id, event.created_at);
+            } else if self.copy(core, fold, keys, job, lacking, &event) {
+                self.has_copied = true;
+                lacking.iter().for_each(|relay| *job.copied.copies.entry(relay).or_default() += 1);
+            } else if holders.len() <= core.net.most_liars() {
+                let blame =
+                    |relay| self.faults.entry(relay).or_default().junk_bytes += event.size();
+                holders.iter().for_each(blame);
+            }
+        }
+        let most = match self.share.is_patient {
+            false => COMPARISON_JUNK_NOTICED,
+            true if job.terms.is_requested => usize::MAX,
+            true => COMPARISON_JUNK_BYTES,
+        };
+        let spent = self.faults.iter().filter(|(_, faults)| faults.junk_bytes > most);
+        self.drop_sources(core, spent.map(|(&relay, _)| relay).collect());
+        if self.lists_due <= core.io.now {
+            self.lists_due = core.io.now + LISTS_WAIT;
+            self.chat.finish(core, fold);
+        }
+        Some(Stage::BetweenBatches)
+    }
+
+    /// Returns whether it was fit to copy.
+    fn copy(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        job: &mut Job,
+        relays: RelaySet,
+        event: &Received,
+    ) -> bool {
+        if job.terms.subject != Subject::Log {
+            let is_fit = self.chat.copy(core, fold, keys, relays, event);
+            if is_fit && job.terms.reach == Reach::Whole {
+                for epoch in job.terms.subject.epochs_of(core, fold, event) {
+                    self.chat.attest(core, fold, keys, relays, epoch);
+                }
+            }
+            return is_fit;
+        }
+        let Some(envelope) = event.authenticate().ok().filter(|_| is_of_the_log(core, fold, event))
+        else {
+            return false;
+        };
+        if refill::is_marker(core, fold, &envelope) {
+            relays
+                .iter()
+                .for_each(|relay| job.markers.entry(relay).or_default().push(envelope.clone()));
+        } else {
+            for relay in relays.iter() {
+                core.net.post_copy(job.terms.copier(), envelope.clone(), relay, &core.io);
+            }
+        }
+        true
+    }
+}
+
+pub(super) fn is_fit(
+    core: &Core,
+    fold: &Fold,
+    keys: &Keys,
+    subject: Subject,
+    event: &Received,
+) -> bool {
+    match subject {
+        Subject::Log => is_of_the_log(core, fold, event),
+        Subject::Chat(_) => refill_chat::is_fit(core, fold, keys, event),
+    }
+}
