@@ -15,6 +15,29 @@ fn joined(r: &[u8], s: &[u8]) -> Signature {
     Signature::new([r, s].concat().try_into().unwrap())
 }
 
+/// They are those of BIP-340 whose message has 32 bytes, as all of ours do.
+#[test]
+fn the_official_vectors_are_judged_alike_before_and_after_their_key_is_known() {
+    fn bytes<const N: usize>(hex: &str) -> [u8; N] {
+        hex_simd::decode_to_vec(hex).unwrap().try_into().unwrap()
+    }
+    let vectors = Vec::from_iter(include_str!("bip340.csv").lines().skip(1));
+    assert_eq!(vectors.len(), 15);
+    for vector in vectors {
+        let [index, key, digest, signature, result] =
+            Vec::from_iter(vector.split(',')).try_into().unwrap();
+        let (key, signature) = (Key(bytes(key)), Signature::new(bytes(signature)));
+        SIGNERS.take();
+        for check in 0..8 {
+            assert_eq!(signature.is_by(key, bytes(digest)), result == "TRUE", "{index}, {check}");
+        }
+        #[cfg(target_arch = "x86_64")]
+        if let Some(signer) = SIGNERS.take().get(key) {
+            assert_eq!(matches!(signer, Signer::Comb(_)), comb::is_supported());
+        }
+    }
+}
+
 #[test]
 fn a_crowd_of_signers_is_told_apart_and_takes_bounded_memory() {
     let regular = keys(0);
