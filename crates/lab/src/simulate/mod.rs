@@ -4,6 +4,7 @@
 
 mod compound;
 mod deeds;
+mod deferral;
 mod feed_lies;
 mod junk;
 mod line;
