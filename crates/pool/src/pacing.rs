@@ -1,7 +1,7 @@
 //! What a reader does about late chat, so that lateness never adds much work.
 //!
 //! 1. It fetches from another relay what the primary is late with. That hides a liar or a stall, but the envelope may come
-//!    twice. So such fetches have a budget, which envelopes that come in time refill.
+//!    twice. So such fetches have a budget, which envelopes that come in time refill. What does not come twice is refunded.
 //! 2. When that is spent, it waits for a primary that is working through a backlog.
 //! 3. When the backlog is a second long, or the primary sends nothing in time, it has that relay stop, and pulls all chat in large fetches.
 //!    Each envelope then comes once, only as fast as the reader takes it, and nothing urgent waits behind a full socket.
@@ -48,6 +48,7 @@ const STOPPING_TIME: Duration = Duration::from_secs(3);
 pub struct Pacing {
     budget: u32,
     refilled: Duration,
+    outstanding: Outstanding,
     /// Envelopes that have been fetched without a budget, since the primary last sent one first.
     debt: usize,
     /// How long after its announcement the primary has lately sent an envelope, and when.
@@ -56,6 +57,25 @@ pub struct Pacing {
     /// When pulling last ended, and how often in a row it has soon begun again.
     pushed_since: Duration,
     relapses: u32,
+}
+
+/// Fetched envelopes that the primary may yet send: those since the last refill, and those from before it.
+#[derive(Debug, Default)]
+struct Outstanding {
+    newer: u32,
+    older: u32,
+    /// The primary has sent something in time since that refill, so the older ones are not in its queue.
+    is_passed: bool,
+}
+
+impl Outstanding {
+    /// Takes out up to so many, the oldest first, and returns how many there were.
+    fn settle(&mut self, most: u32) -> u32 {
+        let older = most.min(self.older);
+        let newer = (most - older).min(self.newer);
+        (self.older, self.newer) = (self.older - older, self.newer - newer);
+        older + newer
+    }
 }
 
 #[derive(Debug, Default)]
@@ -71,8 +91,8 @@ struct Pull {
 
 impl Default for Pacing {
     fn default() -> Self {
-        let (refilled, debt, lag, pull, pushed_since, relapses) = Default::default();
-        Self { budget: FULL_BUDGET, refilled, debt, lag, pull, pushed_since, relapses }
+        let (refilled, outstanding, debt, lag, pull, pushed_since, relapses) = Default::default();
+        Self { budget: FULL_BUDGET, refilled, outstanding, debt, lag, pull, pushed_since, relapses }
     }
 }
 
@@ -109,11 +129,18 @@ impl Pacing {
     pub fn charge(&mut self, envelopes: usize) {
         self.debt += if self.is_spent() { envelopes } else { 0 };
         self.budget = self.budget.saturating_sub(envelopes as u32 * PARTS);
+        self.outstanding.newer = self.outstanding.newer.saturating_add(envelopes as u32);
     }
 
     /// For fetched envelopes that the primary was never going to send.
-    pub fn refund(&mut self, envelopes: usize) {
-        self.earn(envelopes as u32 * PARTS);
+    pub fn refund(&mut self, envelopes: u32) {
+        let envelopes = self.outstanding.settle(envelopes);
+        self.earn(envelopes.saturating_mul(PARTS));
+    }
+
+    /// A feed has sent an envelope that had already come.
+    pub fn note_duplicate(&mut self) {
+        self.outstanding.settle(1);
     }
 
     fn earn(&mut self, parts: u32) {
@@ -123,6 +150,7 @@ impl Pacing {
     /// A feed has sent the first copy of an envelope, so long after another announced it.
     pub fn note_pushed(&mut self, lag: Duration, is_prompt: bool, now: Duration) {
         self.earn(is_prompt.into());
+        self.outstanding.is_passed |= is_prompt;
         self.debt = 0;
         if lag >= self.lag.0 || now >= self.lag.1 + LAG_WINDOW {
             self.lag = (lag, now);
@@ -156,10 +184,20 @@ impl Pacing {
         rng: &mut impl Rng,
     ) -> Option<Change> {
         let change = self.next_mode(primary, now, rng);
-        let seconds = (now - self.refilled).as_secs();
+        if let seconds @ 1.. = (now - self.refilled).as_secs() {
+            self.refill(seconds);
+        }
+        change
+    }
+
+    fn refill(&mut self, seconds: u64) {
         self.refilled += Duration::from_secs(seconds);
         self.earn(u32::try_from(seconds).unwrap_or(u32::MAX).saturating_mul(REFILL_PER_SECOND));
-        change
+        if self.outstanding.is_passed && self.lag.0 < BEHIND_THE_BACKLOG {
+            self.refund(self.outstanding.older);
+        }
+        let older = self.outstanding.older.saturating_add(self.outstanding.newer);
+        self.outstanding = Outstanding { older, ..Outstanding::default() };
     }
 
     fn next_mode(

@@ -228,3 +228,23 @@ fn a_primary_that_lists_what_the_others_announce_has_dropped_nothing() {
     assert!(envelopes.iter().all(|envelope| world.has(&envelope.id())));
     assert_eq!(world.primary(), primary);
 }
+
+/// Relays that limit rates each take another part of a raid. Its authors are banned, so no sync is asked about what the primary lacks.
+#[test]
+fn what_never_comes_twice_does_not_use_up_the_fetches_that_cover_for_a_primary() {
+    let mut world = World::chatting(8);
+    let mut withheld = Vec::new();
+    for turn in 0..1_000 {
+        let primary = world.primary();
+        let others = || (0..8).filter(move |&relay| relay != primary);
+        let mut spam = world.envelope(CHANNEL);
+        spam.content[0] = BANNED;
+        world.put(&spam, others());
+        world.say();
+        withheld.extend((turn % 25 == 0).then(|| (world.say_on(others()), world.now)));
+        world.run(ms(40));
+    }
+    world.run(secs(1));
+    let slowest = withheld.iter().map(|(id, at)| world.reader().delivered[id] - *at).max();
+    assert!(slowest < Some(ms(450)), "{slowest:?}");
+}

@@ -32,6 +32,8 @@ pub const MESSAGE_BYTES: usize = 352;
 pub const JUNK: u8 = 0xff;
 /// Those that start with this are by one member. Any others are by many members in turn.
 pub const FRAMER: u8 = 0xfe;
+/// Those that start with this are by someone who is no longer a member, and so have no author reported.
+pub const BANNED: u8 = 0xfd;
 pub const JUNK_ALLOWANCE: Allowance = Allowance { bytes_per_second: 128, burst_bytes: 64 << 10 };
 
 pub const fn ms(count: u64) -> Duration {
@@ -514,7 +516,9 @@ impl Reader {
                 Event::Delivered(delivery) => {
                     let (content, bucket) = (&delivery.envelope.content, delivery.envelope.bucket);
                     let member = if content[0] == FRAMER { 0 } else { bucket };
-                    self.pool.report_author(delivery.receipt, Key([member; 32]));
+                    if content[0] != BANNED {
+                        self.pool.report_author(delivery.receipt, Key([member; 32]));
+                    }
                     self.delivered.entry(delivery.id).or_insert(now);
                     self.deliveries += 1;
                     self.live_deliveries += usize::from(delivery.live);
