@@ -1,5 +1,6 @@
 //! `moot-lab relay`: hosts one of a scenario's relays, with whatever faults the scenario has in store for it.
 
+use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -49,7 +50,8 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
     if !data.exists() {
         outage::copy_folder(&Folder(&run.args.history).relay(), &data)?;
         // The history is not to be lost with the power.
-        rustix::fs::syncfs(std::fs::File::open(&data)?)?;
+        sync_tree(&data)?;
+        File::open(data.join(".."))?.sync_all()?;
     }
     let (fronted, limits) = (front::needed(&run.plan, index), &run.plan.scenario.relay_limits);
     let backend = if fronted { private_address() } else { listen };
@@ -91,6 +93,14 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
         std::fs::write(run.args.out.join(format!("{name}.holdings")), holdings.to_bytes())?;
     }
     usage.save(&run.args.out, &name)
+}
+
+/// Syncing the whole file system would wait for all that other programs have written, which can outlast the run.
+fn sync_tree(path: &Path) -> std::io::Result<()> {
+    if path.is_dir() {
+        std::fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?;
+    }
+    File::open(path)?.sync_all()
 }
 
 async fn holdings(data: &Path) -> anyhow::Result<Holdings> {
