@@ -74,7 +74,7 @@ Single runs on a quiet machine, each scenario on cores of its own:
 ## What failed
 
 - **The budget runs out in `gatecrash`.** From the start of the raid, before any relay lies, a third of the messages are fetched, and few of those come twice. That is 7 a second for each reader, against 5.5 earned, and we did not find
-  why the refunds fall short. Once relays do drop, their victims wait the extra half second. Holding nothing by a removed account against the primary did not help ([the patch](trials/removed-authors-and-the-primary.mbox)). A refill of 16 a second was not tried.
+  why the refunds fall short. Once relays do drop, their victims wait the extra half second. Holding nothing by a removed account against the primary did not help ([the patch](trials/removed-authors-and-the-primary.mbox)). It was [traced and fixed later](bugs/raid-spends-the-budget.md).
 - **Pulling does not mend [a burst beyond the lines](bugs/burst-makes-chat-late.md).** There the announcements wait longer than the envelopes, so the reader never sees a lag.
 - **Entering it only by the lag of first copies.** A primary that is suddenly 2 s behind never sends one, so everything came twice: 773 bytes a message. Fetching 64 without a budget now begins it too.
 - **A fixed 300 ms before asking the primary.** Relays that were all 400 ms slow to take envelopes in were convicted in turn, and the growing wait then sheltered a real liar. That time now doubles with each eviction.
