@@ -47,6 +47,7 @@ class World:
         self.stock = random.Random(f"stock {args.seed}").sample(range(8), args.stock)
         self.told = collections.Counter()  # How often each (lie, "nostr" or "feeds") changed what a client got.
         self.downloaded = collections.Counter()  # The bytes that each device was sent, by all relays together.
+        self.watchers = []  # Each is told of every message that reaches a relay.
         self.taps = {}  # For some devices, a list that is given every message which they are sent.
         self.false_clock, self.page = self.rng.choice([-86400, -600, 600, 86400]), self.rng.choice([37, 100, 1000])
 
@@ -159,6 +160,9 @@ class World:
         await self.start_relay(proxy.index)
         return proxy
 
+    async def prepare(self):
+        """Starts whatever must run before the community is set up."""
+
     async def set_up(self):
         await asyncio.gather(*(self.add_relay() for _ in range(8)))
         owner = self.owner = await self.device("olive", "olive")
@@ -238,6 +242,7 @@ class World:
         loop.add_signal_handler(signal.SIGTERM, me.cancel)
         try:
             self.task(self.heartbeat())
+            await asyncio.wait_for(self.prepare(), 300)
             await asyncio.wait_for(self.set_up(), 90)
             return await asyncio.wait_for(play(), self.args.seconds + 300)
         finally:

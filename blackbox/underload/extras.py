@@ -12,7 +12,7 @@ import wire
 import ws
 from stories.security.insider import merge, rotate
 
-from . import direct, everyday, files, member_roles, owners, threads, rogue
+from . import direct, everyday, files, member_roles, owners, plans, threads, rogue
 from .client import ASIDE, NOTES
 
 # How often a seed plays each. Seeds below FIRST_SEED play none unless asked to, so that they keep the plans they had.
@@ -42,7 +42,7 @@ class Extras:
         last = self.last_plan = random.Random(f"last extras {args.seed}")
         drawn += [name for name, share in LAST_EXTRAS.items() if last.random() < share and args.seed >= FIRST_LAST_SEED]
         drawn += everyday.draw(args.seed) + files.draw(args.seed) + threads.draw(args.seed)
-        drawn += direct.draw(args.seed)
+        drawn = plans.choose(args.seed, drawn + direct.draw(args.seed), bool(args.broker))
         self.chosen = owners.draw(args.seed) or member_roles.draw(args.seed) or drawn if args.also is None else args.also
         self.notes, self.numbers = [], itertools.count(1)
 
@@ -153,7 +153,8 @@ class Extras:
         while True:
             await sleep(self.noise.expovariate(1))
             if client := stage.pick(lambda c: c.name in WRITERS and stage.can_speak(c)):
-                others = [c.who for c in stage.devices.values() if c.role in ("follower", "reader") and c is not client]
+                apps = (c for c in stage.devices.values() if c.role in ("follower", "reader"))
+                others = [c.who for c in apps if c.who != client.who]
                 text = f"<mention {next(self.numbers)} from {client.name}>"
                 stage.task(client.say(ASIDE, text, mentions=self.noise.sample(others, 2)))
 

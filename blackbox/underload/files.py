@@ -13,6 +13,7 @@ import ws
 from front_files import PLAIN
 
 from .client import Client
+from .cluster import RELAY as CLUSTER
 from .facts import EVER, Facts, meets
 
 Json = dict[str, Any]
@@ -107,7 +108,7 @@ class Sharing:
 
 
 def serving(f: Facts, t: float) -> set[int]:
-    return set(f.listed(t)) - set(f.end.stock)
+    return set(f.listed(t)) - set(f.end.stock) - ({CLUSTER} if "cluster" in f.end.extras else set())
 
 
 def is_moving(f: Facts, line: Line) -> bool:

@@ -3,10 +3,11 @@
 import copy
 from typing import Any
 
-from . import owners
+from . import owners, pretenders
 from .self_test import Doctor as Tools
 
 RECORD = "calm-with-a-theft.jsonl.xz"
+RECORD_WITH_PRETENDERS = "calm-with-pretenders.jsonl.xz"
 
 
 class Doctor(Tools):
@@ -30,3 +31,23 @@ class Doctor(Tools):
 
     def secrecy(self) -> None:
         self.show(owners.FOUNDER, self.f.saved[-1])
+
+
+class DoctorOfPretenders(Doctor):
+    BROKEN = ["recovery"]  # This record is of a program that really had that fault.
+
+    def wrong_paper_fails(self) -> None:
+        self.last("wrong_paper")["why"] = None
+
+    def former_owner_powerless(self) -> None:
+        *_, last = (e for e in self.f.events.values() if e.signer == self.f.end.keys[owners.FOUNDER])
+        self.last("log", dev="m2")["verdicts"][last.id] = True
+
+    def theft_is_undone(self) -> None:
+        del self.last("log", dev="m2")["ranks"][self.f.end.keys["cam"]]
+
+    def theft_is_undone__for_a_crony(self) -> None:
+        self.last("log", dev="m2")["ranks"][self.f.end.keys[pretenders.CRONY]] = 0
+
+    def thieves_read_nothing(self) -> None:
+        self.show(owners.FOUNDER, [m for m in self.f.saved if m.private and not m.by_cli][-1])

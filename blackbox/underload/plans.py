@@ -1,0 +1,28 @@
+"""From FIRST_SEED on, any ten seeds in a row play every kind of run."""
+
+from random import Random
+
+from .lost_oks import OK_EXTRAS
+from .owners import OWNER_EXTRAS
+
+FIRST_SEED = 12100
+# Their hand-made clients show no pass, so relays with a full common share would take nothing from them.
+NEED_OPEN_RELAYS = ("former-staff", "hostile-staff", "flooding-staff", "replays")
+
+
+def choose(seed: int, drawn: list[str], has_brokers: bool) -> list[str]:
+    """The seed's extras, given those that it has drawn."""
+    if seed < FIRST_SEED:
+        return drawn
+    plan = Random(f"kinds {seed}")
+    lost_oks = [name for name, share in OK_EXTRAS.items() if plan.random() < share]
+    match seed % 10:
+        case 0 | 5:
+            drawn = [*plan.choices(list(OWNER_EXTRAS), list(OWNER_EXTRAS.values())), "pretenders"]
+        case 1 | 6:
+            drawn = [*(name for name in drawn if name not in NEED_OPEN_RELAYS), "quotas"]
+        case 3:
+            drawn = ["member-roles"]
+        case 7 if has_brokers:
+            drawn = [*(name for name in drawn if name != "aged"), "cluster"]
+    return drawn + lost_oks
