@@ -119,13 +119,18 @@ def owner_changes(f: Facts) -> Iterator[object]:
 
 
 def succession_spreads(f: Facts) -> Iterator[object]:
-    """An app with five sound relays, of which one has the succession, holds it within 10 s."""
+    """An app holds it within 10 s of first having five sound relays, of which one has the succession."""
     s = succession(f)
-    for dev in {line.dev for line in f.lines["view"]} if s and s.saved < EVER else ():
-        span = s.saved - SETTLE, s.saved + DEADLINE
+
+    def can_get(dev: str, start: float) -> bool:
+        span = start - SETTLE, start + DEADLINE
         is_connected = len(f.sound(dev, *span)) > 4 and f.is_running(dev, *span) and not meets(f.busy, *span)
-        if is_connected and f.holders(s.envelopes, s.saved, span[1]) & f.sound(dev, *span):
-            took = min((log.asked for log in f.of("log", dev) if s.id in log.verdicts), default=EVER) - s.saved
+        return is_connected and bool(f.holders(s.envelopes, start, span[1]) & f.sound(dev, *span))
+
+    for dev in {line.dev for line in f.lines["view"]} if s and s.saved < EVER else ():
+        starts = (s.saved + k for k in range(int(f.end.t - s.saved)))
+        if start := next((start for start in starts if can_get(dev, start)), None):
+            took = min((log.asked for log in f.of("log", dev) if s.id in log.verdicts), default=EVER) - start
             yield took > DEADLINE + 0.5 and f"{dev} took {took:.1f} s to get the succession"
 
 
