@@ -94,12 +94,19 @@ impl Client {
                     );
                     self.core.io.raise(Change::Progress(Part::Staff));
                 }
+                Notice::JunkWeighed => self.reader.junk = 0,
                 Notice::Said(said) => self.direct.note_said(&mut self.core, &mut self.fold, said),
                 Notice::Announced(channel, sent_ms) => {
                     self.direct.note_announced(&mut self.core, &mut self.fold, channel, sent_ms)
                 }
                 Notice::Withdrawn(name) => _ = self.withdrawals.withdrawn.note(name),
             }
+        }
+    }
+
+    pub(crate) fn hand_over_history_junk(&mut self) {
+        for (origin, junk) in self.reader.history_junk.drain(..) {
+            self.history.guard.note_junk(&mut self.core, origin, junk);
         }
     }
 
@@ -126,18 +133,16 @@ impl Client {
             Part::Reader => {
                 self.reader.drive(core, &self.fold, &self.keys, &self.epochs);
                 self.reader.live_guard.drive(core, &self.fold, &self.keys, &self.following);
+                self.hand_over_history_junk();
             }
             Part::VoidSearch => self.drive_void_search(),
             Part::History => {
                 let log = LogSearches { catch_up: &self.catch_up, void: &self.void_search };
-                self.history.drive(
-                    core,
-                    &self.fold,
-                    &mut self.keys,
-                    log,
-                    &mut self.reader,
-                    &self.epochs,
-                );
+                let Self { fold, keys, history, reader, epochs, .. } = self;
+                history.give_way(core).into_iter().for_each(|paging| reader.note_paging(paging));
+                for paging in history.drive(core, fold, keys, log, reader, epochs) {
+                    reader.note_paging(paging);
+                }
             }
             Part::Unread => self.unread.drive(core, &self.fold, &self.keys, &self.epochs),
             Part::Calls => self.calls.drive(core, &self.fold, &self.keys),
@@ -150,7 +155,14 @@ impl Client {
                         &self.reader,
                         0,
                     ));
-                    self.amendments.drive(core, &self.fold, &self.keys, &mut self.reader, now_s);
+                    self.amendments.drive(
+                        core,
+                        &self.fold,
+                        &self.keys,
+                        &self.reader,
+                        &mut self.history.guard.copy_marks,
+                        now_s,
+                    );
                 }
             }
             Part::Withdrawals => self.drive_withdrawals(),
@@ -328,7 +340,7 @@ impl Client {
         let ready = self.readiness(pass).0.may_sign_unasked();
         let has_started = self.readiness(pass).0.has_started();
         let (pen, epochs, pieces, junk) =
-            (self.signer.pen(), &self.epochs, &mut self.pieces, &mut self.reader.junk);
+            (self.signer.pen(), &self.epochs, &mut self.pieces, self.reader.junk);
         let (withholding, ends_a_flood) =
             (&self.catch_up.withholding, self.catch_up.ignores_anyone());
         let mut tools =

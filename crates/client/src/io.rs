@@ -48,6 +48,8 @@ pub enum Notice {
     /// A saved message of ours needs this [call](crate::chat::calls) in the log.
     Call(folkmoot_protocol::control::Field, Box<folkmoot_protocol::roles::Call>),
     KeyWanted(KeyWanted),
+    /// A rotation has been dealt with the reader's count of junk in mind, so that begins again.
+    JunkWeighed,
 }
 
 /// We lack an epoch's key, and have a use for it.

@@ -80,7 +80,7 @@ impl Client {
             core.net.set_relays(&list.listed, &list.former, &mut core.io);
             core.address.relays = list.listed;
             derived::update_quorum(core, &mut self.fold);
-            self.reader.history_guard.copy_marks = Default::default();
+            self.history.guard.copy_marks = Default::default();
             self.replication.reset();
             // Their searches have been cut off, which must pass neither for silence nor for an empty answer.
             self.void_search = Default::default();

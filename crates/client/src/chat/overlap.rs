@@ -8,6 +8,21 @@ use folkmoot_protocol::message::Message;
 
 use crate::limits::HISTORY_IDS;
 
+/// What the reader is told of the pages of history.
+#[derive(Debug, Clone, Copy)]
+pub enum Paging {
+    Began {
+        channel: ChannelId,
+        until: Option<u64>,
+    },
+    Ended {
+        channel: ChannelId,
+        next: Option<u64>,
+    },
+    /// None is in progress.
+    Idle,
+}
+
 #[derive(Debug, Default)]
 pub struct Overlap {
     /// What the pages in progress have found, with each message's channel and second.
