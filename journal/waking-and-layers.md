@@ -49,10 +49,9 @@ A sent message now wakes two parts, the outbox and the status, and a received on
 Files and items moved until no folder imported one above it. `crates/client/tests/layers.rs` reads the imports.
 
 `Core` lost the quorum, the authors, the list in use and the known envelopes to `Net`, and withdrawals, signed news and copy marks to their
-parts. The reader and the stewards tell `sync` of a head by a `Notice`, and so does whoever withdraws work. Parts still call `Epochs`, the
-signer and the reader's history guard directly. Frames were not compared across these moves, nor across the change to `Work` below.
+parts. The reader and the stewards tell `sync` of a head by a `Notice`, and so does whoever withdraws work. Frames were not compared across these moves, nor across the change to `Work` below.
 
-**`Core` still holds the fold, the keys and the log's state,** which nearly every function reads. The options were:
+**At first `Core` kept the fold, the keys and the log's state,** which nearly every function reads. The options were:
 
 | Option | Why not |
 | --- | --- |
@@ -60,12 +59,33 @@ signer and the reader's history guard directly. Frames were not compared across 
 | Make `Core` a struct of borrows, built for each turn | `status()` and `view()` have only `&self`, and could not build it |
 | `Deref` to a private struct | It borrows all of `Core`, so no function could read the fold while it sets a timer |
 
-So they stay in `Core`, and `core.rs`, `log/` and `keys/` are one layer. At first a test searched the source for changes by other folders.
-Now each is a `Lent`, which reads as the value itself, and changes only for a token that its own folder can name. That cost no caller anything.
+So they stayed in `Core`, and `core.rs`, `log/` and `keys/` are one layer. At first a test searched the source for changes by other folders.
+Then each became a `Lent`, which reads as the value itself, and changes only for a token that its own folder can name. That cost no caller anything.
 
 Seven parts took `Epochs` mutably, only to ask for a key. They now borrow it, and leave a `Notice`. The catch was that most ask and then look
-at once whether the key is coming, so that answer includes the notices not yet handed over. The signer is still called directly: a steward
-needs the new event's id, and the fold that holds it, to sign the next. So is the reader by `history/`.
+at once whether the key is coming, so that answer includes the notices not yet handed over.
+
+## Out of `Core` after all
+
+Any function with `Core` could still read everything, so no signature said what it depended on. Wrapping `Core`, the fold and the keys in one
+more struct would have changed only a name. So we took the first option above, with a `Fold` and `Keys` as separate arguments.
+
+It was cheaper than we had thought. Marking every function that took `Core` as deprecated made the compiler list each call, and a script then
+gave each function only what it and its callees use. Of about 970 functions, 244 need neither, and 125 need no `Core`. About 70 can change
+the fold and 50 the keys, where 580 had them mutably before. The cost is 1,700 more lines, nearly all of them wrapped arguments, and six
+functions with eight arguments.
+
+The four direct calls between parts became events too.
+
+- **Signing** cannot wait for another part's turn, because a steward needs the new event's id, and the fold that holds it, to sign the next.
+  So a `Pen` signs and folds at once, and returns the rest of the work. Its answers about what is unsaved include this turn's events.
+- **`Orders`** does the same for a move, which polls a comparison in the turn that asks for it.
+- **The staff queue** returns errands. A rotation and an approval are answered, and the answer finishes the first job.
+- **`history/`** took its guard from the reader, which now hands it the junk that it finds. A fill that gives way is a step of its own,
+  since the reader must forget it before the next page begins.
+
+Sixteen seeds, four of each kind, gave the same frames before and after all this.
+
 ## Four owners
 
 The same sixteen seeds gave the same frames before and after these.
