@@ -26,6 +26,24 @@ So each end keeps whole envelopes. They are records that a start does not load, 
 We guessed that one pause of 30 s between those fetches would do. But a request is fetched without being kept, so a `moot dm` that answered one had exited before it kept anything, and a move lost the first message.
 Accepting now starts a fetch at once. `e2e::direct` found that, and the simulator's members, who stay online, had not.
 
+## A page after a change of relays
+
+New relays that had never been given a conversation answered as ones that held all of it would. So a new device showed an empty page and called it whole.
+
+| Option | Verdict |
+| --- | --- |
+| The owner copies everything under the community's write key, unread | She could not tell it from any member's junk, and would list every conversation's address, times and sizes |
+| Go on reading the retired relays | The owner is told that she may switch them off |
+| Mark every page from before a move, for good | True, but `moot read --dm` would never succeed again |
+| One member's word that it is all there | The other may have written while she slept. `hostile::direct_moves` plays that |
+| **Each member vouches for what their device wrote** | Chosen. It costs one envelope for each conversation, device and change, and one query before a page until both are read |
+
+Only the last was built. A voucher goes out once a majority has the messages, and not with them, or one liar could show it and hide the rest. It is read before the page's search, for the same reason.
+Our first version took a relay that had *refused* a copy for whole, and vouched falsely. A device that came after the move vouches for nothing before it. An unanswered request gets no voucher, which would tell a stranger that its recipient is online.
+
+Two things cannot be known. A member may have had another device, which wrote and has not been back. And a device may be gone for good, as a banned member's is. So the gap never quite closes: after both vouchers, or 30 days, it stays as a note that does not make the page partial.
+The price is an alarm for a member who was online all along, until the other returns.
+
 ## Where it departs from [the settled format](the-new-formats.md)
 
 - A note was to be left out if either had written in the last day. A sender whose first note was lost would then never send another while she kept writing. Now only the other's post, or a note on a majority, counts, and a post is not saved before its note.

@@ -4,7 +4,7 @@ use rand::CryptoRng;
 
 use crate::codec::{Codec, DecodeError};
 use crate::crypto::{self, CryptoError, Secret, SecretKey, Signature};
-use crate::ids::{ChannelId, CommunityId, MemberKey, PublicKey};
+use crate::ids::{ChannelId, CommunityId, EventId, MemberKey, PublicKey};
 use crate::message::{Content, EpochRef, KeyRef};
 use crate::wire::{ControlKey, EnvelopeError, Tag, pad, unpad};
 use crate::{codec_enum, codec_struct};
@@ -106,6 +106,40 @@ impl Note {
         let (note, signature): (Self, Signature) = Codec::from_bytes(unpad(&plaintext)?)?;
         note.from.verify(&note.digest(community, me.public(), publisher), &signature)?;
         Ok(note)
+    }
+}
+
+/// Says that one device of `author` has put all that it wrote in a conversation on the relays that `change` moved to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Voucher {
+    pub author: MemberKey,
+    pub change: EventId,
+    /// The device came after changes that may have left messages behind up to this Unix second. 0 if it came after none.
+    pub from: u64,
+}
+
+codec_struct!(Voucher { author, change, from });
+
+impl Voucher {
+    pub fn address(pair: &Pair) -> Tag {
+        Tag(pair.secret.tag("folkmoot/1/address/direct-voucher", &[]))
+    }
+
+    /// It signs the envelope, so that nobody else who learns the address can bury one.
+    pub fn publisher(pair: &Pair) -> SecretKey {
+        SecretKey::from_seed(&pair.secret.derive("folkmoot/1/direct-voucher-publisher", &[]))
+    }
+
+    fn key(pair: &Pair) -> Secret {
+        pair.secret.derive("folkmoot/1/direct-voucher", &[])
+    }
+
+    pub fn seal(&self, pair: &Pair, rng: &mut impl CryptoRng) -> Vec<u8> {
+        Self::key(pair).seal(&pad(self.to_bytes()), &[], rng)
+    }
+
+    pub fn open(content: &[u8], pair: &Pair) -> Result<Self, EnvelopeError> {
+        Ok(Self::from_bytes(unpad(&Self::key(pair).open(content, &[])?)?)?)
     }
 }
 

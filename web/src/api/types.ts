@@ -485,11 +485,11 @@ until: number | null, cause: GapCause,
 relays: Array<string>, 
 /**
  * False if those relays are so few that a saved message is missing only if others have lost or hidden it,
- * and for what has `expired`.
+ * for what has `expired`, and for what is `uncarried` and no longer awaited.
  */
 firm: boolean, };
 
-export type GapCause = "unfetched" | "skipped" | "unread" | "noKey" | "unknownAddress" | "buried" | "lost" | "expired";
+export type GapCause = "unfetched" | "skipped" | "unread" | "noKey" | "unknownAddress" | "buried" | "lost" | "expired" | "uncarried";
 
 export type Replies = { count: number, unread: number, lastAt: number, };
 

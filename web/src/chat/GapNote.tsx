@@ -11,6 +11,7 @@ const REASONS: Partial<Record<GapCause, string>> = {
   noKey: "A key has not reached your app yet",
   unknownAddress: "Your app lacks a key that was withdrawn",
   buried: "A relay holds too much junk to read through",
+  uncarried: "The relays have changed, and one of you has yet to bring this conversation over",
 };
 
 /** Notes that the member can do nothing about stay away once they have been read, until the page is loaded again. */
@@ -19,11 +20,14 @@ const useDismissed = create(() => ({ notes: [] as string[] }));
 function lastingNotes(gaps: Gap[]): string[] {
   const isLost = gaps.some(({ cause }) => cause === "lost");
   const expired = gaps.flatMap(({ cause, until }) => (cause === "expired" && until !== null ? [until] : []));
+  const isUncarried = gaps.some(({ cause }) => cause === "uncarried");
   const unread = new Set(gaps.filter(({ cause }) => cause === "unread").flatMap(({ relays }) => relays));
   return [
     isLost && "This community once lost most of its relays. Some earlier messages may be gone for good.",
     expired.length > 0 &&
       `Most relays keep no messages from before ${day(Math.max(...expired))}, so earlier ones may be gone.`,
+    isUncarried &&
+      "The relays have changed. If a device has not been online since, earlier messages from it may be missing.",
     unread.size > 0 && `${count(unread.size, "relay")} did not answer. Anything held only there will appear later.`,
   ].filter((note) => note !== false);
 }

@@ -17,7 +17,8 @@ export interface Backfill {
   at?: Gap;
 }
 
-export const canBeFetched = ({ cause }: Gap) => cause !== "lost" && cause !== "expired";
+export const canBeFetched = ({ cause, firm }: Gap) =>
+  cause !== "lost" && cause !== "expired" && (firm || cause !== "uncarried");
 
 /** Goes on with each channel for as long as that gets further, and gives the gaps that are left. */
 export async function backfill(ask: Ask, channels: string[], signal: AbortSignal, watch: (progress: Backfill) => void) {

@@ -35,6 +35,11 @@ pub enum Cause {
     Lost { relays: Vec<String> },
     /// Most relays have deleted it for its age.
     Expired,
+    /// It is a direct conversation from before a change of relays, which only its members' devices can carry over.
+    Uncarried {
+        /// One of the two has yet to do that. If not, a message is missing only if the device that sent it has not been back.
+        is_awaited: bool,
+    },
 }
 
 codec_enum!(Cause {
@@ -46,17 +51,26 @@ codec_enum!(Cause {
     5 => Buried,
     6 => Lost { relays },
     7 => Expired,
+    8 => Uncarried { is_awaited },
 });
 
 impl Gap {
     /// Whether a saved message may be in it, though no relay that has been read has lost, hidden or expired anything.
     pub fn is_firm(&self) -> bool {
-        !matches!(self.cause, Cause::Unread { could_save: false, .. } | Cause::Expired)
+        !matches!(
+            self.cause,
+            Cause::Unread { could_save: false, .. }
+                | Cause::Expired
+                | Cause::Uncarried { is_awaited: false }
+        )
     }
 
     /// Whether asking the relays again is of no use.
     pub fn is_final(&self) -> bool {
-        matches!(self.cause, Cause::Lost { .. } | Cause::Expired)
+        matches!(
+            self.cause,
+            Cause::Lost { .. } | Cause::Expired | Cause::Uncarried { is_awaited: false }
+        )
     }
 
     pub fn seconds(&self) -> RangeInclusive<u64> {

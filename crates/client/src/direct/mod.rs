@@ -5,6 +5,7 @@ pub mod keeping;
 pub mod notes;
 mod restoring;
 mod table;
+mod vouching;
 
 use folkmoot_protocol::codec::{Codec, DecodeError};
 use folkmoot_protocol::direct::{Pair, Stance};
@@ -16,6 +17,7 @@ use self::keeping::Keeping;
 use self::notes::Notes;
 use self::restoring::Restoring;
 use self::table::Table;
+use self::vouching::Vouching;
 use crate::core::Core;
 use crate::io::Said;
 use crate::keys::Keys;
@@ -31,6 +33,7 @@ pub struct Direct {
     notes: Notes,
     keeping: Keeping,
     restoring: Restoring,
+    vouching: Vouching,
 }
 
 impl Direct {
@@ -48,6 +51,10 @@ impl Direct {
             match key {
                 Key::Choice(_) => _ = self.table.choose(core, fold, Codec::from_bytes(value)?),
                 Key::Restored(url) => self.restoring.restore(url, Codec::from_bytes(value)?),
+                Key::VouchesFrom => self.vouching.from = Some(Codec::from_bytes(value)?),
+                Key::Vouched(peer) => {
+                    _ = self.vouching.told.insert(*peer, Codec::from_bytes(value)?)
+                }
                 _ => {}
             }
         }
@@ -122,6 +129,7 @@ impl Direct {
         match incoming.purpose {
             Purpose::KeptDirect | Purpose::KeptChoices => self.restoring.receive(core, incoming),
             _ if self.choices.receive(core, fold, &mut self.table, event) => {}
+            Purpose::Direct if vouching::receive(core, fold, event) => {}
             Purpose::Direct => return self.keeping.receive(core, fold, keys, event),
             _ => return !self.notes.receive(core, fold, event),
         }
@@ -167,7 +175,8 @@ impl Direct {
     }
 
     pub fn is_busy(&self, core: &Core, fold: &Fold) -> bool {
-        let is_telling = !self.choices.are_told() && fold.is_settled() && fold.is_member();
+        let has_untold = !self.choices.are_told() || self.vouching.is_busy();
+        let is_telling = has_untold && fold.is_settled() && fold.is_member();
         is_telling || self.keeping.is_fetching() || self.restoring.is_busy(core)
     }
 
@@ -180,6 +189,8 @@ impl Direct {
                 let is_all_kept = !self.keeping.is_fetching() && self.choices.are_told();
                 self.restoring.drive(core, fold, keys, is_all_kept && fold.is_member());
             }
+            let is_restored = self.restoring.is_on_a_majority(core, fold);
+            self.vouching.drive(core, fold, keys, is_restored);
         }
         self.table.drive(core, fold);
     }

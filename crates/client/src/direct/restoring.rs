@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::codec_struct;
-use folkmoot_protocol::direct::Choice;
+use folkmoot_protocol::direct::{Choice, Voucher};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey};
 use folkmoot_protocol::wire::{Envelope, Received, ShortId};
 use tracing::warn;
@@ -123,6 +123,13 @@ impl Restoring {
         let active = stages.filter(|stage| !matches!(stage, Stage::Whole | Stage::Resting(_)));
         active.clone().any(|stage| matches!(stage, Stage::Giving(_)))
             || active.count() > core.net.most_liars()
+    }
+
+    /// Whether most of the relays on the newest list have all that this device keeps.
+    pub fn is_on_a_majority(&self, core: &Core, fold: &Fold) -> bool {
+        let audits = core.net.all().iter().filter_map(|relay| self.audits.get(&relay));
+        audits.filter(|audit| matches!(audit.stage, Stage::Whole)).count() >= core.net.majority()
+            && self.list == fold.relay_list_edit()
     }
 
     fn lacking(&mut self, relay: RelayId) -> Option<&mut Lacking> {
@@ -252,6 +259,9 @@ impl Restoring {
                     core.net.withdraw_copies(Copier::Direct, relay);
                     return Some(again);
                 }
+                if core.net.take_has_rejected(Copier::Direct, relay) {
+                    return Some(again);
+                }
                 let restored = Restored::now(core, relay);
                 core.io.put(Key::Restored(audit.url.clone()), &restored);
                 self.restored.insert(audit.url.clone(), restored);
@@ -269,7 +279,8 @@ impl Restoring {
         let (tries, next) = self.tries.entry(url.into()).or_default();
         (*next, *tries) = (core.io.now + core.io.backoff(RESTORE_AGAIN, *tries), *tries + 1);
         let channels = BTreeSet::from_iter(kept.values().map(|kept| kept.channel));
-        let addresses = channels.iter().filter_map(|&id| Some(fold.conversations.get(id)?.address));
+        let entries = channels.iter().filter_map(|&id| fold.conversations.get(id));
+        let addresses = entries.flat_map(|entry| [entry.address, Voucher::address(&entry.pair)]);
         let searches = [
             Search::new(Purpose::KeptDirect, addresses.collect()),
             Search::new(Purpose::KeptChoices, vec![Choice::address(&core.me)]),

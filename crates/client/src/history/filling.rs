@@ -129,8 +129,7 @@ impl Channel {
         let is_hopeful = |gap: &&Gap| match &gap.cause {
             Cause::Unread { relays, .. } => relays.iter().any(&may_answer),
             // Whatever a lost relay turns out to hold is copied to the listed ones, and read there by the next page.
-            Cause::Lost { .. } | Cause::Expired => false,
-            _ => true,
+            _ => !gap.is_final(),
         };
         let newest_by = |last: u64| {
             let hopeful = self.gaps.iter().filter(is_hopeful);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec_struct;
-use folkmoot_protocol::direct::{Choice, Pair, Stance};
+use folkmoot_protocol::direct::{Choice, Pair, Stance, Voucher};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::Tag;
@@ -66,6 +66,8 @@ pub struct Entry {
     pub address: Tag,
     pub activity: Activity,
     pub choice: Option<Choice>,
+    /// The best of each member that this run has read.
+    pub vouchers: Vec<Voucher>,
 }
 
 impl Entry {
@@ -135,6 +137,7 @@ pub fn bar_to_beginning(authority: &Authority, member: MemberKey, now: u64) -> O
 pub struct Conversations {
     entries: BTreeMap<ChannelId, Entry>,
     by_address: BTreeMap<Tag, ChannelId>,
+    by_voucher_address: BTreeMap<Tag, ChannelId>,
     by_peer: BTreeMap<MemberKey, ChannelId>,
     /// What the member has decided about requests from anyone.
     pub requests: Option<Choice>,
@@ -159,6 +162,10 @@ impl Conversations {
         self.get(*self.by_address.get(address)?)
     }
 
+    pub fn vouched_at(&self, address: &Tag) -> Option<&Entry> {
+        self.get(*self.by_voucher_address.get(address)?)
+    }
+
     pub fn with(&self, peer: MemberKey) -> Option<&Entry> {
         self.get(*self.by_peer.get(&peer)?)
     }
@@ -180,13 +187,16 @@ impl Conversations {
         let (channel, address) = (pair.channel(), pair.address());
         self.by_address.insert(address, channel);
         self.by_peer.insert(pair.peer(), channel);
-        self.entries.insert(channel, Entry { pair, channel, address, activity, choice: None });
+        self.by_voucher_address.insert(Voucher::address(&pair), channel);
+        let (choice, vouchers) = (None, Vec::new());
+        self.entries.insert(channel, Entry { pair, channel, address, activity, choice, vouchers });
         channel
     }
 
     pub fn remove(&mut self, channel: ChannelId) -> Option<MemberKey> {
         let Entry { pair, address, .. } = self.entries.remove(&channel)?;
         self.by_address.remove(&address);
+        self.by_voucher_address.remove(&Voucher::address(&pair));
         self.by_peer.remove(&pair.peer());
         Some(pair.peer())
     }

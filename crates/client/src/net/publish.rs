@@ -90,6 +90,8 @@ pub struct Publications {
     throttled: BTreeMap<RelayId, Duration>,
     /// The relays that have said that they cannot store an envelope, and have accepted none since.
     pub failing: RelaySet,
+    /// For each copier, the relays that have rejected a copy since it last asked.
+    rejecting: [RelaySet; Copier::ALL.len()],
 }
 
 impl Publication {
@@ -181,6 +183,7 @@ impl Publications {
 
     pub fn rejected(&mut self, id: feeds::NostrId, relay: RelayId, now: Duration) {
         let copiers = self.settle_copy(&id, relay, now);
+        copiers.iter().for_each(|&copier| _ = self.rejecting[copier as usize].insert(relay));
         if let Some(Publication { envelope, refusals, .. }) = self.all.get_mut(&id) {
             refusals.insert(relay);
             let rejection = |copier| Rejection { relay, envelope: envelope.clone(), copier };
@@ -421,6 +424,12 @@ impl Net {
     pub fn copies_stalled_since(&self, copier: Copier, relay: RelayId) -> Option<Duration> {
         let copies = self.publications.copies.get(&relay)?;
         (!copies.ids[copier as usize].is_empty()).then_some(copies.progress)
+    }
+
+    /// Whether a relay has rejected any of this copier's copies since the last call.
+    pub fn take_has_rejected(&mut self, copier: Copier, relay: RelayId) -> bool {
+        let rejecting = &mut self.publications.rejecting[copier as usize];
+        std::mem::replace(rejecting, *rejecting - relay.into()).contains(relay)
     }
 
     pub fn withdraw_copies(&mut self, copier: Copier, relay: RelayId) {

@@ -1,11 +1,11 @@
 //! Nobody else can copy a direct conversation, so its members put it back after a change of relays or a wipe.
 
-use folkmoot_client::ConversationState;
+use folkmoot_client::{Cause, ConversationState, Event, Gaps};
 use folkmoot_protocol::direct::{Pair, Stance};
 
 use crate::direct::{decide, dm, got, history, state};
 use crate::moot::*;
-use crate::moves::{Move, OLD, stop};
+use crate::moves::{Move, NEW, OLD, stop};
 
 fn copies_on(moot: &Moot, relay: usize) -> usize {
     let pair = Pair::new(&moot.secret_key(XAN), moot.key(YUL), moot.address.community).unwrap();
@@ -106,4 +106,82 @@ fn a_relay_that_keeps_nothing_and_restarts_without_end_is_seldom_given_it() {
         given += usize::from(copies_on(&moot, 0) > 0);
     }
     assert!((1..=10).contains(&given), "{given}");
+}
+
+/// Whether the device has been told that the conversation may lack what was not carried, and if so whether that is awaited.
+fn uncarried(moot: &Moot, device: usize) -> Option<bool> {
+    let mut gaps = Gaps::default();
+    for event in &moot.members[device].events {
+        if let Event::GapsChanged { change, .. } = event {
+            gaps.apply(change);
+        }
+    }
+    let uncarried = gaps.iter().filter(|gap| matches!(gap.cause, Cause::Uncarried { .. }));
+    uncarried.map(|gap| gap.is_firm()).max()
+}
+
+fn visit(moot: &mut Moot, device: usize) {
+    moot.restart_with_records(device);
+    moot.members[device].client.audit_sleeping_parts();
+    moot.wait(20);
+    stop(moot, [device]);
+}
+
+fn new_device(moot: &mut Moot, member: usize) -> usize {
+    let device = moot.second_device(member);
+    moot.members[device].client.audit_sleeping_parts();
+    moot.wait(15);
+    device
+}
+
+#[test]
+fn a_page_is_incomplete_until_both_ends_have_carried_it_and_then_fills_itself() {
+    for feeds in [true, false] {
+        let mut moot = talked(OLD.end, feeds);
+        stop(&mut moot, [XAN]);
+        dm(&mut moot, YUL, XAN, "4");
+        stop(&mut moot, [YUL]);
+        Move::new(&mut moot).in_full();
+        let laptop = new_device(&mut moot, YUL);
+        assert!(history(&mut moot, laptop, XAN).is_empty());
+        assert_eq!(uncarried(&moot, laptop), Some(true));
+
+        // The laptop cannot vouch for what Yul wrote before it was there.
+        decide(&mut moot, laptop, XAN, Stance::Open);
+        visit(&mut moot, XAN);
+        assert_eq!(history(&mut moot, laptop, XAN), ["1", "2", "3"]);
+        assert_eq!(uncarried(&moot, laptop), Some(true));
+
+        visit(&mut moot, YUL);
+        moot.wait(120);
+        assert_eq!(got(&moot, laptop), ["1", "2", "3", "4"]);
+        assert_eq!(uncarried(&moot, laptop), Some(false));
+    }
+}
+
+#[test]
+fn nobody_vouches_for_a_conversation_that_most_relays_have_refused() {
+    let mut moot = talked(OLD.end, true);
+    stop(&mut moot, [YUL]);
+    dm(&mut moot, XAN, YUL, "4");
+    stop(&mut moot, [XAN]);
+    Move::new(&mut moot).in_full();
+    visit(&mut moot, YUL);
+    moot.refusing = NEW.skip(1).map(|relay| (relay, "invalid: created_at too early")).collect();
+    visit(&mut moot, XAN);
+    let laptop = new_device(&mut moot, YUL);
+    history(&mut moot, laptop, XAN);
+    assert_eq!(uncarried(&moot, laptop), Some(true));
+}
+
+#[test]
+fn a_conversation_with_someone_who_joined_after_the_move_lacks_nothing() {
+    let mut moot = Moot::on(OLD.end, true);
+    Move::new(&mut moot).in_full();
+    let invite = moot.invite();
+    let newcomer = moot.arrive(&invite);
+    moot.wait(15);
+    dm(&mut moot, newcomer, YUL, "hello");
+    assert_eq!(history(&mut moot, YUL, newcomer), ["hello"]);
+    assert_eq!(uncarried(&moot, YUL), None);
 }

@@ -11,7 +11,7 @@ use folkmoot_session::history::Doubt;
 use tokio::sync::Notify;
 
 use super::output::{count, note};
-use super::read::{Room, cut_short, line, note_expiry, title};
+use super::read::{Room, cut_short, line, note_lasting_gaps, title};
 use super::session::EXPLAIN;
 use super::{Session, time};
 
@@ -107,7 +107,7 @@ pub async fn backfill(
     };
     let mut left = community.backfill(only, give_up, watch).await?;
     if let Some(any) = only.or(view.channels().first().map(|channel| channel.id)) {
-        note_expiry(community.gaps(any).await?.iter());
+        note_lasting_gaps(community.gaps(any).await?.iter());
     }
     if left.values().flat_map(|gaps| gaps.iter()).any(|gap| matches!(gap.cause, Cause::Lost { .. }))
     {

@@ -61,11 +61,20 @@ fn a_conversation_outlasts_a_move_that_both_members_slept_through() {
     let new = ["new-0", "new-1", "new-2"].map(|name| world.spare_relay(name));
     olive.ok(["relays", "set"].into_iter().chain(new.iter().map(|relay| relay.url())));
     world.only([]);
-    bo.ok(["join", &olive.invite([])]);
     let laptop = bo.second_device("laptop");
     laptop.ok(["recover", &olive.field(["address"], "address")]);
+    assert!(laptop.list_partly(["read", "--dm", "ann"], "text").is_empty());
+    bo.ok(["join", &olive.invite([])]);
     until("the conversation is on the new relays", || {
         bo.ok(["dms"]);
-        laptop.list(["read", "--dm", "ann"], "text") == ["1", "2"]
+        laptop.list_partly(["read", "--dm", "ann"], "text") == ["1", "2"]
     });
+
+    // Until now, Ann may have written more than Bo had.
+    ann.ok(["join", &olive.invite([])]);
+    until("both have vouched for it", || {
+        [&ann, &bo].into_iter().for_each(|member| _ = member.ok(["dms"]));
+        laptop.start(["read", "--dm", "ann"]).wait().success()
+    });
+    assert_eq!(laptop.list(["read", "--dm", "ann"], "text"), ["1", "2"]);
 }

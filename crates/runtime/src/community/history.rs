@@ -73,6 +73,9 @@ impl Community {
         if stretch.gaps.iter().any(|gap| matches!(gap.cause, Cause::Lost { .. })) {
             stretch.doubts.push(Doubt::Lost);
         }
+        if stretch.gaps.iter().any(|gap| gap.cause == Cause::Uncarried { is_awaited: true }) {
+            stretch.doubts.push(Doubt::Uncarried);
+        }
         Ok(stretch)
     }
 

@@ -18,7 +18,7 @@ pub struct Gap {
     /// The URLs of those that are `unread` or `lost`.
     pub relays: Vec<String>,
     /// False if those relays are so few that a saved message is missing only if others have lost or hidden it,
-    /// and for what has `expired`.
+    /// for what has `expired`, and for what is `uncarried` and no longer awaited.
     pub firm: bool,
 }
 
@@ -33,6 +33,7 @@ pub enum GapCause {
     Buried,
     Lost,
     Expired,
+    Uncarried,
 }
 
 impl Gap {
@@ -49,6 +50,7 @@ impl Gap {
                 Cause::Buried => (GapCause::Buried, Vec::new()),
                 Cause::Lost { relays } => (GapCause::Lost, relays),
                 Cause::Expired => (GapCause::Expired, Vec::new()),
+                Cause::Uncarried { .. } => (GapCause::Uncarried, Vec::new()),
             };
             Self { channel: Id(channel), from, until, cause, relays, firm }
         })

@@ -107,6 +107,8 @@ pub enum Doubt {
     Unchecked,
     /// See [`folkmoot_client::Cause::Lost`]. Asking again does not help.
     Lost,
+    /// See [`folkmoot_client::Cause::Uncarried`].
+    Uncarried,
 }
 
 impl fmt::Display for Doubt {
@@ -143,6 +145,12 @@ impl fmt::Display for Doubt {
                 write!(
                     f,
                     "the community lost most of its relays, and earlier messages that only those held are gone"
+                )
+            }
+            Self::Uncarried => {
+                write!(
+                    f,
+                    "the community has changed relays, so earlier messages may be missing until each of you has been online with a device from before that"
                 )
             }
             Self::Unanswered(count) => {
