@@ -82,7 +82,9 @@ impl Calls {
             self.read_log(core, fold, keys);
         }
         for ((_, message), wanted) in &mut self.wanted {
-            if let Stage::Fetching(search) = wanted.stage
+            if matches!(wanted.stage, Stage::Fetching(search) if core.net.was_dropped(search)) {
+                wanted.stage = Stage::Due(core.io.now);
+            } else if let Stage::Fetching(search) = wanted.stage
                 && let Some(found) = core.net.finished(search)
             {
                 wanted.stage = match found.answered.len() >= enough_relays(core) {

@@ -124,6 +124,9 @@ impl Choices {
 
     fn read(&mut self, core: &mut Core) {
         let search = |core: &Core| Search::new(Purpose::Direct, vec![Choice::address(&core.me)]);
+        if matches!(self.reading, Reading::Searching(last) if core.net.was_dropped(last)) {
+            self.reading = Reading::Searching(core.net.search(search(core), &core.io));
+        }
         if let Reading::Searching(search) = self.reading {
             let Some(_) = core.net.finished(search) else { return };
             self.reading = Reading::Done;

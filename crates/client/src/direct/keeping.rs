@@ -113,6 +113,9 @@ impl Keeping {
 
     pub fn drive(&mut self, core: &mut Core, fold: &mut Fold, table: &mut Table) {
         self.fetching.retain(|&channel, &mut Fetch { search, was_open, more }| {
+            if core.net.was_dropped(search) {
+                return false;
+            }
             // A former relay may be all that has them, and otherwise no straggler is worth keeping a command waiting for.
             let answered = core.net.so_far(search).unwrap_or_default().answered.len();
             let is_enough = answered >= enough_relays(core) && core.net.former().is_empty();

@@ -1,5 +1,7 @@
 //! A mention of a role or of everyone reaches those who follow nothing, if its author may make it.
 
+use std::time::Duration;
+
 use folkmoot_client::{Arrival, Command, Event, Refusal, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{ChannelId, Scope};
@@ -8,7 +10,7 @@ use folkmoot_protocol::roles::Crowd;
 
 use crate::member_roles::{audited, channel, give, refusal, role, take};
 use crate::moot::*;
-use crate::moves::stop;
+use crate::moves::{Move, NEW, stop};
 use crate::traffic::BOTH_KINDS;
 
 fn body(crowd: Crowd, text: &str) -> Body {
@@ -123,4 +125,19 @@ fn a_call_is_fetched_once_the_relays_that_have_it_are_back_and_its_deletion_foll
     );
     moot.wait(20);
     assert!(arrivals(&moot, YUL).any(|each| each.message.content.body == body));
+}
+
+#[test]
+fn a_call_is_prompt_though_a_change_of_relays_cuts_its_fetch_short() {
+    for ticks in 0..10 {
+        let (mut moot, channel) = with_yul_idle(true);
+        Move::new(&mut moot).begin().finish(Command::CopyFromFormerRelays);
+        moot.wait(10);
+        moot.members[YUL].lag = Duration::from_millis(300);
+        moot.command(MEG, Command::Send { channel, body: body(Crowd::Everyone, "hear ye") });
+        (0..ticks).for_each(|_| moot.tick());
+        Move::new(&mut moot).list(NEW, 0..0);
+        moot.wait(8);
+        assert_eq!(notified(&moot, YUL), ["hear ye"], "{ticks}");
+    }
 }
