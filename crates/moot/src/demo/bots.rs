@@ -10,8 +10,8 @@ use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::message::{Body, PostParts};
 use folkmoot_runtime::files::NewFile;
 use folkmoot_runtime::{Community, Duty, Error, Home, Identity};
-use folkmoot_session::names;
 use folkmoot_session::timeline::Update;
+use folkmoot_session::{names, plan};
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
@@ -49,7 +49,7 @@ pub struct Bot {
     act: Act,
 }
 
-pub async fn join(folder: &Path, invite: &Invite) -> Result<Vec<Bot>> {
+pub async fn join(folder: &Path, invite: &Invite, owner: &Community) -> Result<Vec<Bot>> {
     let bots = CAST.into_iter().map(async |(name, channel, act)| {
         let home =
             Home::create(folder.join(format!("bot-{channel}")), name, Identity::generate(), None)?;
@@ -59,6 +59,7 @@ pub async fn join(folder: &Path, invite: &Invite) -> Result<Vec<Bot>> {
         if let Act::Answer = act {
             community.follow(channel).await?;
             take_up_sailing(&community).await?;
+            welcome(&community, channel, owner).await?;
         }
         anyhow::Ok(Bot { name, community, channel, act })
     });
@@ -73,6 +74,31 @@ async fn take_up_sailing(community: &Community) -> Result<()> {
     let boathouse = channels.iter().find(|channel| channel.id.role() == Some(role));
     let text = "You picked Sailors, so you were given this channel's key. Give the role up, and the key changes.";
     community.send(boathouse.context("the demo has no boathouse")?.id, Body::text(text)).await?;
+    Ok(())
+}
+
+/// Posts a picture with a thread under it, which the owner pins.
+async fn welcome(community: &Community, channel: ChannelId, owner: &Community) -> Result<()> {
+    let mut spool = community.spool(PICTURE.len() as u64).await?;
+    spool.write(PICTURE)?;
+    let picture = NewFile::named("harbour.png", spool.finish().await?);
+    let files = &[community.upload(picture, |_| ()).await?];
+    let text = "Welcome! Say something or drop in a picture, and I will answer. The relays see only ciphertext. \
+                Pick Sailors under *Roles* in the community's menu, and a private channel opens.";
+    let welcome = PostParts { text, reply_to: None, mentions: &[], thread: None, files };
+    let mut updates = community.updates();
+    let id = community.send(channel, welcome.into()).await?;
+    let second = loop {
+        match updates.next().await.context("the bot has stopped")? {
+            Update::Posted { post, .. } if post.id == id => break post.cursor().second(),
+            _ => {}
+        }
+    };
+    owner.staff(plan::pin(&owner.view().await?, channel, id, Some(second))?).await?;
+    let text = "A thread keeps a side conversation out of the channel. The owner has pinned the message above, from its menu.";
+    community
+        .send(channel, PostParts { text, thread: Some(id), files: &[], ..welcome }.into())
+        .await?;
     Ok(())
 }
 
@@ -91,7 +117,6 @@ impl Bot {
                 sleep(Duration::from_secs(seconds)).await;
             }
         }
-        self.welcome().await?;
         let mut greeted = BTreeSet::from([self.community.me()]);
         self.greet(&mut greeted).await?;
         while let Some(update) = updates.next().await {
@@ -125,19 +150,6 @@ impl Bot {
             }
         }
         Ok(())
-    }
-
-    async fn welcome(&self) -> Result<()> {
-        let mut spool = self.community.spool(PICTURE.len() as u64).await?;
-        spool.write(PICTURE)?;
-        let picture = NewFile::named("harbour.png", spool.finish().await?);
-        let files = &[self.community.upload(picture, |_| ()).await?];
-        let text = "Welcome! Say something or drop in a picture, and I will answer. The relays see only ciphertext. \
-                    Pick Sailors under *Roles* in the community's menu, and a private channel opens.";
-        let welcome = PostParts { text, reply_to: None, mentions: &[], thread: None, files };
-        let thread = Some(self.community.send(self.channel, welcome.into()).await?);
-        let text = "A thread keeps a side conversation out of the channel. Staff can pin any message from its menu.";
-        self.say(self.channel, PostParts { text, thread, files: &[], ..welcome }.into()).await
     }
 
     /// Sends a direct message to each member who has not had one.

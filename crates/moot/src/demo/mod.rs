@@ -83,7 +83,7 @@ async fn play(
         None => None,
     };
     let paper = community.recovery_key().await?.context("the founder has no recovery key")?;
-    let bots = bots::join(folder, &invite).await?;
+    let bots = bots::join(folder, &invite, &community).await?;
     community.close().await?;
     let app = App::start(home.dir(), None, &args.app).await?;
 

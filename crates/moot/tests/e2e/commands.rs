@@ -162,6 +162,11 @@ fn the_demo_can_be_joined_and_leaves_nothing_behind() {
     you.ok(["join", started["link"].as_str().unwrap()]);
     you.say("hello");
     until("a bot answers", || you.read().iter().any(|text| text.starts_with("Heard you, olive")));
+    let welcome = &you.list(["pins", "general"], "id")[0];
+    let folder = tempfile::tempdir().unwrap();
+    you.ok(["download", welcome, "--to", folder.path().join("picture.png").to_str().unwrap()]);
+    until("the welcome has a thread", || you.ok(["thread", welcome]).contains("A thread keeps"));
+    until("a bot has written", || you.list(["dms"], "state") == ["request"]);
 
     demo.signal(Signal::INT);
     demo.exits(0);
