@@ -240,3 +240,14 @@ fn a_private_channel_goes_on_while_its_staff_are_away() {
     assert_eq!(Vec::from_iter(world.readable_by(&ana)), ["before"]);
     assert!(world.readable_by(olive).is_empty());
 }
+
+#[test]
+fn a_member_who_has_yet_to_get_a_private_channels_key_is_not_told_that_there_is_no_such_channel() {
+    let world = World::on(Kind::Ours, 3);
+    let ([ada, bo], olive) = (world.admit(["ada", "bo"]), &world.owner);
+    olive.ok(["grant", "ada", "admin"]);
+    ada.ok(["channel", "create", "den", "--private"]);
+    olive.ok(["channel", "add", &olive.list(["channels"], "name")[1], "bo"]);
+    let said = bo.start(["read", "den"]).exits(4).errors();
+    assert!(said.contains("has not arrived"), "{said}");
+}
