@@ -29,6 +29,7 @@ An owner who lost her key lost the community, and a thief of it kept the communi
 | A banned founder stayed in the filter that a flood narrows reading to | He is dropped with the link's other names |
 | `moot relays key` and the check of a new relay used the founder's key | They use the owner's |
 | `moot create` wrote the paper to standard error only | It is on standard output |
+| Later: an heir whose succession had lost to a rival was called the owner. The first fix was in the command line alone | The client reads the relays once more after saving, and fails the task. So the app and bots are told too |
 
 Not done: the paper opens only the founder's key. Each heir could seal her own to the recovery key, but the paper would then be every owner's account.
 

@@ -27,10 +27,15 @@ pub struct Ownership {
     has_sought_guests: bool,
 }
 
+const OVERRULED: &str = "the change was saved, but another change of owner has overruled it. \
+                         See who the owner is, and then try again";
+
 #[derive(Debug)]
 enum Stage {
     Unsigned(Box<Order>),
     Signed(EventId),
+    /// Since then. A rival may have reached the relays first.
+    Saved(EventId, Duration),
 }
 
 #[derive(Debug)]
@@ -104,7 +109,7 @@ impl Client {
         succession: Succession,
     ) -> Result<(), Refusal> {
         let core = &mut self.core;
-        if let Some((_, Stage::Signed(_))) = self.ownership.pending {
+        if let Some((_, Stage::Signed(_) | Stage::Saved(..))) = self.ownership.pending {
             return Err(Refusal::Invalid("the last change of owner has yet to be saved".into()));
         }
         let (keys, fallout) = succession.check(&self.fold.authority, &core.me)?;
@@ -144,10 +149,15 @@ impl Client {
         self.core.net.attend(&self.core.io);
         let next = match stage {
             Stage::Signed(id) if self.signer.is_saved(id) => {
-                return self
-                    .core
-                    .io
-                    .emit(Event::Finished { task, result: Ok(Outcome::Saved(vec![id])) });
+                self.core.net.sync(&self.core.io);
+                Ok(Stage::Saved(id, self.core.io.now))
+            }
+            Stage::Saved(id, since) if may_sign && self.core.has_read_since(since) => {
+                let result = match self.fold.authority.event_rank(id) {
+                    Some(_) => Ok(Outcome::Saved(vec![id])),
+                    None => Err(Refusal::Invalid(OVERRULED.into())),
+                };
+                return self.core.io.emit(Event::Finished { task, result });
             }
             // Whatever an honest owner has saved must be in its past, or it would fall. A thief's relays may never answer.
             Stage::Unsigned(order)

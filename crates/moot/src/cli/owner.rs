@@ -140,11 +140,6 @@ async fn succeed(session: &Session<'_>, succession: Succession, dry_run: bool) -
         advice = " Messages wait until their app or a moderator's has changed the key.";
     }
     let view = community.latest_view().await?;
-    ensure!(
-        view.authority().owner() == Some(heir),
-        "the change was saved, but another change of owner has overruled it. \
-         See `moot owner`, and then run this again"
-    );
     let (owner, fallout) = (names::describe(&view, heir), describe(&view, &fallout));
     session.options.show(json, format_args!("{owner} is the owner.{advice}{fallout}"));
     Ok(())
