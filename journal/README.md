@@ -10,7 +10,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Ordering concurrent edits](ordering-concurrent-edits.md)
 - [The new formats](the-new-formats.md): files, threads, direct messages, roles, and the request key that changes
 - [Successions](successions.md): handing a community over, and replacing the owner's key
-- [Member roles](member-roles.md), and mentioning everyone without a subscription
+- [Member roles](member-roles.md), and mentioning everyone without a subscription. [The review of what building them changed](reviewing-member-roles.md)
 - [Key distribution](key-distribution.md), and [dealing cohorts ahead](dealing-ahead.md)
 - [Binding a key to its rotation](binding-a-key-to-its-rotation.md)
 - [Five answers prove nothing](five-answers-prove-nothing.md), and [showing a rotation](showing-a-rotation.md)

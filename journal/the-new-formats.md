@@ -129,7 +129,7 @@ A member's devices share a list of their own, since a second note, to oneself, w
 
 ## Roles
 
-**Built.** [The specification](../docs/reference/roles.md) has the format. It departs from this draft in how mentions of everyone travel, which takes field 69: see [member roles](member-roles.md).
+**Built.** [The specification](../docs/reference/roles.md) has the format. It departs from this draft in how mentions of everyone travel, which takes field 69: see [member roles](member-roles.md), and [the review](reviewing-member-roles.md) of that and its other departures.
 
 A role is a scope. It reuses the actions and rules of a private channel, with a rank in its id. Stored ids are random, so there is no spare bit, and a fixed start marks the new kind: one stored id in 2^47 has it.
 

@@ -1,12 +1,13 @@
 # A private channel's void key is not passed on
 
-**This bug is open.**
-
 **How it showed.** Seeds 11000 and 11005 of the check under load broke `recovery`: a member's last read of the private channel called itself incomplete. In the first it had all 29 posts.
 
 **Cause.** The thief banned the channel's only admin, and signed a rotation that a member dealt. The succession made both void. The admin was left out of that key, so her next rotation could not link to it.
 She and anyone added later are told for good that a key from that time was withdrawn. That is true, though here the authors had sealed every post again. Any void ban of all of a channel's staff would do the same.
 
-**Not tried.** A member who holds such a key could deal the next rotation, which would link to it.
+**Fix.** A member who holds such a key deals the next rotation, which links to it. A steward can check the cause from the log: the present key's maker is outside the void rotation's audience. One deal is allowed for each ended term,
+or former staff could make a large role rotate once for each of its holders. If no holder of the key ever comes online, the warning stays, and is true.
 
-**Test.** `under_load.py --seeds 11000`, when someone writes in the channel during the theft.
+We first expected the admin to read the posts too. But a link gives an epoch's address and texts, not its chat key. So she is told how many posts are under a key that she was not given, as any latecomer may be.
+
+**Test.** `hostile::successions::a_channel_key_that_was_dealt_during_the_theft_is_linked_to_for_the_staff_whom_it_left_out`, and `under_load.py --seeds 11000,11005`.

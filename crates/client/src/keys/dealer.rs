@@ -1,7 +1,8 @@
 //! Making a private channel's next key as an ordinary member, when none of its staff has.
 //!
 //! That is so after a removal, and for a newcomer whom none of its staff hands the present key. A newcomer's keys do not lead back to
-//! the earlier ones, under which the channel's name is sealed. So one of the others then deals once more.
+//! the earlier ones, under which the channel's name is sealed. So one of the others then deals once more. So does one who holds a void
+//! key that the channel's staff lack, and one who has been dealt rubbish.
 //!
 //! Only staff write the log, so the keys go to the stewards as a request. Whoever signs it cannot open them.
 
@@ -24,13 +25,14 @@ use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::private_channels::{
-    is_newcomer, may_deal_again, may_deal_in_bulk, needs_key, newcomers,
+    is_newcomer, may_deal_again, may_deal_in_bulk, may_link_stranded, needs_key, newcomers,
+    stranded_epochs,
 };
 
 #[derive(Debug, Default)]
 pub struct Dealer {
     waits: BTreeMap<Scope, Wait>,
-    /// The scopes whose present keys were dealt without a link to earlier ones that we have.
+    /// The scopes whose present keys were made without a link to earlier ones that we have.
     unlinked: BTreeSet<Scope>,
     /// The present epochs that we had opened when that was worked out.
     opened: Vec<EventId>,
@@ -78,15 +80,20 @@ impl Dealer {
             self.unlinked =
                 private().filter(|&scope| can_mend_links(core, fold, keys, scope)).collect();
         }
+        let mut mendable = self.unlinked.clone();
+        mendable.extend(private().filter(|&scope| {
+            is_dealt_rubbish(core, fold, epochs, scope)
+                && may_deal_again(&fold.authority, scope, core.key())
+        }));
         let over = self.waits.extract_if(.., |scope, wait| {
-            !(wanted.contains(scope) || self.unlinked.contains(scope))
+            !(wanted.contains(scope) || mendable.contains(scope))
                 || (wait.epoch, wait.is_urgent)
                     != (fold.authority.epoch(*scope), wanted.contains(scope))
         });
         for upload in Vec::from_iter(over.filter_map(|(_, wait)| wait.upload)) {
             upload.end(core);
         }
-        for &scope in wanted.union(&self.unlinked) {
+        for &scope in wanted.union(&mendable) {
             let wait = self.waits.entry(scope).or_insert_with(|| {
                 let (members, is_urgent) =
                     (fold.authority.member_count(scope) as u32, wanted.contains(&scope));
@@ -274,10 +281,17 @@ fn is_left_without_key(core: &Core, fold: &Fold, epochs: &Epochs, scope: Scope) 
 fn can_mend_links(core: &Core, fold: &Fold, keys: &Keys, scope: Scope) -> bool {
     let authority = &fold.authority;
     authority.epoch(scope).is_some_and(|current| {
-        keys.keyring.secret(current).is_some()
-            && may_deal_again(authority, scope, core.key())
-            && (keys.keyring.inheritance(authority, scope, true).text_keys.iter())
+        let has_earlier = || {
+            (keys.keyring.inheritance(authority, scope, true).text_keys.iter())
                 .any(|&(earlier, _)| authority.in_past(earlier, current))
+        };
+        let has_stranded = || {
+            let mut stranded = stranded_epochs(authority, scope).into_iter();
+            stranded.any(|void| keys.keyring.text_key(void).is_some())
+        };
+        keys.keyring.secret(current).is_some()
+            && (may_deal_again(authority, scope, core.key()) && has_earlier()
+                || may_link_stranded(authority, scope, core.key()) && has_stranded())
     })
 }
 

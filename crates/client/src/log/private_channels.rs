@@ -1,9 +1,11 @@
 //! Who can read or watch a private channel without being in it, and who can put that right.
 
+use std::collections::BTreeSet;
+
 use folkmoot_protocol::authority::{Authority, Removal, Unsendable};
 use folkmoot_protocol::control::{Action, Field, Permissions};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
-use folkmoot_protocol::keys::Keyring;
+use folkmoot_protocol::keys::{Keyring, SignedHeader};
 
 use super::rules;
 use crate::limits::MANY_NEWCOMERS;
@@ -134,19 +136,50 @@ pub fn may_deal_in_bulk(authority: &Authority, scope: Scope) -> bool {
 /// of the others may deal once more, for each removal and each admission there.
 pub fn may_deal_again(authority: &Authority, scope: Scope, dealer: MemberKey) -> bool {
     let current = authority.epoch(scope).and_then(|epoch| authority.event(epoch));
-    let has_dealt = || {
-        let renews_the_right = |action: &Action| {
-            action.is_removal() || matches!(action, Action::Admit { scope: to, .. } if *to == scope)
-        };
-        let counting =
-            authority.events().rev().filter(|event| authority.event_rank(event.id()).is_some());
-        counting.take_while(|event| !renews_the_right(event.action())).any(|event| {
-            matches!(event.action(), Action::Rotate { scope: of, .. } if *of == scope)
-                && event.action().dealer() == Some(dealer)
-        })
-    };
     current.is_some_and(|rotation| rotation.action().dealer().is_some_and(|by| by != dealer))
-        && !has_dealt()
+        && !has_dealt_lately(authority, scope, dealer)
+}
+
+/// Since the last removal, or admission to the channel.
+fn has_dealt_lately(authority: &Authority, scope: Scope, dealer: MemberKey) -> bool {
+    let renews_the_right = |action: &Action| {
+        action.is_removal() || matches!(action, Action::Admit { scope: to, .. } if *to == scope)
+    };
+    let counting =
+        authority.events().rev().filter(|event| authority.event_rank(event.id()).is_some());
+    counting.take_while(|event| !renews_the_right(event.action())).any(|event| {
+        matches!(event.action(), Action::Rotate { scope: of, .. } if *of == scope)
+            && event.action().dealer() == Some(dealer)
+    })
+}
+
+/// The void epochs that the maker of the present key was left out of, so that only the other members can link to them. One deal is
+/// enough for all that fell with one term, and former staff can sign any number more.
+pub fn stranded_epochs(authority: &Authority, scope: Scope) -> Vec<EventId> {
+    let current = authority.epoch(scope).and_then(|epoch| authority.event(epoch));
+    let void = authority.rotations(scope).filter(|each| !each.verdict.counts());
+    let fallen = Vec::from_iter(void.filter_map(|each| {
+        let (id, ending) = (each.event.id(), rules::ended_term(authority, each.event)?.1.id());
+        (!authority.in_past(ending, id)).then_some((id, ending))
+    }));
+    let Some(current) = current.filter(|_| !fallen.is_empty()) else { return Vec::new() };
+    let dealt = authority
+        .rotations(scope)
+        .filter(|each| each.verdict.counts() && each.event.action().dealer().is_some());
+    let links = dealt.filter_map(|each| Some(SignedHeader::of(each.event).ok()?.header.links));
+    let linked = BTreeSet::from_iter(links.flatten().map(|link| link.epoch));
+    let mended = fallen.iter().filter(|(id, _)| linked.contains(id));
+    let mended = BTreeSet::from_iter(mended.map(|&(_, ending)| ending));
+    let stranded = fallen.into_iter().filter(|(id, ending)| {
+        !mended.contains(ending) && !authority.in_audience(*id, current.key_maker())
+    });
+    stranded.map(|(id, _)| id).collect()
+}
+
+/// Whether a member may deal in order to link to one of the [`stranded_epochs`].
+pub fn may_link_stranded(authority: &Authority, scope: Scope, dealer: MemberKey) -> bool {
+    stranded_epochs(authority, scope).into_iter().any(|void| authority.in_audience(void, dealer))
+        && !has_dealt_lately(authority, scope, dealer)
 }
 
 /// The private channel under whose key this edit is sealed. An empty text hides nothing, so anyone may set it.

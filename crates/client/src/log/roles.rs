@@ -54,8 +54,11 @@ pub fn mentionable_since(authority: &Authority, crowd: Crowd) -> Option<u64> {
     let Crowd::Holders(role) = crowd else { return None };
     let field = Field::RoleMentionable(role);
     let current = authority.edition(field).filter(|(value, _)| **value == Value::Flag(true))?;
+    // By offset, since the order of placing differs between clients.
+    let cleared = authority.edits(field, None).filter(|(value, _)| **value != Value::Flag(true));
+    let cleared = cleared.filter_map(|(_, edit)| authority.offset(edit)).max();
     let renewed =
-        authority.edits(field, None).take_while(|(value, _)| **value == Value::Flag(true));
+        authority.edits(field, None).filter(|&(_, edit)| authority.offset(edit) > cleared);
     let since =
         renewed.chain([current]).filter_map(|(_, edit)| Some(authority.event(edit)?.at())).min()?;
     Some(since.saturating_sub(CLOCK_TOLERANCE_MS / 1000))
@@ -242,4 +245,41 @@ pub fn may_take(authority: &Authority, by: MemberKey, role: RoleId, holder: Memb
     let above =
         if by == holder { Rank::MEMBER } else { Rank(authority.rank(holder).0.saturating_add(1)) };
     rules::has_term(authority, by, above.max(role.scope().managers()), Permissions::GIVE_ROLES)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use folkmoot_protocol::control::{Action, ControlEvent, Draft, Edit};
+
+    use super::*;
+    use crate::testing::founder;
+
+    /// ```text
+    ///      ┌─ on ──┐
+    /// log ─┤       ├─ on again
+    ///      └─ off ─┘
+    /// ```
+    #[test]
+    fn the_order_of_arrival_does_not_decide_since_when_a_role_is_mentionable() {
+        let mut client = founder();
+        let role = RoleId::for_members(Rank::OWNER, &mut client.core.io.rng);
+        let log = &*client.fold.authority;
+        let set = |on, at, mut parents: Vec<EventId>| {
+            parents.sort();
+            let edits = vec![Edit { field: Field::RoleMentionable(role), value: Value::Flag(on) }];
+            let (community, action) = (Some(log.community()), Action::Edit { edits });
+            let draft = Draft { community, under: None, parents, at, action };
+            Arc::new(draft.sign(&client.core.me).unwrap())
+        };
+        let [on, off] = [true, false].map(|on| set(on, 1_800_000_100, log.heads().collect()));
+        let again = set(true, 1_800_000_200, vec![on.id(), off.id()]);
+        let since = |order: [&Arc<ControlEvent>; 3]| {
+            let mut authority = Authority::clone(log);
+            order.into_iter().for_each(|event| _ = authority.insert(event.clone()).unwrap());
+            mentionable_since(&authority, Crowd::Holders(role)).unwrap()
+        };
+        assert_eq!(since([&on, &off, &again]), since([&off, &on, &again]));
+    }
 }

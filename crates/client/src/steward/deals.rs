@@ -18,7 +18,9 @@ use crate::core::Core;
 use crate::keys::pieces::PieceStore;
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::log::private_channels::{is_newcomer, may_deal_again, may_deal_in_bulk, needs_key};
+use crate::log::private_channels::{
+    is_newcomer, may_deal_again, may_deal_in_bulk, may_link_stranded, needs_key,
+};
 
 #[derive(Debug, Default)]
 pub struct Deals {
@@ -26,6 +28,8 @@ pub struct Deals {
     asked: BTreeMap<(Scope, MemberKey), Asked>,
     /// Those whose pieces we have published, one for a channel.
     saving: BTreeMap<Scope, Saving>,
+    /// Until when each channel's large deals so far have used up its allowance.
+    spent: BTreeMap<Scope, Duration>,
 }
 
 #[derive(Debug)]
@@ -166,7 +170,16 @@ impl Deals {
                 Vec::from_iter(of_a_scope.iter().filter(|key| !self.asked[key].missing.is_empty()));
             large.sort_by_key(|key| self.asked[key].seen);
             for key in large {
-                if self.asked.get_mut(key).is_some_and(|asked| asked.fetch(core, fold, store)) {
+                // Anyone can give cause for one by picking an open role and giving it up.
+                let (now, is_needed) = (core.io.now, needs_key(&fold.authority, key.0));
+                let spent = self.spent.entry(key.0).or_default();
+                if (is_needed || *spent <= now + LARGE_DEAL_BURST)
+                    && let Some(asked) = self.asked.get_mut(key)
+                    && asked.fetch(core, fold, store)
+                {
+                    if asked.missing.is_empty() && !is_needed {
+                        *spent = now.max(*spent) + LARGE_DEAL_COST;
+                    }
                     break;
                 }
                 self.asked.remove(key);
@@ -223,7 +236,8 @@ fn is_called_for(authority: &Authority, scope: Scope, dealer: MemberKey) -> bool
     authority.is_member(scope, dealer)
         && (needs_key(authority, scope)
             || is_newcomer(authority, scope, dealer)
-            || may_deal_again(authority, scope, dealer))
+            || may_deal_again(authority, scope, dealer)
+            || may_link_stranded(authority, scope, dealer))
 }
 
 /// Tries the rotation on a copy of the fold.

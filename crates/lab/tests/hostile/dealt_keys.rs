@@ -147,3 +147,17 @@ fn one_members_rubbish_is_mended_by_another_and_he_cannot_go_on() {
     xan_deals_rubbish(&mut moot);
     assert_eq!(rotations(&moot), 2);
 }
+
+#[test]
+fn a_member_who_only_reads_is_not_shut_out_by_anothers_rubbish() {
+    let mut moot = vault(true, true);
+    moot.members[YUL].client.audit_sleeping_parts();
+    stop(&mut moot, [ANN, XAN]);
+    remove(&mut moot, OWNER, MEG);
+    let rubbish = Deal { pieces: Vec::new(), ..deal(&mut moot, XAN) };
+    moot.ask(XAN, Ask::Deal(rubbish.into()));
+    moot.wait(120);
+    let epoch = moot.fold(OWNER).epoch(VAULT.scope()).unwrap();
+    assert!(moot.members[YUL].client.view().keyring().secret(epoch).is_some());
+    assert_eq!(rotations(&moot), 2);
+}

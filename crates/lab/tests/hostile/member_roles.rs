@@ -3,10 +3,11 @@
 use folkmoot_client::{Command, Event, Hidden, Refusal, Setting, StaffCommand, View};
 use folkmoot_protocol::control::{Action, Admission, Field, Permissions, Rank};
 use folkmoot_protocol::crypto::SecretKey;
-use folkmoot_protocol::ids::{ChannelId, RoleId, Scope};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
 use folkmoot_protocol::keys::Piece;
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::request::Ask;
+use folkmoot_protocol::wire::{Payload, Place};
 use folkmoot_session::audit;
 use folkmoot_session::staff::{self, MemberRoleFields};
 
@@ -187,25 +188,28 @@ fn with_its_staff_online_a_new_holder_costs_no_rotation() {
     assert_eq!(readable_by(&moot, YUL, crew), ["earlier"]);
 }
 
+fn admit_thousands(moot: &mut Moot) -> Vec<MemberKey> {
+    let mut members = Vec::from_iter((0..2_000).map(|_| SecretKey::random(&mut moot.rng).public()));
+    members.sort();
+    for batch in members.chunks(400) {
+        let members = batch.iter().map(|&member| Admission { member, identity: None }).collect();
+        sign(
+            moot,
+            MEG,
+            Action::Admit { scope: Scope::Community, invite: None, members, names: None },
+        );
+        moot.wait(1);
+    }
+    members
+}
+
 #[test]
 fn a_role_of_thousands_goes_on_without_its_staff_whether_or_not_they_have_seen_it_grow() {
     for (feeds, has_seen) in [(true, true), (true, false), (false, false)] {
         let mut moot = audited(3, feeds);
         let crew = role(&mut moot, "Crew", false);
         let deck = channel(&mut moot, "deck", crew);
-        let mut members =
-            Vec::from_iter((0..2_000).map(|_| SecretKey::random(&mut moot.rng).public()));
-        members.sort();
-        for batch in members.chunks(400) {
-            let members =
-                batch.iter().map(|&member| Admission { member, identity: None }).collect();
-            sign(
-                &mut moot,
-                MEG,
-                Action::Admit { scope: Scope::Community, invite: None, members, names: None },
-            );
-            moot.wait(1);
-        }
+        let members = admit_thousands(&mut moot);
         moot.members[ANN].is_steward = has_seen;
         moot.restart_with_records(ANN);
         give(&mut moot, ANN, crew, &[MEG, XAN, YUL]);
@@ -434,4 +438,33 @@ fn a_demotion_takes_the_closed_roles_and_an_undo_brings_back_a_deleted_one_whole
     say(&mut moot, YUL, deck, "without Ann");
     assert_eq!(view(&moot, YUL).roles_of(moot.key(ANN)), [birders]);
     assert_eq!([YUL, ANN].map(|each| readable_by(&moot, each, crew).len()), [1, 0]);
+}
+
+/// Each whole tree is stored on every relay under the steward's key.
+#[test]
+fn members_who_keep_picking_an_open_role_cannot_have_a_steward_store_tree_after_tree() {
+    let mut moot = Moot::on(3, true);
+    let crew = role(&mut moot, "Crew", true);
+    channel(&mut moot, "deck", crew);
+    let mut members = admit_thousands(&mut moot);
+    let spares = members.split_off(1_990);
+    give(&mut moot, ANN, crew, &[XAN, YUL]);
+    moot.order(ANN, StaffCommand::GiveRole { role: crew, members });
+    stop(&mut moot, [ANN, XAN, YUL]);
+    for (member, dealer) in spares.into_iter().zip([XAN, YUL].into_iter().cycle()) {
+        // What the steward signs when a spare account picks the role and gives it up.
+        let (scope, targets) = (crew.scope(), vec![member]);
+        moot.order(OWNER, StaffCommand::GiveRole { role: crew, members: targets.clone() });
+        sign(&mut moot, OWNER, Action::Kick { scope, targets, left: true, reason: None });
+        moot.wait(15);
+        let mut deal = Box::new(crate::dealt_keys::deal_in(&mut moot, dealer, scope));
+        let pieces = Vec::from_iter(deal.pieces.drain(..).map(|(route, bytes)| {
+            let (name, payload) = (Piece::new(&bytes).name(), Payload::Piece(bytes));
+            moot.publish(dealer, |by, rng| by.payload(&payload, &[Place::Piece(&name.0)], rng));
+            (route, name)
+        }));
+        moot.ask(dealer, Ask::LargeDeal { deal, pieces });
+        moot.wait(15);
+    }
+    assert_eq!(moot.fold(OWNER).rotations(crew.scope()).count(), 1 + 3);
 }

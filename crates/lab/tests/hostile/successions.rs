@@ -13,7 +13,8 @@ use folkmoot_protocol::recovery::Paper;
 use folkmoot_protocol::wire::{Place, Received};
 
 use crate::moot::*;
-use crate::moves::{Move, NEW, OLD, stop, urls};
+use crate::moves::{Move, NEW, OLD, VAULT, stop, urls};
+use crate::private_channels::{remove, vault, yul_says};
 use crate::stolen_keys::readable_with;
 use crate::traffic::BOTH_KINDS;
 
@@ -447,4 +448,66 @@ fn where_there_is_no_recovery_key_only_the_founder_hands_over() {
     assert!(try_to_succeed(&mut moot, ANN, succession.clone()).is_err());
     try_to_succeed(&mut moot, OWNER, succession).unwrap();
     assert_agreed(&moot, &[OWNER, MEG, YUL], ANN);
+}
+
+fn first_result(moot: &Moot, member: usize) -> Result<Outcome, Refusal> {
+    let result = moot.members[member].events.iter().find_map(|event| match event {
+        Event::Finished { result, .. } => Some(result.clone()),
+        _ => None,
+    });
+    result.unwrap()
+}
+
+/// Ann is the vault's only staff, so the key that she makes on her return cannot lead to the one that Yul dealt without her.
+#[test]
+fn a_channel_key_that_was_dealt_during_the_theft_is_linked_to_for_the_staff_whom_it_left_out() {
+    for feeds in BOTH_KINDS {
+        let mut moot = vault(feeds, true);
+        remove(&mut moot, ANN, MEG);
+        moot.wait(15);
+        let last_good = last_entry(&moot);
+        moot.ban(OWNER, moot.key(ANN));
+        yul_says(&mut moot, "during");
+        moot.wait(120);
+        stop(&mut moot, [YUL]);
+        let heir = outsider(&mut moot);
+        take_over(&mut moot, heir, last_good);
+        moot.wait(30);
+
+        let device = moot.second_device(ANN);
+        moot.wait(15);
+        moot.command(device, Command::History { channel: VAULT, until: None, count: 10 });
+        moot.wait(30);
+        // A link gives the address and not the chat key, so she is told of one post that was not for her.
+        let whole = Outcome::History {
+            next: None,
+            locked: 1,
+            lacks_key: false,
+            unanswered: 0,
+            unknown_address: false,
+            buried: false,
+        };
+        assert_eq!(first_result(&moot, device), Ok(whole), "{feeds}");
+        let rotations = |moot: &Moot| moot.fold(heir).rotations(VAULT.scope()).count();
+        let before = rotations(&moot);
+        moot.wait(600);
+        assert_eq!(rotations(&moot), before);
+    }
+}
+
+#[test]
+fn an_heir_is_told_that_a_succession_which_he_had_not_seen_has_overruled_his() {
+    let mut moot = Moot::on(3, true);
+    let last_good = last_entry(&moot);
+    let [loser, winner] = [(); 2].map(|()| outsider(&mut moot));
+    stop(&mut moot, [loser]);
+    take_over(&mut moot, winner, None);
+    take_over(&mut moot, XAN, None);
+
+    let (heir, theft) = (moot.key(loser), last_good.map(theft_after));
+    moot.restart_with_records(loser);
+    moot.command(loser, Command::Succeed(Succession { paper: paper(&moot), heir, theft }.into()));
+    moot.wait(30);
+    assert_eq!(moot.fold(loser).owner(), Some(moot.key(XAN)));
+    assert!(first_result(&moot, loser).unwrap_err().to_string().contains("overruled"));
 }
