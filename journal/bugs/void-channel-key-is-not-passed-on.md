@@ -11,3 +11,11 @@ or former staff could make a large role rotate once for each of its holders. If 
 We first expected the admin to read the posts too. But a link gives an epoch's address and texts, not its chat key. So she is told how many posts are under a key that she was not given, as any latecomer may be.
 
 **Test.** `hostile::successions::a_channel_key_that_was_dealt_during_the_theft_is_linked_to_for_the_staff_whom_it_left_out`, and `under_load.py --seeds 11000,11005`.
+Without the fix the first finds no post and raises no alarm, so it guards the link, and only the seeds show the alarm itself.
+
+## Still open: the community's key
+
+With the fix, seed 11005 on an overloaded machine read the private channel whole. But a member who joined after the recovery had every read of the public channels marked incomplete.
+The thief's side had made void rotations of the community, and the next two were by staff whom he had banned, not by the heir. So probably nobody who held those keys linked to them. That is from the record, and was not confirmed by a test.
+
+**Not tried.** A steward who holds one of the `stranded_epochs` of the community could take that as a reason to rotate.
