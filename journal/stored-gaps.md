@@ -58,3 +58,10 @@ Three hostile tests asserted that a message was missing and reported: a newcomer
 | `moot search` | At least one page of 32 for each channel |
 
 Reactions are not at the address of edits and deletions, so those in a gap are missing from an old post until it is filled. A gap in the mentions is reported and not filled.
+
+## A warning that outlasted its cause
+
+On a busy machine a browser test kept its warning for over a minute after three silent relays had answered. The first guess was a lost push. Holding the relays for another
+0, 25, 60 and 110 s gave 11, 1, 49 and 13 s until the warning went: each fill gave up after 20 s, and the wait before the next doubled, up to half an hour.
+Waking the fill when such a relay next speaks was considered, but an idle client asks it nothing. So the wait now stops at 24 s where the member is being warned.
+Only the silent relays are asked, within the same allowance.

@@ -13,7 +13,9 @@ use rand::Rng;
 
 use super::gaps::Gaps;
 use crate::GapChange;
-use crate::limits::{FILL_AGAIN, FILL_AGAIN_IN_VAIN, FILL_BYTES, FILL_REQUEST_BYTES};
+use crate::limits::{
+    FILL_AGAIN, FILL_AGAIN_IN_VAIN, FILL_AGAIN_SOON, FILL_BYTES, FILL_REQUEST_BYTES,
+};
 use crate::{Cause, Gap};
 
 /// What to fetch.
@@ -121,7 +123,14 @@ impl Filling {
 fn backoff(left: &Gaps) -> Backoff {
     let is_lasting =
         |gap: &Gap| matches!(gap.cause, Cause::NoKey | Cause::UnknownAddress | Cause::Buried);
-    if left.iter().any(is_lasting) { FILL_AGAIN_IN_VAIN } else { FILL_AGAIN }
+    let awaits_relays = |gap: &Gap| matches!(gap.cause, Cause::Unread { could_save: true, .. });
+    if left.iter().any(is_lasting) {
+        FILL_AGAIN_IN_VAIN
+    } else if left.iter().all(awaits_relays) {
+        FILL_AGAIN_SOON
+    } else {
+        FILL_AGAIN
+    }
 }
 
 impl Channel {
@@ -189,6 +198,17 @@ mod tests {
         let filling = with(&[unread()]);
         assert_eq!(filling.next(|_| false), None);
         assert_eq!(filling.next(|_| true).unwrap().1.only, Some(vec!["wss://slow.example".into()]));
+    }
+
+    #[test]
+    fn relays_that_may_hide_a_saved_message_are_soon_asked_again_however_long_they_were_silent() {
+        let cause = Cause::Unread { relays: vec!["wss://slow.example".into()], could_save: true };
+        let mut filling = with(&[Gap { cause, ..unread() }]);
+        for minute in 1..60 {
+            let now = Duration::from_secs(60 * minute);
+            filling.note_filled((HALL, &(0..=99)), 0, now, &mut rng());
+            assert!(filling.next(|_| true).unwrap().0 < now + Duration::from_secs(30));
+        }
     }
 
     #[test]
