@@ -36,3 +36,8 @@ A query of punctuation alone reads every post.
 ## Drafts
 
 They are kept in the tab's session storage, beside its token. Lasting storage could be read by whoever takes the app's port next.
+
+## A mention that flashed by
+
+A channel that was never opened has only its mentions on the device, and those are shown at once. If the relays' page took over half a second, the mention was marked read and then
+pushed off the screen. A test met that on a busy machine. Now nothing is marked while the newest page loads, unless the member clicks or types.

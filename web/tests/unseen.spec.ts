@@ -41,6 +41,18 @@ test("a mention far above the screen stays until it is seen, and both it and the
   await expect(bede.channel("log")).toHaveAttribute("data-unread", "false");
 });
 
+test("a mention that is on screen only while its channel loads stays unseen", async ({ world }) => {
+  const [ada, bede] = await withLog(world);
+  for (let n = 1; n <= 60; n++) await ada.bot.say(n === 1 ? "Over to you, @Bede" : `Entry ${n}.`, "log");
+  await bede.intercept({
+    toClient: (text, pass) => (JSON.parse(text).fetch ? setTimeout(pass, 2000, text) : pass(text)),
+  });
+  await expect(bede.channel("log")).toContainText("1");
+  await bede.channel("log").click();
+  await expect(bede.post("Entry 60.")).toBeInViewport();
+  await expect(bede.button("1 unseen mention")).toBeVisible();
+});
+
 test("a mention that waits on the relays is flagged, though its channel was opened while offline", async ({
   world,
 }) => {

@@ -59,7 +59,9 @@ export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props)
       );
       if (feed.thread) threadMarked = marking;
     };
-    const timer = setInterval(look, LOOK_MS);
+    // What the device had is on screen only until the relays' page pushes it off.
+    const isSettled = () => !(feed.pinned && feed.store.getState().loading);
+    const timer = setInterval(() => isSettled() && look(), LOOK_MS);
     // Whatever takes the member elsewhere begins with one of these, while the posts are still on screen.
     // A button stops its events from bubbling.
     const listening = new AbortController();
