@@ -90,9 +90,6 @@ test("a blocked member and a banned one get no more through, and staff have no p
 
   await ada.bot.call("ban", { members: [xan.key], purge: false, reason: "" });
   await expect(ada.text("Xan is no longer a member, so this conversation has ended.")).toBeVisible();
-  // This also ends the tooltip of the menu's button, which would stay where the wide window had it.
-  await ada.page.reload();
-  await expect(ada.text("this conversation has ended")).toBeVisible();
   await expect(ada.post("Never")).toBeVisible();
   await inspectBoth(ada, "direct-ended");
   await expect(dm(ada, xan, "Goodbye")).rejects.toThrow("not a member");

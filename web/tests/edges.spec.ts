@@ -90,3 +90,14 @@ test("a quote comes alive when the post that it quotes is loaded", async ({ worl
   }).toPass();
   await expect(bede.post("The answer").locator(".quote")).toContainText("The question");
 });
+
+test("a tooltip that is left where a wider window had it does not widen the page", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await ada.box.click();
+  await ada.button("Search").hover();
+  const overflow = await ada.page.getByRole("tooltip").evaluate(({ style }) => {
+    style.left = `${innerWidth + 100}px`;
+    return document.documentElement.scrollWidth - innerWidth;
+  });
+  expect(overflow).toBe(0);
+});
