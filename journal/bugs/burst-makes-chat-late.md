@@ -31,6 +31,9 @@ A whole fix needs readers to spread evenly over the relays and to stop taking id
 others announced at the priority of chat. Readers who never skipped were then 9 to 16 s behind, and the latest delivery took 24.0, 27.5 and 24.5 s, against 23.4 without it. `a_burst_beyond_the_lines_drains` failed each time, at 0.7 to 0.9 s.
 Dates in whole seconds show the backlog too late, and ids and requests cost what the balance gains. The code is in [a patch](../trials/pulling-by-dates.mbox).
 
+A log of every copy that some readers of `surge` received shows how little room there is. The median reader falls 0.6 s behind in each second of the burst, so it gets about 75 of the 120 messages a second, where its share of the lines would carry 98.
+Staying within 10 s takes 80, for the worst reader. About 5% of the copies are fetches that the primary overtook. So a fix must make a message smaller on the line, or do without nearly all the ids.
+
 **Test.** `cargo test -p folkmoot-pool a_burst_a_little_beyond` is expected to fail. It first checks that every message does arrive.
 
 **Cost.** None, since no fix was kept.
