@@ -1,14 +1,39 @@
 //! Byte strings of fixed length, each with a type of its own.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+/// The order of byte strings, found a word at a time. An array's own calls `memcmp`, for each key that a B-tree passes.
+#[inline]
+pub fn byte_order<const N: usize>(left: &[u8; N], right: &[u8; N]) -> Ordering {
+    let ((left, left_rest), (right, right_rest)) = (left.as_chunks(), right.as_chunks());
+    match left.iter().zip(right).find(|(left, right)| left != right) {
+        Some((&left, &right)) => u64::from_be_bytes(left).cmp(&u64::from_be_bytes(right)),
+        None => left_rest.iter().cmp(right_rest),
+    }
+}
+
 macro_rules! bytes {
     ($(#[$doc:meta])* $name:ident, $length:literal) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
         pub struct $name(pub [u8; $length]);
+
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                byte_order(&self.0, &other.0)
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl fmt::Debug for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

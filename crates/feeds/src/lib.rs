@@ -28,12 +28,14 @@ mod verify;
 pub use authors::{AuthorSet, KnownSets, Namer, Resolver};
 pub use envelope::{EPHEMERAL_KIND, Envelope, KIND, WriteProof};
 pub use filter::{Filter, WriteKey};
-pub use ids::{Address, Incarnation, Key, NostrId, SetName, ShortId, Signature, StoreId};
+pub use ids::{
+    Address, Incarnation, Key, NostrId, SetName, ShortId, Signature, StoreId, byte_order,
+};
 pub use json::{NotAnEnvelope, signed};
 pub use pass::{Listing, PASSES_EXTENSION, Pass};
 pub use record::{
     Cursor, DateCursor, Form, Malformed, Position, Priority, Range, Reply, Request, Start, decode,
-    encode, encode_event, encode_ids,
+    decode_replies, encode, encode_event, encode_ids,
 };
 
 /// The name under `supported_extensions` in a relay's NIP-11 document.

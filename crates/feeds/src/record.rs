@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, Filter, Incarnation, Key, SetName, ShortId};
+use crate::{Address, Envelope, Filter, Incarnation, Key, SetName, ShortId, Signature, WriteProof};
 
 /// The order in which a connection is served, and in which a client publishes. The most urgent comes first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -202,6 +202,10 @@ pub enum Reply {
     },
 }
 
+/// The places of [`Reply::Event`] and [`Reply::Ids`] among the variants.
+const EVENT: u32 = 0;
+const IDS: u32 = 1;
+
 /// The other end sent bytes that are not a record.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("a record of the feeds extension is malformed: {0}")]
@@ -238,27 +242,97 @@ pub fn encode(record: &impl Serialize, message: &mut Vec<u8>) {
 
 /// Appends a [`Reply::Event`] whose envelope is already encoded, so that a relay encodes it once for all its readers.
 pub fn encode_event(number: u32, encoded_envelope: &[u8], message: &mut Vec<u8>) {
-    const EVENT: u32 = 0;
     encode(&(EVENT, number), message);
     message.extend_from_slice(encoded_envelope);
 }
 
 /// Appends a [`Reply::Ids`], an id and not a byte at a time.
 pub fn encode_ids(number: u32, ids: &[ShortId], message: &mut Vec<u8>) {
-    const IDS: u32 = 1;
     encode(&(IDS, number, ids.len()), message);
     ids.iter().for_each(|id| message.extend_from_slice(&id.0));
 }
 
 /// The records of a message. Nothing follows an error.
-pub fn decode<T: DeserializeOwned>(
-    mut message: &[u8],
+pub fn decode<T: DeserializeOwned>(message: &[u8]) -> impl Iterator<Item = Result<T, Malformed>> {
+    records(message, postcard::take_from_bytes)
+}
+
+/// Gives what [`decode`] does, but copies the keys and ids of [`Reply::Event`] and [`Reply::Ids`] whole. postcard takes
+/// them a byte at a time, and a reader gets 200 such bytes for each message.
+pub fn decode_replies(message: &[u8]) -> impl Iterator<Item = Result<Reply, Malformed>> {
+    records(message, |bytes| {
+        let mut rest = Unread(bytes);
+        match rest.event_or_ids() {
+            Some(reply) => Ok((reply, rest.0)),
+            None => postcard::take_from_bytes(bytes),
+        }
+    })
+}
+
+fn records<'a, T>(
+    mut message: &'a [u8],
+    take: impl Fn(&'a [u8]) -> postcard::Result<(T, &'a [u8])>,
 ) -> impl Iterator<Item = Result<T, Malformed>> {
     std::iter::from_fn(move || {
         let rest = Some(std::mem::take(&mut message)).filter(|rest| !rest.is_empty())?;
-        Some(postcard::take_from_bytes(rest).map_err(Malformed).map(|(record, rest)| {
+        Some(take(rest).map_err(Malformed).map(|(record, rest)| {
             message = rest;
             record
         }))
     })
+}
+
+/// What is left of a message.
+struct Unread<'a>(&'a [u8]);
+
+impl<'a> Unread<'a> {
+    fn event_or_ids(&mut self) -> Option<Reply> {
+        match self.value()? {
+            (EVENT, number) => Some(Reply::Event { number, envelope: self.envelope()? }),
+            (IDS, number) => Some(Reply::Ids { number, ids: self.list(ShortId)? }),
+            _ => None,
+        }
+    }
+
+    fn envelope(&mut self) -> Option<Envelope> {
+        Some(Envelope {
+            ephemeral: self.value()?,
+            author: self.key()?,
+            created_at: self.value()?,
+            addresses: self.list(Address)?,
+            write: self.option(|rest| {
+                Some(WriteProof { key: rest.option(Self::key)?, signature: rest.signature()? })
+            })?,
+            bucket: self.value()?,
+            content: self.value::<&[u8]>()?.to_vec(),
+            signature: self.option(Self::signature)?,
+        })
+    }
+
+    fn value<T: Deserialize<'a>>(&mut self) -> Option<T> {
+        let (value, rest) = postcard::take_from_bytes(self.0).ok()?;
+        self.0 = rest;
+        Some(value)
+    }
+
+    fn option<T>(&mut self, read: impl FnOnce(&mut Self) -> Option<T>) -> Option<Option<T>> {
+        if self.value()? { read(self).map(Some) } else { Some(None) }
+    }
+
+    fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.0.split_off(..N)?.try_into().ok()
+    }
+
+    fn key(&mut self) -> Option<Key> {
+        self.array().map(Key)
+    }
+
+    fn signature(&mut self) -> Option<Signature> {
+        self.array().map(Signature::new)
+    }
+
+    fn list<T, const N: usize>(&mut self, item: impl Fn([u8; N]) -> T) -> Option<Vec<T>> {
+        let length = self.value::<usize>()?.checked_mul(N)?;
+        Some(self.0.split_off(..length)?.as_chunks().0.iter().copied().map(item).collect())
+    }
 }

@@ -103,3 +103,40 @@ fn ids_have_the_same_bytes_either_way() {
     encode_ids(300, &ids, &mut direct);
     assert_eq!(bytes(&Reply::Ids { number: 300, ids }), direct);
 }
+
+/// Each envelope of every shape and each list of ids is also cut short at every byte, and has every byte replaced.
+#[test]
+fn replies_are_read_the_same_either_way() {
+    let full = envelope(vec![0xaa, 0xbb], vec![[1; 16], [2; 16]], true);
+    let keyless = full.write.map(|proof| WriteProof { key: None, ..proof });
+    let envelopes = [
+        Envelope { write: keyless, signature: None, ..full.clone() },
+        Envelope { ephemeral: true, ..envelope(Vec::new(), Vec::new(), false) },
+        full,
+    ];
+    let events = envelopes.map(|envelope| Reply::Event { number: 300, envelope });
+    let lists = [0, 3].map(|length| (0..length).map(|n| ShortId([n; 12])).collect());
+    let check = |message: &[u8]| {
+        assert_eq!(Vec::from_iter(decode_replies(message)), Vec::from_iter(decode(message)));
+    };
+    for reply in events.into_iter().chain(lists.map(|ids| Reply::Ids { number: 7, ids })) {
+        let message = bytes(&(reply, Reply::Reached { feed: 7, offset: 128 }));
+        assert_eq!(decode_replies(&message).flatten().count(), 2);
+        for place in 0..message.len() {
+            check(&message[..=place]);
+            for other in [&[0][..], &[1], &[2], &[0x80], &bytes(&u32::MAX), &bytes(&u64::MAX)] {
+                check(&[&message[..place], other, &message[place + 1..]].concat());
+            }
+        }
+    }
+}
+
+#[test]
+fn ids_sort_as_their_bytes_do() {
+    let ids = (0..12).flat_map(|place| {
+        [0, 1, 2, 0xff].map(|byte| std::array::from_fn(|at| if at == place { byte } else { 1 }))
+    });
+    for (left, right) in ids.clone().flat_map(|left| ids.clone().map(move |right| (left, right))) {
+        assert_eq!(ShortId(left).cmp(&ShortId(right)), left.cmp(&right));
+    }
+}
