@@ -25,7 +25,7 @@ pub fn unlocated(
 ) -> impl Iterator<Item = EventId> {
     let (authority, margin) = (&*fold.authority, EPOCH_DATE_MARGIN.as_secs());
     let mut replacements = BTreeMap::new();
-    let rotations = authority.rotations(scope).filter(|rotation| !rotation.verdict.counts());
+    let rotations = authority.void_rotations(scope);
     let unlocated = rotations.map(|rotation| rotation.event).filter(move |void| {
         let Some((grant, ending)) = ended_term(authority, void) else { return false };
         let is_known = keys.keyring.text_key(void.id()).is_some();

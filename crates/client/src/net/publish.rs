@@ -350,12 +350,12 @@ impl Net {
 
     /// Whether every relay in reach has answered, one way or the other.
     pub fn is_answered(&self, id: &NostrId) -> bool {
-        (self.pool.owing(&(*id).into()) & self.open()).is_empty()
+        !self.pool.is_owed_by(&(*id).into(), self.open())
     }
 
     /// The same, but for those that cannot store anything at present.
     pub fn is_answered_by_the_sound(&self, id: &NostrId) -> bool {
-        (self.pool.owing(&(*id).into()) & (self.open() - self.publications.failing)).is_empty()
+        !self.pool.is_owed_by(&(*id).into(), self.open() - self.publications.failing)
     }
 
     /// How many of the relays in reach it is no use waiting for, since they have rejected the envelope or cannot store it.

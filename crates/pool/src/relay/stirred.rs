@@ -11,11 +11,15 @@ impl Stirred {
         self.0 |= bit(place);
     }
 
+    pub fn contains(self, place: usize) -> bool {
+        self.0 & bit(place) != 0
+    }
+
     /// Those of `all` that are at these places.
     pub fn among<T>(self, all: impl IntoIterator<Item = T>) -> impl Iterator<Item = T> {
         all.into_iter()
             .enumerate()
-            .filter(move |&(place, _)| self.0 & bit(place) != 0)
+            .filter(move |&(place, _)| self.contains(place))
             .map(|(_, each)| each)
     }
 }

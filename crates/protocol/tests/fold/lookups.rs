@@ -29,6 +29,15 @@ fn grants_and_a_signers_events_are_found_and_no_rotation_changes_under_one_versi
             for (before, after) in before.into_iter().zip(rotations(&fold)) {
                 assert!(before.0 != after.0 || before.1 == after.1, "seed {seed}");
             }
+            for scope in [ALL, VAULT] {
+                let void = fold.rotations(scope).filter(|each| !each.verdict.counts());
+                let found = fold.void_rotations(scope).map(|each| each.event);
+                assert_eq!(ids(found), ids(void.map(|each| each.event)), "seed {seed}");
+            }
+            let mut exposed = Vec::from_iter(fold.pending_removals(ALL).iter().map(|it| it.target));
+            exposed.sort_unstable();
+            exposed.dedup();
+            assert_eq!(fold.awaiting_lockout(), exposed.len(), "seed {seed}");
         }
         let is_grant = |event: &&Event| matches!(event.action(), Action::Grant { .. });
         assert_eq!(ids(fold.all_grants()), ids(fold.events().rev().filter(is_grant)));
