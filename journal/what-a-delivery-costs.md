@@ -124,3 +124,64 @@ These were weighed and not built:
 | Joining SQLite's writes to its log into one call | 18% of the archive's writer | It takes a VFS of our own, which must flush before a commit is visible |
 | Appending messages to a table without indexes, and filing them later | Perhaps half of the store | Every process on a home would have to file them before each read |
 | One signature for a send | 3% of a send | Readers would have to download and check the envelope's, and it changes the message format |
+
+## The third attempt
+
+**The problem.** Tidewater takes 25 to 28 cores with 10,000 connected, and 20 would leave room for a rotation. **That is missed.** We looked for work that
+could go without changing a frame or a random draw, and found only a few percent.
+
+### Where the cores go
+
+This is `audience-10000` at 0b33b0e7 on 32 quiet EPYC cores, from 70 s of a profile of the whole machine.
+
+| Threads | Cores | Of which the kernel |
+| --- | --- | --- |
+| Readers who share | 8.9 | 1.0 |
+| The relays' shards | 5.7 | 2.1 |
+| Members who share nothing, with their stores | 3.8 | 0.5 |
+| Idle members | 3.3 | 0.3 |
+| Stewards | 1.9 | 0.3 |
+| Arrivals | 1.6 | 0.3 |
+| The relays' stores | 1.4 | 0.3 |
+| The lab's lying fronts | 1.4 | 0.9 |
+
+So all system calls and wake-ups together are 5.7 cores. The shares below are from call trees of 15 s of the wave with 3,000 connected, on twelve cores of a busy machine.
+That cut has fewer deliveries for each send than the peak has.
+
+| Threads | Shares of their time |
+| --- | --- |
+| Readers who share | The lab's recorder and shared results 17%, the kernel 12%, sending with its signatures 14%, judging and the roster 8%, the log of ids 5%, the envelope's id 5%, the pool's flush 5%, the turns after a fold 4%, decoding 4% |
+| Idle members | The turns after a fold 20%, taking in events 23%, the pool's receiving 13%, the kernel 9%, the pool's flush 6%, decoding 3% |
+| The relays' shards | Writes in the kernel 25%, making records 16%, signatures 15%, parsing 10%, reads in the kernel 5% |
+
+Below those, no function of ours has more than 3% of a reader.
+
+### What each change gains
+
+The times are the best of 3,000 rounds with a warm cache. A share is what the code had in the profile above, and so the most that the change can gain. No profile was taken afterwards.
+
+| Change | Alone |
+| --- | --- |
+| `decode_replies` copies keys and ids whole | An envelope from 172 to 113 ns, and an id from 12.6 to 0.5. With seven ids that is 0.14 µs of a delivery |
+| Ids are compared a word at a time, without `memcmp` | A lookup among 231 keys from 23 to 10 ns |
+| `void_rotations` judges none of the 200 while all count | At most 2.6% of an idle member |
+| `Pool::caught_up` does not read a subscription that nothing has stirred | At most 2.6% of an idle member, and 0.8% of a reader |
+| A sender stops at the first relay that still owes an `OK` | At most 1% of a reader |
+| Counting those who await a lockout does not sort their removals | At most 1.4% of a member who shares nothing |
+
+None of them changes a count of frames, requests or checks. Tests hold the first three and the last to the answers of the slow way, and a debug assertion the fourth.
+The second attempt had turned down decoding by hand as a second copy of the format. It is now compared with postcard at every byte of each shape of record.
+
+### Not built
+
+| Option | At most, by estimate | Why not |
+| --- | --- | --- |
+| Writes every 40 ms, not 20 | 1.5 cores | It adds 20 ms to a calm p99 of 30 to 40, whose goal is 50 |
+| A quicker inversion in the signature check | 5% of a shard, 4% of a member who shares nothing | It would be more cryptography of our own |
+| The trie's leaves without their `Vec` | One miss in a lookup, 1% of a reader | A leaf would lose its cached digest, or take twice the memory |
+| A cheaper recorder | 1.3 cores | It is the lab's gain, and not the product's |
+
+### Wrong guesses
+
+- That system calls and frames were the place to look. They are a fifth of the machine, and their number is set by the latency that we want.
+- That decoding a byte at a time was the 4%. With a warm cache it is 1%, and much of the rest is its allocations.
