@@ -18,6 +18,10 @@ const MAX_DOUBTS: usize = 256;
 const CONVICTING_WEIGHT: u32 = 6;
 const RARE_WEIGHT: u32 = 3;
 
+/// One signer's events within this time count as one. A demotion and its rotation go out together, behind their keys, so they
+/// are late together wherever the signer's line is slow.
+const ONE_BURST: Duration = Duration::from_secs(1);
+
 /// So many envelopes in time make up for one author, who may have been cut off from that relay.
 const PROMPT_PER_AUTHOR: u32 = 16;
 
@@ -38,6 +42,8 @@ struct Case {
     /// The authors of what it has dropped, with their weights. The oldest first.
     authors: VecDeque<(Key, u32)>,
     prompt: u32,
+    /// The last rare one that counted.
+    burst: Option<Doubt>,
 }
 
 #[derive(Debug, Default)]
@@ -72,8 +78,12 @@ impl Drops {
 
     /// The relay has answered a sync without having sent this. Returns whether that convicts it.
     pub fn count(&mut self, relay: RelayId, dropped: &Doubt) -> bool {
-        let authors = &mut self.0.entry(relay).or_default().authors;
-        if dropped.is_rare {
+        let Case { authors, burst, .. } = self.0.entry(relay).or_default();
+        let is_same_burst = burst.is_some_and(|first| {
+            first.author == dropped.author && dropped.since < first.since + ONE_BURST
+        });
+        if dropped.is_rare && !is_same_burst {
+            *burst = Some(*dropped);
             authors.push_back((dropped.author, RARE_WEIGHT));
         } else if authors.iter().all(|(author, _)| *author != dropped.author) {
             authors.push_back((dropped.author, 1));

@@ -96,6 +96,21 @@ fn an_idle_reader_leaves_a_primary_that_has_dropped_two_control_events() {
     assert_eq!(is_kept, [true, false]);
 }
 
+#[test]
+fn but_not_one_that_one_signers_burst_has_yet_to_reach() {
+    let mut world = World::new(8, 1);
+    let batch = Some(Batch { whole: secs(3), ids: secs(6) });
+    world.pool().listen(SENIORS, Stream { batch, ..control_by(&[1]) }).unwrap();
+    world.run(secs(1));
+    let honest = world.primary();
+    for _ in 0..3 {
+        let event = Envelope { bucket: 1, ..world.envelope(CONTROL) };
+        world.put(&event, (0..8).filter(|&relay| relay != honest));
+    }
+    world.run(secs(24));
+    assert_eq!(world.primary(), honest);
+}
+
 /// Says 400 messages a second. Whichever relay is the primary takes them in late, by a time that grows to `lag`.
 fn talk_behind(world: &mut World, lag: Duration, time: Duration) -> Vec<NostrId> {
     let (began, mut said) = (world.now, Vec::new());
