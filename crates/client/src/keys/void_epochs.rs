@@ -36,7 +36,7 @@ pub fn unlocated(
         let first = void.at().min(ending.at()).max(grant.at()).saturating_sub(margin);
         let last = replacements
             .entry(ending.id())
-            .or_insert_with(|| first_rotation_after(authority, ending.id()).map(|first| first.at()))
+            .or_insert_with(|| authority.first_rotation_after(ending.id()).map(|first| first.at()))
             .map_or(u64::MAX, |at| at.saturating_add(margin));
         first <= *seconds.end() && *seconds.start() <= last && SignedHeader::of(void).is_ok()
     });
@@ -61,7 +61,8 @@ pub fn may_have_rotated(
     endings.any(|ending| {
         let ended = authority.event(ending).map_or(0, |ending| ending.at());
         let first = at.min(ended).max(appointed).saturating_sub(margin);
-        let last = first_rotation_after(authority, ending)
+        let last = authority
+            .first_rotation_after(ending)
             .map_or(u64::MAX, |next| next.at().saturating_add(margin));
         first <= *seconds.end() && *seconds.start() <= last
     })
@@ -78,19 +79,10 @@ pub fn void_appointees(authority: &Authority) -> impl Iterator<Item = MemberKey>
     void.map(|rotation| rotation.event.signer())
 }
 
-/// The first rotation that follows `ending`. Whoever adopts that one knows what the ending made void.
-fn first_rotation_after(authority: &Authority, ending: EventId) -> Option<&ControlEvent> {
-    let mut rotations = authority.rotations(Scope::Community);
-    let first = rotations.find(|rotation| {
-        rotation.verdict.counts() && authority.in_past(ending, rotation.event.id())
-    });
-    first.map(|rotation| &**rotation.event)
-}
-
 /// The first rotation whose maker knew that `void` was void.
 pub fn replacement<'a>(
     authority: &'a Authority,
     void: &'a ControlEvent,
 ) -> Option<&'a ControlEvent> {
-    first_rotation_after(authority, ended_term(authority, void)?.1.id())
+    authority.first_rotation_after(ended_term(authority, void)?.1.id())
 }

@@ -51,6 +51,12 @@ impl Authority {
         self.all_grants().chain(self.genesis())
     }
 
+    /// Those of them that are not [in force](Self::is_in_force).
+    pub fn past_appointments(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        let all = self.lookups.grants.iter().chain(self.genesis().map(|_| 0));
+        all.filter(|&grant| !self.terms.is_sitting(grant)).map(|grant| &self.graph[grant].event)
+    }
+
     /// The placed events of some signers, the last placed first. It leaves out those that no term of theirs could ever authorise.
     pub fn events_by<'a>(
         &'a self,

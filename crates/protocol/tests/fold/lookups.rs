@@ -41,6 +41,13 @@ fn grants_and_a_signers_events_are_found_and_no_rotation_changes_under_one_versi
         }
         let is_grant = |event: &&Event| matches!(event.action(), Action::Grant { .. });
         assert_eq!(ids(fold.all_grants()), ids(fold.events().rev().filter(is_grant)));
+        let past = fold.all_appointments().filter(|grant| !fold.is_in_force(grant.id()));
+        assert_eq!(ids(fold.past_appointments()), ids(past), "seed {seed}");
+        for id in ids(fold.events()) {
+            let counting = fold.rotations(ALL).filter(|each| each.verdict.counts());
+            let first = counting.map(|each| each.event.id()).find(|&each| fold.in_past(id, each));
+            assert_eq!(fold.first_rotation_after(id).map(|each| each.id()), first, "seed {seed}");
+        }
         for signers in KEYS.chunks(2) {
             let found = ids(fold.events_by(signers));
             let theirs = fold.events().rev().filter(|event| signers.contains(&event.signer()));
