@@ -1,9 +1,12 @@
 //! Work that every member did at the same moment, or for no reason, and that made chat late for all of them.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use folkmoot_client::{Command, Event, Setting, StaffCommand};
 use folkmoot_feeds::Request;
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
-use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::wire::Place;
 
 use crate::costs::{sign, strangers};
@@ -131,4 +134,57 @@ fn a_new_write_key_takes_one_list_however_many_channels_were_followed() {
         matches!(asked, Asked::Record(Request::List { filter, .. }) if filter.write_keys.contains_key(&key.into()))
     });
     assert_eq!(lists.count(), 2, "one for chat, and one for mentions");
+}
+
+/// Ann posts 120 KB under a new epoch, and the log reaches Yul so many seconds later. Returns whether Yul names write keys then.
+fn is_guarded_after_a_late_rotation(late_s: u64) -> bool {
+    let mut moot = Moot::on(3, true);
+    let held = Rc::new(RefCell::new(Vec::new()));
+    let (control, holding) = (moot.address.control.clone(), held.clone());
+    moot.tamper = Box::new(move |passing| {
+        let is_control = passing.envelope().is_some_and(|it| control.open(&it.content).is_ok());
+        if !is_control || passing.member != YUL {
+            return vec![passing.frame];
+        }
+        holding.borrow_mut().extend(passing.live.then_some((passing.relay, passing.frame)));
+        Vec::new()
+    });
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(1);
+    assert_eq!(moot.fold(ANN).epoch(Scope::Community), Some(moot.epoch()));
+    (0..40).for_each(|_| moot.post(ANN, &"a".repeat(3_000), moot.now().unix_ms));
+    moot.wait(late_s);
+    assert!(moot.shown(YUL).is_empty());
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    held.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, YUL, frame));
+    moot.wait(10);
+    assert_eq!(moot.shown(YUL).len(), 40);
+    moot.requests(0, YUL).any(|asked| {
+        matches!(asked, Asked::Record(Request::Open { filter, .. }) if !filter.write_keys.is_empty())
+    })
+}
+
+/// A reader who names write keys opens and lists all her chat again at each rotation.
+#[test]
+fn chat_that_overtakes_its_rotation_is_junk_only_after_some_seconds() {
+    assert_eq!([1, 6].map(is_guarded_after_a_late_rotation), [false, true]);
+}
+
+#[test]
+fn a_rotation_costs_a_reader_no_more_after_many_others() {
+    let [few, many] = [2, 100].map(|epochs| {
+        let mut moot = Moot::on(3, true);
+        only_run(&mut moot, &[OWNER, YUL]);
+        (0..epochs).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
+        moot.wait(45);
+        (moot.members[YUL].lag, moot.members[YUL].cost.allocations) = (TICK, Some(0));
+        let before = moot.epoch();
+        moot.ban(OWNER, moot.key(XAN));
+        (0..25).for_each(|_| moot.tick());
+        assert_ne!(moot.epoch(), before);
+        assert!(moot.members[YUL].client.view().keyring().secret(moot.epoch()).is_some());
+        moot.members[YUL].cost.allocations.unwrap()
+    });
+    println!("allocations: {few} and {many}");
+    assert!(many < few + 100);
 }
