@@ -64,7 +64,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 ## Testing and measuring
 
 - [Checking the promises](checking-the-promises.md), and [a lab without a coordinator](a-lab-without-a-coordinator.md)
-- [Scenarios for overload](overload-scenarios.md), [why the peak is late](why-the-peak-is-late.md), [tracing its spikes](tracing-the-spikes.md), and [a move under load](a-move-under-load.md)
+- [Scenarios for overload](overload-scenarios.md), [why the peak is late](why-the-peak-is-late.md), [tracing its spikes](tracing-the-spikes.md), [the one at a demotion](the-spike-at-a-demotion.md), and [a move under load](a-move-under-load.md)
 - [Following the README as a new user](following-the-readme.md)
 - [What the simulator missed](what-the-simulator-missed.md), and [testing from outside](testing-from-outside.md)
 - Bugs found [by simulation](bugs-found-by-simulation.md), [by fault scenarios](bugs-found-by-faults.md) and [by fuzzing](fuzzing.md)

@@ -54,3 +54,5 @@ Five of the six also missed the limit of 1 s on `silence_p99_s`, by up to 0.25 s
 - **A page under junk stops its client.** The long turns above came just after the page gave up reading through junk. Its next step derives every member's envelope key in one call, which should be sliced.
 - **A reader who is a quarter of a second late for a rotation** takes 64 KB of the new epoch for junk, and filters by write key from then on. In one overloaded run 89 readers did.
 - In that run about 1,400 members convicted one honest relay after the demotion. We did not find why.
+
+[A later trace](the-spike-at-a-demotion.md) took up the first of these and the last two.
