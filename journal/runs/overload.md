@@ -84,3 +84,40 @@ These were then played three at a time, each on eight cores of a quieter machine
 | `rift` | 435b7ab | 3501 | none | none |
 | `rift` | 120caf3 | 3501 | none | none |
 | `rift` | 8d005a7 | 3501 | none | none |
+
+## Since 0.1.0
+
+Release builds without link-time optimisation, on twelve cores, while builds filled the other twenty. For lack of time, **up to five scenarios shared those twelve**. Only `shortage` 41013 and 41014, `stampede` 41011 and `stalls-among-liars` had them alone.
+From 82dbfad on, their files were in memory. "The refund" is [this fix](../bugs/raid-spends-the-budget.md), which a4bfe6a has. The p99 is of the file's own windows, and some files set no limit on it.
+
+| File | Seed | Code | Promises broken | Limits missed | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| `banned-admin` | 41020 | a4bfe6a | none | `catch_up_p99_bytes` 1711197, limit 500000; `cold_start_p99_bytes` 3696944, limit 1050000 | 410 |
+| `flood-control` | 41005 | 82dbfad with the refund | none | none | 2654 |
+| `flood-log` | 41018 | a4bfe6a | none | none | 2392 |
+| `gatecrash` | 41001 | 0b33b0e | none | `send_to_read_p99_ms` 721, limit 500 | 721 |
+| `gatecrash` | 41001 | 0b33b0e with the refund | none | none | 406 |
+| `gatecrash` | 41015 | a4bfe6a | none | none | 260 |
+| `gatecrash` | 41022 | a4bfe6a | none | `worst_window_p99_ms` 1229, limit 1000 | 324 |
+| `new-device-on-a-thin-line` | 41010 | 82dbfad with the refund | none | none | 5308 |
+| `pardon-at-once` | 41023 | a4bfe6a | **`adoption` 1** | none | 42467 |
+| `rift` | 41016 | a4bfe6a | none | none | 67 |
+| `rift` | 41002 | 0b33b0e | none | none | 77 |
+| `rift` | 41033 | a4bfe6a | none | none | 90 |
+| `shortage` | 41013 | 82dbfad with the refund | none | none | 26 |
+| `shortage` | 41014 | 82dbfad with the refund | none | none | 27 |
+| `shortage` | 41021 | a4bfe6a | none | `send_to_read_p99_ms` 2064, limit 250 | 2064 |
+| `stalls-among-liars` | 41012 | 82dbfad with the refund | none | none | 25 |
+| `stampede` | 41011 | 82dbfad with the refund | none | none | 242 |
+| `stampede` | 41019 | a4bfe6a | none | `catch_up_p99_s.phone` 6.09, limit 5 | 291 |
+| `surge` | 41003 | 0b33b0e, logging | **`delivery` 171** | none | 340 |
+| `surge` | 41017 | a4bfe6a | **`delivery` 329** | `download_amplification_max` 3.06, limit 2 | 106 |
+| `surge` | 41017 | 0b33b0e | none | `download_amplification_max` 1.68, limit 2; `lockout_max_s` 5.99, limit 5; `send_to_read_p99_ms` 4260, limit 500; not run: 388 of 600 members were not caught up at the start: allow a longer warm-up | 4260 |
+| `trickle` | 41004 | 82dbfad with the refund | none | none | 102 |
+
+- `shortage` 41021 had recovered, and was slow only in its last five seconds, when `rift` started beside it and the raid of `gatecrash` began.
+- The worst seconds of `gatecrash` 41022 came while `pardon-at-once` was readmitting its thousand on the same cores. `stampede` 41019 had two others start during its crowd. Neither miss was traced further.
+- `surge` 41017 at 0b33b0e was meant to show whether the refund adds downloads. It ran on the cores of the builds, and shows nothing. Earlier code had 1.5 to 3.1.
+- In `pardon-at-once`, one of 2,233 adoptions took 16.9 s. It needs six cores, and shared twelve with `gatecrash` and `rift`, but those were not slow at the time.
+
+Not played: `demotion-at-peak`, `reconnects`, `shortage-without-room`, `siege`, `stalls-without-end` and the four `surge-x*`, for lack of time, and the two `tidewater-*`, which need 32 cores.
