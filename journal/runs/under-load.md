@@ -812,6 +812,17 @@ Seeds 11000 to 11003 were played on a draft, and 11004 to 11009 at 4961969e, all
 
 The four checks of a change of owner held in all ten. `succession_spreads` had cases in only two. It needs five sound relays for 15 s.
 
+### Played again, with void keys linked and dropped fetches restarted
+
+The fixes were played with a test build, first on overloaded cores and then on twelve quiet ones.
+
+| Seed | At 0b33b0e7 | With the fixes, at a load of 300 | With the fixes, on quiet cores |
+| --- | --- | --- | --- |
+| 11000 | broke `recovery` | too busy for 139 s, broke `no_hang` | **broke `recovery`**: [a newcomer lacks the secret](../bugs/void-channel-key-is-not-passed-on.md#still-open-newcomers) |
+| 11005 | broke `recovery` | too busy for 192 s, **broke `recovery`**: [the community's key](../bugs/void-channel-key-is-not-passed-on.md#still-open-the-communitys-key) | held |
+| 11203 | broke `role_mentions` | too busy for 215 s, broke `no_hang` and `move_completes` | held |
+| 11102, `--replace 8 --also direct` | | too busy for 60 s, held | |
+
 ## From seed 10100, with files and threads
 
 44 new seeds were played two at a time, on six cores of a machine with a load of 120 to 370, and 41 held. From the second play of 9102 on, they had priority over other work.
@@ -894,6 +905,6 @@ Plays of 10101 and 10103 were stopped halfway for that, with no verdict. From 10
 | 11201 | bbc14ff0 | stock 1, rate 15, calamity all-wiped, owner_outside |  | held |  |
 | 11200 | 708ce370 | stock 0, liars 3, rate 6, calamity junk | 95 s | held |  |
 | 11202 | 708ce370 | stock 3, liars 3, rate 3 | 82 s | held |  |
-| 11203 | 708ce370 | stock 0, liars 3, roaming, lie_to_the_end, replaced 2, rate 3, owner_outside | 101 s | broke no_hang, role_mentions | A `read` took 85 s while the machine was too busy. An `@everyone` from the last second of the move came 26 and 30 s late, though its call was saved at once. By reading, a fetch that the move cut short waits 30 s. [A shorter wait](../trials/late-call.mbox) has not been tried on this seed |
+| 11203 | 708ce370 | stock 0, liars 3, roaming, lie_to_the_end, replaced 2, rate 3, owner_outside | 101 s | broke no_hang, role_mentions | A `read` took 85 s while the machine was too busy. An `@everyone` from the last second of the move came 26 and 30 s late, though its call was saved at once. By reading, a fetch that the move cut short waits 30 s. [A shorter wait](../trials/late-call.mbox) was never tried: [the fetch now starts again](../reviewing-member-roles.md#findings) |
 | 11204 | 708ce370 | stock 0, liars 2, lie_to_the_end, rate 6, calamity junk |  | held |  |
 | 11205 | 708ce370 | stock 0, liars 2, rate 6, calamity junk |  | held |  |
