@@ -25,7 +25,7 @@ The test for that found another cause. A message that had timed out was behind l
 **Fixing fewer dates.** A page used to fix the date of every stored post of its channel. But a fetch brings more than its page shows, and the posts whose first copies are still to come lie at the fetch's far end.
 So the store now notes how far back pages have gone, and a post before that can still move. The test is `a_post_that_no_page_has_reached`. A page that goes further back than any before is read twice, since another process may have moved a post meanwhile.
 
-**What is left, and why it must be.** A message that is sealed again over 5 s after its date has two true dates. A device that has shown it at the later one keeps that. Either there is one date, or the post moves, and neither can be had.
+**What was left, and why it seemed that it must be.** A message that is sealed again over 5 s after its date has two true dates. A device that has shown it at the later one keeps that. Either there is one date, or the post moves, and neither can be had.
 
 - **One date** would have to be the first, since the first copy cannot know of the second. But a sender with no acknowledgement cannot tell whether her first copy reached somebody or nobody, and after a crash not even whether there was one.
   So whatever she wrote on a dead connection would be put hours back in the channel, where nobody looks. And a reader cannot tell such a copy from a member's lie, by which he could notify people with a post that moderators never see.
@@ -41,3 +41,24 @@ The second half shows less than "must be". It holds for today's anchors, and a n
 What it costs is that two devices can show two orders for good, and one of them may have an answer above its question. No promise covers the order of posts.
 
 **Cost.** One more statement for each repeated message, and a new kind of `Update`.
+
+## Moving it after all
+
+No date is fixed any more. The store logs each move, and each page leaves a *bookmark* at its ends: the last post and the last move that it knew of. A page that goes on from a bookmark works out which posts have crossed its anchor since.
+Going back it leaves them out, and going forward it adds them at their old dates. Its own bookmark carries them on until the paging has passed both dates. Every other read has the true order at once.
+
+The two callers above are told apart without a new anchor. A bookmark is found by the anchor's date, first among those of the same process, and it is taken before the fetch that brings the first copy.
+What remains is one process with two series that stand at the same post, one from before the move and one from after. Those can give different numbers as `pager`.
+
+| Considered | Why not |
+| --- | --- |
+| Put the move off until the next read of the newest page | Any such read would spoil a series that is under way |
+| Put it off until nobody has paged for some minutes | The order stays wrong meanwhile, and a slow reader still gets the post twice |
+| An anchor that carries one version number, and pages read as of that version | A post that is first stored during the series has no date in that version. Advancing the version forgets the posts that were held |
+| Never end a page between a post's two dates | A page would be shorter or longer than its limit |
+
+The lock that pages shared with the writer is gone, and so are the write on the reader's own connection and the second reading of a page. A page now queues up to four small rows for the writer.
+
+The work found two more faults, which a live move could already cause. The app kept a post that had moved to above its window, so its next page began there and skipped what lay between. And `read --follow` knew its first page by dates, so it could print a moved post twice.
+
+A post that was shown live still moves by at most 15 s. The tests are `store::tests::moves`, `an_author_cannot_move_a_post`, and two in `web/tests/feed.spec.ts`.

@@ -75,3 +75,20 @@ test("while a page waits for a slow relay, what the others have sent is shown an
   await expect.poll(shown).toEqual(range(900, 1000));
   expect(feed.store.getState().previewing).toBe(true);
 });
+
+test("a post that moves to above the window leaves it, so that the next page skips nothing", async () => {
+  const { feed, shown } = await open();
+  await feed.showNewest();
+  feed.pinned = false;
+  feed.handle({ ...push([]), changed: [{ ...post(999), at: 10 }] } as Push);
+  feed.loadOlder();
+  await settle();
+  expect(shown()).toEqual(range(900, 999));
+});
+
+test("a post that moves into the window from below is shown there", async () => {
+  const { feed, shown } = await open();
+  await feed.show(post(100));
+  feed.handle({ ...push([]), changed: [{ ...post(999), at: 100.5 }] } as Push);
+  expect(shown()).toContain(100.5);
+});

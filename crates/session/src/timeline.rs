@@ -109,6 +109,28 @@ impl Part {
     pub fn of(thread: Option<MessageId>, without_threads: bool) -> Self {
         thread.map_or(if without_threads { Self::Main } else { Self::All }, Self::Thread)
     }
+
+    pub fn has(self, post: &Post) -> bool {
+        match self {
+            Self::All => true,
+            Self::Main => post.thread.is_none(),
+            Self::Thread(root) => post.id == root || post.thread == Some(root),
+        }
+    }
+}
+
+/// A series of pages, each of which goes on from an end of another. It has every post once, even one that moves meanwhile.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Paging {
+    pub part: Part,
+    /// Any number, which tells it from other series that the same process reads at the same time.
+    pub pager: u64,
+}
+
+impl From<Part> for Paging {
+    fn from(part: Part) -> Self {
+        Self { part, pager: 0 }
+    }
 }
 
 /// How many of the community's relays have acknowledged a message.
@@ -148,6 +170,15 @@ pub enum Page {
     Newest,
     Before(Cursor),
     After(Cursor),
+}
+
+impl Page {
+    pub fn anchor(self) -> Option<Cursor> {
+        match self {
+            Self::Newest => None,
+            Self::Before(anchor) | Self::After(anchor) => Some(anchor),
+        }
+    }
 }
 
 /// What the member has been shown.

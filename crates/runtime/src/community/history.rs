@@ -7,9 +7,10 @@ use folkmoot_protocol::ids::ChannelId;
 use folkmoot_session::history::{
     self, Connection, Coverage, Doubt, Fetched, Request, Source, Stretch,
 };
-use folkmoot_session::timeline::{Page, Part, Post};
+use folkmoot_session::timeline::{Page, Paging, Part, Post};
 
 use super::Community;
+use super::pager::Pager;
 use crate::driver::{Clock, SystemClock};
 use crate::{Error, Result, lock};
 
@@ -37,20 +38,35 @@ impl Community {
     pub async fn history_of<F: Future>(
         &self,
         channel: ChannelId,
-        part: Part,
+        paging: impl Into<Paging>,
         request: Request,
         mut give_up: impl FnMut(Option<u64>) -> F,
     ) -> Result<Stretch> {
-        if let Part::Thread(root) = part {
-            return self.thread_history(channel, root, request, move || give_up(None)).await;
-        }
-        let dispatch = &self.0.dispatch;
+        let paging = paging.into();
+        let mut pager = Pager::new(self, channel, paging, request.page).await?;
+        let stretch = match paging.part {
+            Part::Thread(root) => {
+                self.thread_history(&mut pager, root, request, move || give_up(None)).await?
+            }
+            Part::All | Part::Main => self.channel_history(&mut pager, request, give_up).await?,
+        };
+        pager.finish(&stretch.posts);
+        Ok(stretch)
+    }
+
+    async fn channel_history<F: Future>(
+        &self,
+        pager: &mut Pager<'_>,
+        request: Request,
+        give_up: impl FnMut(Option<u64>) -> F,
+    ) -> Result<Stretch> {
+        let (channel, dispatch) = (pager.channel, &self.0.dispatch);
         // What has come and could not be stored would be a hole in a span that is known to be whole.
         if dispatch.store.message_writer.flush().await.is_err() {
             dispatch.with_coverage(channel, Coverage::forget);
         }
         let correction_ms = self.clock_correction_ms().await?;
-        let mut source = Channel { community: self, id: channel, part, correction_ms, give_up };
+        let mut source = Channel { community: self, id: channel, pager, correction_ms, give_up };
         let mut stretch = history::read(&mut source, request).await?;
         let seconds = stretch.seconds(request.page);
         let was_fetched =
@@ -61,7 +77,7 @@ impl Community {
         {
             let is_checked =
                 self.fetch_amendments(channel, oldest, || (source.give_up)(None)).await?;
-            stretch.posts = self.posts(stretch.posts.iter().map(|post| post.id).collect()).await?;
+            stretch.posts = self.amended_in_place(&stretch.posts).await?;
             if !is_checked {
                 self.mark_unchecked_beside(channel, &mut stretch.posts, Some(seconds.clone()))
                     .await?;
@@ -79,6 +95,14 @@ impl Community {
         Ok(stretch)
     }
 
+    /// These posts as they now are. One that has moved meanwhile keeps its place, since the next page goes on from there.
+    async fn amended_in_place(&self, page: &[Post]) -> Result<Vec<Post>> {
+        let dates = foldhash::HashMap::from_iter(page.iter().map(|post| (post.id, post.at_ms)));
+        let mut posts = self.posts(page.iter().map(|post| post.id).collect()).await?;
+        posts.iter_mut().for_each(|post| post.at_ms = dates[&post.id]);
+        Ok(posts)
+    }
+
     /// A page from the disk alone, with the gaps in it.
     pub async fn stored_history(
         &self,
@@ -93,15 +117,18 @@ impl Community {
     pub async fn stored_history_of(
         &self,
         channel: ChannelId,
-        part: Part,
+        paging: impl Into<Paging>,
         page: Page,
         limit: usize,
     ) -> Result<Stretch> {
+        let paging @ Paging { part, .. } = paging.into();
         // The gaps first, or one might close after the page had been read without its messages.
         let gaps =
             if let Part::Thread(_) = part { Gaps::default() } else { self.gaps(channel).await? };
-        let posts = self.page_of(channel, part, page, limit.saturating_add(1)).await?;
-        let mut stretch = Stretch::stored(posts, page, limit);
+        let mut pager = Pager::new(self, channel, paging, page).await?;
+        let mut stretch =
+            Stretch::stored(pager.stored(limit.saturating_add(1)).await?, page, limit);
+        pager.finish(&stretch.posts);
         stretch.gaps = gaps.within(&stretch.seconds(page));
         self.mark_unchecked(channel, &mut stretch.posts).await?;
         Ok(stretch)
@@ -144,16 +171,16 @@ impl Community {
     }
 }
 
-struct Channel<'a, G> {
+struct Channel<'a, 'p, G> {
     community: &'a Community,
     id: ChannelId,
-    part: Part,
+    pager: &'a mut Pager<'p>,
     /// By a fast clock, a fetch would vouch for seconds in which more can still be sent.
     correction_ms: i64,
     give_up: G,
 }
 
-impl<F: Future, G: FnMut(Option<u64>) -> F> Source for Channel<'_, G> {
+impl<F: Future, G: FnMut(Option<u64>) -> F> Source for Channel<'_, '_, G> {
     type Error = Error;
 
     fn now_s(&self) -> u64 {
@@ -168,8 +195,8 @@ impl<F: Future, G: FnMut(Option<u64>) -> F> Source for Channel<'_, G> {
         Ok(self.community.stored_snapshot().await?.status.into())
     }
 
-    async fn stored(&mut self, page: Page, limit: usize) -> Result<Vec<Post>> {
-        self.community.page_of(self.id, self.part, page, limit).await
+    async fn stored(&mut self, _: Page, limit: usize) -> Result<Vec<Post>> {
+        self.pager.stored(limit).await
     }
 
     async fn fetch(&mut self, until: Option<u64>, count: usize) -> Result<Option<Fetched>> {

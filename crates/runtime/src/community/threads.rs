@@ -9,6 +9,7 @@ use folkmoot_session::timeline::{Page, Part, Post, Replies};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Community;
+use super::pager::Pager;
 use crate::Result;
 use crate::limits::{AMENDMENT_TRIES, POST_FETCH, POST_SKEW_S, SEARCH_FETCHES_AT_ONCE};
 use crate::store::Job;
@@ -36,15 +37,13 @@ impl Community {
     /// A page of a thread, with its root. It reads the thread's own address, so the rest of the channel costs it nothing.
     pub(super) async fn thread_history<F: Future>(
         &self,
-        channel: ChannelId,
+        pager: &mut Pager<'_>,
         root: MessageId,
         Request { page, limit, .. }: Request,
         mut give_up: impl FnMut() -> F,
     ) -> Result<Stretch> {
-        let stored = async || {
-            let posts = self.page_of(channel, Part::Thread(root), page, limit.saturating_add(1));
-            Ok::<_, crate::Error>(Stretch::stored(posts.await?, page, limit))
-        };
+        let (channel, one_more) = (pager.channel, limit.saturating_add(1));
+        let cut = |posts| Stretch::stored(posts, page, limit);
         let (since, mut until) = match page {
             Page::Newest => (0, None),
             Page::Before(cursor) => (0, Some(cursor.second())),
@@ -65,7 +64,7 @@ impl Community {
                 continue;
             };
             self.0.dispatch.store.message_writer.flush().await?;
-            let so_far = stored().await?;
+            let so_far = cut(pager.stored(one_more).await?);
             let is_full = so_far.more && span.from <= *so_far.seconds(page).start();
             if span.from <= since || is_full {
                 doubt = None;
@@ -74,17 +73,17 @@ impl Community {
             until = Some(span.from - 1);
         }
 
-        let mut stretch = stored().await?;
+        let mut stretch = cut(pager.stored(one_more).await?);
         let oldest = stretch.posts.first().map(|post| post.at_ms);
         if let (Some(near_ms), None) = (oldest, doubt) {
             self.fetch_post(channel, root, root.written_ms(near_ms) / 1000, give_up()).await?;
-            stretch = stored().await?;
+            stretch = cut(pager.stored(one_more).await?);
             if let Some(oldest) =
                 self.mark_unchecked_beside(channel, &mut stretch.posts, None).await?
             {
                 doubt = (!self.fetch_amendments(channel, oldest, give_up).await?)
                     .then_some(Doubt::Unchecked);
-                stretch = stored().await?;
+                stretch = cut(pager.stored(one_more).await?);
             }
         }
         if doubt.is_some() {

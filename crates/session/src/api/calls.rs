@@ -189,6 +189,8 @@ pub enum ReadCall {
         thread: Option<Id<MessageId>>,
         /// Only the posts that are in no thread.
         without_threads: Option<bool>,
+        /// Any number, which tells this series of pages from others that are read at the same time.
+        pager: Option<u64>,
         limit: usize,
         fetch: bool,
     },
