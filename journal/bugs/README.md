@@ -91,6 +91,7 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 - [A wiped relay counted as a witness once its old events were replayed](replayed-relay-vouches.md)
 - [Wiped relays vouched for an old key](empty-relays-vote.md)
 - [An outage in the middle of a refill holds every send](outage-during-a-refill.md)
+- [One stall made a client wait half a minute for a swallowed request](start-after-swallowed-requests.md)
 - [A rotation that stock relays did not push was not noticed](stock-sync.md)
 - [A saved ban that nothing cited was never learned](uncited-ban.md)
 - [A member who started missed a ban that lay under later events](uncited-at-start.md)

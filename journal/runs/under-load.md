@@ -890,7 +890,9 @@ Plays of 10101 and 10103 were stopped halfway for that, with no verdict. From 10
   On 6f06e1b5 it passed on 12 reserved cores, and just afterwards failed in the same way, with 159 of 200, on cores with a load of about 190. The slowest returners took 4.5 s in one and 7.0 s in the other. So it needs idle cores. Its warm-up was left as it is.
 - **`moved_with_everything`** failed once, and that output was not kept. It passed 6 of 6 plays on 6f06e1b5, and 10 of 10 on 59a1b75f, six at a time on loaded cores. So the cause is not known.
 
-### Two that are open
+### Two that were open
+
+Both have since been fixed: [the threads](../bugs/thread-reads-hold-each-other.md) and [the start](../bugs/start-after-swallowed-requests.md).
 
 - **Seed 10135,** on eight stock relays, with a hostile moderator and a void rotation. From 60 to 164 s, every read of a thread on two devices called itself partial, most after 25 to 50 s, and so did their later reads of its channel. A third device read the same threads in 1 to 4 s.
   Their reads of the channel were whole as soon as no others overlapped them. The likely cause, from the code and not from a test: all pages of `history/amendments.rs` share one set of received envelopes, so one that awaits a key holds every page until none is running.

@@ -2,6 +2,8 @@
 //!
 //! A relay may drop any request, and a slow one looks the same until it answers. So the wait grows each time that it runs
 //! out, and it stays well above what the relay's last answer took. A slow relay is then asked twice only when it first slows.
+//!
+//! One slow answer may only have met a stall, so it counts in full once a request that was sent after it has been slow too.
 
 use std::time::Duration;
 
@@ -18,6 +20,10 @@ pub struct Patience {
     misses: u32,
     /// The longest that the last answer kept us waiting.
     last_wait: Duration,
+    /// Requests that were under way together make a round, since one stall delays them all. This is when the last round was
+    /// first answered, and the last wait of the round before.
+    round_answered: Duration,
+    earlier_wait: Duration,
 }
 
 impl Patience {
@@ -25,7 +31,8 @@ impl Patience {
         let is_urgent = priority <= Priority::Control;
         let first = if is_urgent { config.urgent_patience } else { config.patience };
         let doubled = first.saturating_mul(2_u32.saturating_pow(self.misses));
-        let learned = (self.last_wait * MARGIN).min(config.answer_timeout);
+        let believed = (self.earlier_wait * MARGIN).max(2 * first);
+        let learned = (self.last_wait * MARGIN).min(believed).min(config.answer_timeout);
         doubled.min(config.longest_patience).max(learned)
     }
 
@@ -33,7 +40,10 @@ impl Patience {
         self.misses = self.misses.saturating_add(1);
     }
 
-    pub fn answered(&mut self, wait: Duration) {
-        *self = Self { misses: 0, last_wait: wait };
+    pub fn answered(&mut self, asked_at: Duration, wait: Duration, now: Duration) {
+        if asked_at >= self.round_answered {
+            (self.round_answered, self.earlier_wait) = (now, self.last_wait);
+        }
+        (self.misses, self.last_wait) = (0, wait);
     }
 }

@@ -84,7 +84,7 @@ impl Sync {
             self.passed_over = Some(now);
         }
         let took = now - question.at;
-        self.patience.answered(took);
+        self.patience.answered(question.at, took, now);
         let round_trip = Some(took).filter(|_| !question.is_repeat);
         if round_trip.is_some() {
             let is_doubted = self.round_trip.is_none() && took > DOUBTED_ROUND_TRIP;
