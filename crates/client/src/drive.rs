@@ -155,12 +155,13 @@ impl Client {
                         &self.reader,
                         0,
                     ));
+                    let searches = (&self.reader, &self.epochs, &self.void_search);
                     self.amendments.drive(
                         core,
                         &self.fold,
-                        &self.keys,
-                        &self.reader,
+                        &mut self.keys,
                         &mut self.history.guard.copy_marks,
+                        searches,
                         now_s,
                     );
                 }
@@ -251,7 +252,8 @@ impl Client {
 
     fn drive_void_search(&mut self) {
         let core = &mut self.core;
-        let wants_history = self.history.is_wanted() || self.moving.wants_history();
+        let wants_history =
+            self.history.is_wanted() || self.amendments.has_thread() || self.moving.wants_history();
         let since = if wants_history { 0 } else { self.following.earliest() };
         self.void_search.drive(
             core,

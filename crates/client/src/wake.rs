@@ -77,7 +77,7 @@ impl Part {
             Direct => &[Marks],
             Dealer => &[Pieces],
             Calls => &[Marks],
-            VoidSearch => &[History, Marks, Pieces, Moving],
+            VoidSearch => &[History, Marks, Amendments, Pieces, Moving],
             History => &[VoidSearch, Marks, Amendments],
             Steward => &[Staff, Signer, Pieces, Replication],
             Staff => &[Sync, Steward, Dealer, Signer],

@@ -45,16 +45,16 @@ pub fn purge(moot: &mut Moot, member: usize) {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum MadeUp {
+pub enum MadeUp {
     Void,
     Counting,
     WithoutItsPast,
 }
 
-const ALL_KINDS: [MadeUp; 3] = [MadeUp::Void, MadeUp::Counting, MadeUp::WithoutItsPast];
+pub const ALL_KINDS: [MadeUp; 3] = [MadeUp::Void, MadeUp::Counting, MadeUp::WithoutItsPast];
 
 /// Xan speaks. Meg makes up a rotation, and is banned.
-fn with_a_made_up_rotation(relays: usize, feeds: bool, kind: MadeUp) -> (Moot, Draft) {
+pub fn with_a_made_up_rotation(relays: usize, feeds: bool, kind: MadeUp) -> (Moot, Draft) {
     let mut moot = Moot::on(relays, feeds);
     say(&mut moot, XAN, "said");
     let mut draft = made_up_rotation(&moot);

@@ -1,0 +1,129 @@
+//! A thread is whole unless a reply may be under a key that its reader is owed.
+
+use folkmoot_client::{Command, Event, Outcome, StaffCommand};
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::ids::{EventId, MessageId, Scope};
+use folkmoot_protocol::message::{Body, KeyRef, Sealing, epoch_ref};
+
+use crate::attestations::{ALL_KINDS, MadeUp, attest, with_a_made_up_rotation};
+use crate::moot::*;
+use crate::moves::stop;
+use crate::traffic::BOTH_KINDS;
+use crate::whole_pages::made_up_rotation;
+
+/// The ids of two posts that are written now.
+fn roots(moot: &mut Moot) -> [MessageId; 2] {
+    [(); 2].map(|()| moot.seal(XAN, "root", moot.now().unix_ms).0.id())
+}
+
+fn reply(root: MessageId) -> Body {
+    let (text, reply_to, mentions, files) = ("reply".into(), None, Vec::new(), Vec::new());
+    Body::RichPost { text, reply_to, mentions, thread: Some(root), files }
+}
+
+/// Xan writes an envelope in a thread, which claims to be sealed under `epoch`.
+fn spoil(moot: &mut Moot, root: MessageId, epoch: EventId) {
+    let (me, sent_ms) = (moot.secret_key(XAN), moot.now().unix_ms);
+    let (content, _, destination) = moot.seal_body(XAN, reply(root), sent_ms);
+    let key = KeyRef { community: epoch_ref(epoch), channel: None };
+    let sealed = Sealing { content: content.clone(), sent_ms, head: epoch }.seal(
+        &me,
+        me.public(),
+        moot.address.community,
+        &moot.address.control,
+        (key, &me.secret()),
+        &mut moot.rng,
+    );
+    moot.publish(XAN, |publisher, _| publisher.message(&content, &sealed, &destination));
+}
+
+/// Yul asks for these threads together. Gives whether each is whole, or nothing for one that has not ended in 12 s.
+fn read<const N: usize>(moot: &mut Moot, roots: [MessageId; N]) -> [Option<bool>; N] {
+    moot.members[YUL].events.clear();
+    for root in roots {
+        moot.command(
+            YUL,
+            Command::FindThread { channel: moot.general(), root, since: 0, until: None },
+        );
+    }
+    moot.wait(12);
+    let mut ends =
+        Vec::from_iter(moot.members[YUL].events.iter().filter_map(|event| match event {
+            Event::Finished { task, result: Ok(Outcome::Amendments { whole }) } => {
+                Some((*task, whole.is_some()))
+            }
+            _ => None,
+        }));
+    ends.sort();
+    std::array::from_fn(|place| ends.get(place).map(|&(_, is_whole)| is_whole))
+}
+
+#[test]
+fn junk_under_a_current_rotation_without_keys_holds_neither_its_thread_nor_another() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        moot.members[OWNER].running = false;
+        let epoch = moot.forge(MEG, made_up_rotation(&moot));
+        moot.wait(60);
+        let roots = roots(&mut moot);
+        spoil(&mut moot, roots[0], epoch);
+        assert_eq!(read(&mut moot, roots), [Some(true); 2], "feeds: {feeds}");
+    }
+}
+
+#[test]
+fn nor_does_junk_under_any_kind_of_made_up_rotation_of_the_past() {
+    for kind in ALL_KINDS {
+        let (mut moot, draft) = with_a_made_up_rotation(3, false, kind);
+        let epoch = draft.sign(&moot.secret_key(MEG)).unwrap().id();
+        let roots = roots(&mut moot);
+        spoil(&mut moot, roots[0], epoch);
+        assert_eq!(read(&mut moot, roots), [Some(true); 2], "{kind:?}");
+    }
+}
+
+#[test]
+fn only_the_thread_with_a_reply_under_a_used_key_that_has_not_come_is_incomplete() {
+    for kind in [MadeUp::Counting, MadeUp::Void] {
+        let (mut moot, draft) = with_a_made_up_rotation(3, true, kind);
+        let epoch = draft.clone().sign(&moot.secret_key(MEG)).unwrap().id();
+        attest(&mut moot, XAN, draft);
+        moot.wait(700);
+        let roots = roots(&mut moot);
+        spoil(&mut moot, roots[0], epoch);
+        assert_eq!(read(&mut moot, roots), [Some(false), Some(true)], "{kind:?}");
+    }
+}
+
+#[test]
+fn a_thread_is_incomplete_if_such_a_key_may_have_moved_its_address() {
+    for kind in ALL_KINDS {
+        let (mut moot, draft) = with_a_made_up_rotation(3, true, kind);
+        let [early, _] = roots(&mut moot);
+        attest(&mut moot, XAN, draft);
+        moot.wait(700);
+        let [late, _] = roots(&mut moot);
+        assert_eq!(read(&mut moot, [early, late]), [Some(false), Some(true)], "{kind:?}");
+    }
+}
+
+/// Nothing in the log leads to that rotation.
+#[test]
+fn a_new_device_finds_a_reply_that_was_sent_under_a_void_rotation() {
+    let mut moot = Moot::on(8, true);
+    let [root, _] = roots(&mut moot);
+    let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(MEG) });
+    stop(&mut moot, [OWNER, ANN, YUL]);
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    moot.command(XAN, Command::Send { channel: moot.general(), body: reply(root) });
+    moot.wait(5);
+    stop(&mut moot, [MEG, XAN]);
+    moot.forge(OWNER, demotion);
+    moot.wait(700);
+    moot.members[YUL].log.clear();
+    moot.restart(YUL);
+    assert_eq!(read(&mut moot, [root]), [Some(true)]);
+    let events = moot.members[YUL].events.iter();
+    let mut before_the_end = events.take_while(|event| !matches!(event, Event::Finished { .. }));
+    assert!(before_the_end.any(|event| matches!(event, Event::Message(_))));
+}
