@@ -11,6 +11,7 @@ That fits the record: the partition ended at 94.1 s, and she caught up at 126.4 
 | --- | --- |
 | Go by the quicker of the last two answers | A sync is repeated during a stall, so both are slow |
 | Forget the wait once a sync is answered quickly | That sync may be what is swallowed |
+| Do the same on relays without feeds | `hostile::peak::a_page_from_stock_relays` then fails. Such a relay sends every envelope again when it is asked again, on a line that those have filled. The test here passes on them without it |
 
 **Cost.** A relay whose answers begin to take over 8 s is asked twice in two rounds, and not in one.
 

@@ -869,8 +869,8 @@ Plays of 10101 and 10103 were stopped halfway for that, with no verdict. From 10
 | 10132 | 59a1b75f, before a rebase | stock 0, liars 3, roaming, lie_to_the_end, rate 15, calamity junk, edits, former-staff, small-quorum, flooding-staff, mentions, returning, old-edits, default-invite, two-put-out, files, threads |  | held |  |
 | 10133 | 59a1b75f, before a rebase | stock 0, lie_to_the_end, rate 6, owner_outside, edits, former-staff, hostile-staff, replays, timeouts, aged, returning, old-edits, two-devices, default-invite, two-put-out | 2 s | held |  |
 | 10134 | 59a1b75f, before a rebase | stock 1, liars 3, roaming, lie_to_the_end, replaced 2, rate 6, owner_outside, edits, restrictions, hostile-staff, flooding-staff, mentions, two-devices, default-invite, files |  | held |  |
-| 10135 | 59a1b75f, before a rebase | stock 8, liars 1, rate 6, restrictions, hostile-staff, timeouts, old-edits, default-invite, two-put-out, threads | 10 s | broke prompt_read | An alarm, and not the machine: [below](#two-that-are-open) |
-| 10136 | 59a1b75f, before a rebase | stock 0, liars 3, rate 6, edits, mentions, aged, returning, old-edits, two-devices, files, threads | 3 s | broke prompt_send | A stall of 16 s, where 15 are allowed: [below](#two-that-are-open) |
+| 10135 | 59a1b75f, before a rebase | stock 8, liars 1, rate 6, restrictions, hostile-staff, timeouts, old-edits, default-invite, two-put-out, threads | 10 s | broke prompt_read | An alarm, and not the machine: [below](#two-that-were-open) |
+| 10136 | 59a1b75f, before a rebase | stock 0, liars 3, rate 6, edits, mentions, aged, returning, old-edits, two-devices, files, threads | 3 s | broke prompt_send | A stall of 16 s, where 15 are allowed: [below](#two-that-were-open) |
 | 10137 | 59a1b75f, before a rebase | stock 0, liars 1, roaming, rate 6, calamity junk, restrictions, mentions, old-edits, two-devices, two-put-out, files, threads |  | held |  |
 | 10138 | 59a1b75f, before a rebase | stock 3, liars 3, rate 15, calamity all-wiped, restrictions, former-staff, mentions, returning, old-edits, two-devices, two-put-out | 10 s | held |  |
 | 10139 | 59a1b75f, before a rebase | stock 0, liars 3, roaming, rate 3, calamity junk, restrictions, former-staff, hostile-staff, replays, mentions, returning, two-devices |  | held |  |

@@ -4,6 +4,7 @@
 //! out, and it stays well above what the relay's last answer took. A slow relay is then asked twice only when it first slows.
 //!
 //! One slow answer may only have met a stall, so it counts in full once a request that was sent after it has been slow too.
+//! A relay without feeds is believed at once. Its whole envelopes may be what fills our line, and it would send them again.
 
 use std::time::Duration;
 
@@ -27,11 +28,12 @@ pub struct Patience {
 }
 
 impl Patience {
-    pub fn wait(&self, priority: Priority, config: &Config) -> Duration {
+    pub fn wait(&self, priority: Priority, has_feeds: bool, config: &Config) -> Duration {
         let is_urgent = priority <= Priority::Control;
         let first = if is_urgent { config.urgent_patience } else { config.patience };
         let doubled = first.saturating_mul(2_u32.saturating_pow(self.misses));
-        let believed = (self.earlier_wait * MARGIN).max(2 * first);
+        let believed =
+            if has_feeds { (self.earlier_wait * MARGIN).max(2 * first) } else { Duration::MAX };
         let learned = (self.last_wait * MARGIN).min(believed).min(config.answer_timeout);
         doubled.min(config.longest_patience).max(learned)
     }

@@ -159,10 +159,10 @@ impl Sync {
 
     fn ask_again_at(&self, channel: &Channel, context: &Context) -> Option<Duration> {
         let since = self.unanswered.last()?.at.max(context.resumed);
-        Some(
-            channel
-                .put_off(since + self.patience.wait(Priority::Control, &context.config), context),
-        )
+        Some(channel.put_off(
+            since + self.patience.wait(Priority::Control, channel.has_feeds(), &context.config),
+            context,
+        ))
     }
 
     fn ask(
