@@ -13,8 +13,10 @@ She remembers that for each relay that has not shown the start of the log. If sh
 
 **What we rejected.** To remember only that she may give the start of the log. The relays that she can still copy from may be just those that missed the last ban, and the refilled relay would become a witness without it.
 
-**What is left.** The memory goes with the connection or the steward's process. If she restarts during the outage, the refill waits for the absent relays as before. A stock relay gives no way to tell that it was not wiped again meanwhile.
+**After a restart.** At first the memory went with the connection or the steward's process. A relay with feeds names its run, and loses nothing during one, so she now keeps that name on disk.
 
-**Tests.** In `hostile::witnesses`: `a_refill_ends_though_…`, `such_a_refill_has_…` and `nor_does_it_end_…`.
+**What is left.** A stock relay gives no way to tell that it was not wiped again meanwhile. If she restarts during the outage, its refill waits for the absent relays as before. An envelope left there as a token would prove nothing, since anyone can publish it again.
+
+**Tests.** In `hostile::witnesses`: `a_refill_ends_though_…`, `so_it_does_on_relays_with_feeds_…`, `such_a_refill_has_…` and `nor_does_it_end_…`.
 
 **Cost.** A steward who sees an emptied relay asks the others once more if their answers are old. In such an outage she uploads the log from her disk, even if three relays could have supplied it.

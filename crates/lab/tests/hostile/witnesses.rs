@@ -411,6 +411,19 @@ fn a_refill_ends_though_two_relays_go_down_during_it() {
     }
 }
 
+#[test]
+fn so_it_does_on_relays_with_feeds_if_the_steward_restarts_too() {
+    let mut moot = Moot::on(8, true);
+    wipe(&mut moot, 0..8);
+    wait_until_the_owner_can_send(&mut moot);
+    stop(&mut moot, 0..2);
+    moot.restart_with_records(OWNER);
+    moot.wait(60);
+    say(&mut moot, YUL);
+    moot.wait(15);
+    assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+}
+
 fn wait_until_the_owner_can_send(moot: &mut Moot) {
     say(moot, OWNER);
     assert!((0..1_000).any(|_| {
