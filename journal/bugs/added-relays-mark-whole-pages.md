@@ -1,4 +1,4 @@
-# After relays are added to a short list, a whole page can say that it is incomplete (open)
+# After relays are added to a short list, a whole page can say that it is incomplete (partly fixed)
 
 This is the price of [a fix for a hidden message](added-relays-hide-a-message.md).
 
@@ -7,8 +7,10 @@ Reads then exit with 4, though nothing is missing, until those relays are back o
 
 **Cause.** Plain members sign the marks of a copy with a key that they share. Marks under an earlier key are not believed, since a removed member has it too.
 
-**Why it is left.** Believing them would let a banned account make an incomplete page pass for whole, which is the worse bug. They could be believed if nobody has been removed since, but most rotations follow a removal. Neither was coded.
+**Fix.** Most rotations follow a removal, but seldom from that channel. A page now also believes marks under the channel's current key and the community's last 32, back to the last removal of anyone who was ever in the channel or on the staff.
 
-**Test.** `hostile::whole_moves::a_page_is_whole_without_the_first_relays_after_a_rotation_that_no_member` is expected to fail.
+**What is left.** After such a removal or a rotation of the channel, earlier marks are not believed, or a banned account could make an incomplete page pass for whole. Nor do staff believe their juniors' marks.
 
-**Cost.** None, since there is no fix.
+**Tests.** `hostile::whole_moves::a_page_is_whole_without_the_first_relays_after_a_rotation_that_no_member` and `marks_from_before_a_ban`.
+
+**Cost.** Up to 32 more keys in a request that is made only while the first relays are down.

@@ -14,7 +14,6 @@ use moot_lab::simulate::{Relay, RelayPlot};
 
 use crate::flooder::Flooder;
 use crate::held_messages::gaps;
-use crate::known_bug::known_bug;
 use crate::mentions::mention_yul;
 use crate::moot::*;
 use crate::moves::*;
@@ -575,6 +574,30 @@ fn a_page_is_whole_without_the_first_relays_after_a_rotation_that_a_member_has_s
     }
 }
 
+/// Xan is in the vault, and could forge marks under any key from before his ban.
+#[test]
+fn marks_from_before_a_ban_count_only_if_the_banned_was_outside_the_channel() {
+    for is_inside in [false, true] {
+        let mut moot = with_a_private_channel(true);
+        let members = vec![moot.key(XAN)];
+        moot.order(ANN, StaffCommand::AddToChannel { channel: VAULT, members });
+        stop(&mut moot, [XAN]);
+        save_on_two(&mut moot, Body::text("on two"));
+        add_relays(&mut moot);
+        moot.wait(60);
+        visit(&mut moot, YUL, 60);
+        (0..2).for_each(|relay| drop(moot.stop_relay(relay)));
+        moot.restart_with_records(OWNER);
+        moot.wait(5);
+        let invite = moot.invite();
+        let outsider = moot.arrive(&invite);
+        moot.wait(10);
+        moot.ban(OWNER, moot.key(if is_inside { XAN } else { outsider }));
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        assert_eq!(read_afresh(&mut moot, VAULT).1, 2 + usize::from(is_inside));
+    }
+}
+
 /// Yul has copied everything, but her marks were under a key that the rotation has replaced.
 #[test]
 fn a_page_is_whole_without_the_first_relays_after_a_rotation_that_no_member_has_stayed_through() {
@@ -587,7 +610,7 @@ fn a_page_is_whole_without_the_first_relays_after_a_rotation_that_no_member_has_
     moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
     let (read, unanswered) = read_afresh(&mut moot, VAULT);
     assert_eq!(read.len(), 3);
-    known_bug("added-relays-mark-whole-pages", unanswered == 2);
+    assert!(unanswered == 2);
 }
 
 #[test]

@@ -161,7 +161,8 @@ impl CopyCheck {
     fn ask(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, known: &mut CopyMarks) {
         for (&scope, epochs) in &mut self.unasked {
             let placed = |epoch| {
-                Some((epoch, Marks::placed_under(core, fold, keys, Subject::Chat(scope), epoch)?))
+                let marks = Marks::placed_under(core, fold, keys, Subject::Chat(scope), epoch)?;
+                Some((epoch, marks.with_earlier_keys(fold, keys)))
             };
             let Some((epoch, marks)) = std::iter::from_fn(|| epochs.pop_front()).find_map(placed)
             else {
