@@ -280,6 +280,7 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 - [Messages that were on their way during a rotation were shown out of order](resent-posts-are-shuffled.md)
 - [A mention that a page of history brought first was never announced](page-overtakes-a-mention.md)
 - [An unread mark waited for every liar, and a move could lose it](unread-mark-waits-for-liars.md)
+- [A post that had been copied marked nothing as unread](unread-mark-misses-copies.md)
 - [A slow disk made the app's calls queue up](slow-disk-delays-calls.md)
 - [A rotation with a withheld parent marked every read as incomplete](withheld-rotation-spoils-reads.md)
 - [A follower whose connections had stalled missed a leaver's last messages](stalled-follower-misses-messages.md)

@@ -7,6 +7,7 @@ use folkmoot_feeds::Request;
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::message::Body;
+use folkmoot_protocol::publish::Publisher;
 use rand::Rng;
 
 use crate::catching_up::{Cost, grow_old, rotate, with_channels};
@@ -261,4 +262,43 @@ fn a_relay_that_had_nothing_before_a_move_is_asked_again_after_it() {
     assert_eq!(Move::new(&mut moot).retire(), []);
     moot.wait(200);
     assert!(is_marked(&moot, channel));
+}
+
+/// As after a move or a refill, it reaches the relays long after the rotation that closed its write key.
+#[test]
+fn a_post_that_has_been_copied_is_marked() {
+    let mut moot = Moot::on(3, true);
+    let (channel, read_ms) = (moot.general(), moot.now().unix_ms);
+    stop(&mut moot, [YUL]);
+    moot.wait(2);
+    let date = moot.unix_s();
+    let (content, sealed, address) = moot.seal(XAN, "unread", moot.now().unix_ms);
+    moot.ban(OWNER, moot.key(MEG));
+    moot.wait(120);
+    moot.publish(XAN, |today, _| Publisher { date, ..today }.message(&content, &sealed, &address));
+    moot.restart_with_records(YUL);
+    watch(&mut moot, &[channel], read_ms);
+    moot.wait(15);
+    assert!(is_marked(&moot, channel));
+}
+
+#[test]
+fn what_the_banned_write_late_neither_marks_a_channel_nor_hides_a_post() {
+    for has_post in [false, true] {
+        let mut moot = Moot::on(3, true);
+        let (channel, read_ms) = (moot.general(), moot.now().unix_ms);
+        stop(&mut moot, [YUL]);
+        moot.wait(2);
+        if has_post {
+            moot.command(ANN, Command::Send { channel, body: Body::text("unread") });
+        }
+        moot.ban(OWNER, moot.key(XAN));
+        moot.wait(60);
+        stop(&mut moot, [OWNER, ANN, MEG, XAN]);
+        (0..200).for_each(|_| moot.post(XAN, &"x".repeat(3_900), moot.now().unix_ms));
+        moot.restart_with_records(YUL);
+        watch(&mut moot, &[channel], read_ms);
+        moot.wait(15);
+        assert_eq!(is_marked(&moot, channel), has_post);
+    }
 }

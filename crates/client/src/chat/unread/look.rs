@@ -3,10 +3,14 @@
 //! It is asked for the newest few envelopes of many channels together, at their newest addresses first. Each channel that shows
 //! a post is left out of the next question, so a busy channel costs one envelope and not its traffic. Only if an answer is mostly
 //! reactions, edits and the like does the look page back through them.
+//!
+//! A post that a refill or a move has copied reached its relay after its write key was closed, as a removed member's junk does.
+//! So the first look at a relay takes those too, until it has met too much junk.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use folkmoot_feeds::WriteKey;
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::{Body, Message};
@@ -72,6 +76,8 @@ pub struct Look {
     question: Question,
     stage: Stage,
     locked: Vec<(ChannelId, Received)>,
+    /// How much more junk it puts up with, while it asks for what came late too.
+    late_junk_bytes: Option<usize>,
 }
 
 impl Look {
@@ -86,7 +92,19 @@ impl Look {
         let (batches, tally) =
             (batches(core, fold, keys, &watches, secrets).into(), Tally::new(watches));
         let (question, locked) = Default::default();
-        Self { relay, tally, batches, question, stage: Stage::BetweenQuestions, locked }
+        Self {
+            relay,
+            tally,
+            batches,
+            question,
+            stage: Stage::BetweenQuestions,
+            locked,
+            late_junk_bytes: None,
+        }
+    }
+
+    pub fn take_copies(&mut self) {
+        self.late_junk_bytes = Some(UNREAD_LATE_JUNK_BYTES);
     }
 
     pub fn is_quiet(&self, channel: ChannelId) -> bool {
@@ -103,15 +121,24 @@ impl Look {
         let mut asked = event.addresses.iter().filter_map(|address| open.get_key_value(address));
         let Some((&address, &channel)) = asked.next() else { return };
         answer.push((address, event.created_at));
-        if self.tally.count(channel, event.id.short(), event.created_at, event.size()) {
-            match opening::open(core, fold, keys, &event) {
-                Some(Opened::Message(message)) => self.note(core, fold, channel, &message),
+        if self.tally.count(channel, event.id.short(), event.created_at) {
+            let size = event.size();
+            let is_junk = match opening::open(core, fold, keys, &event) {
+                Some(Opened::Message(message)) => {
+                    self.note(core, fold, channel, &message);
+                    !fold.authority.is_member(channel.scope(), message.content.author)
+                }
                 Some(Opened::Locked { own, .. })
                     if event.write_key() == keys.keyring.write_key(own) =>
                 {
-                    self.locked.push((channel, event))
+                    self.locked.push((channel, event));
+                    false
                 }
-                Some(Opened::Locked { .. }) | None => {}
+                Some(Opened::Locked { .. }) | None => true,
+            };
+            match self.late_junk_bytes.filter(|_| is_junk) {
+                Some(left) => self.late_junk_bytes = Some(left.saturating_sub(size)),
+                None => self.tally.charge(channel, size),
             }
         }
     }
@@ -179,7 +206,12 @@ impl Look {
         let since = open.values().filter_map(|&channel| self.tally.since(channel)).min();
         let Some(since) = since else { return Stage::BetweenQuestions };
         let search = Search::new(Purpose::Unread, open.keys().copied().collect());
-        let search = search.under(keys.clone()).since(since).until(*until).on(self.relay.into());
+        self.late_junk_bytes.take_if(|left| *left == 0);
+        let takes_late = self.late_junk_bytes.is_some();
+        let keys = keys
+            .iter()
+            .map(|(&key, &closing)| (key, if takes_late { WriteKey::Open } else { closing }));
+        let search = search.under(keys.collect()).since(since).until(*until).on(self.relay.into());
         *pages += u32::from(is_page);
         let search = match is_page {
             true => search.page((UNREAD_SAMPLE * *pages) as usize),

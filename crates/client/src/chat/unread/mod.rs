@@ -105,8 +105,11 @@ impl Unread {
         if may_ask
             && core.io.due(self.due)
             && let Some(relay) = self.next_relay(core)
-            && let Some(asking) = self.ask(core, fold, keys, relay)
+            && let Some(mut asking) = self.ask(core, fold, keys, relay)
         {
+            if !self.asked.contains(relay) {
+                asking.look.take_copies();
+            }
             self.asking.insert(relay, asking);
             self.asked.insert(relay);
             self.turn += 1;

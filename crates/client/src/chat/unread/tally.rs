@@ -60,17 +60,18 @@ impl Tally {
         self.quiet.get(&channel).map(|(watch, _)| watch.since())
     }
 
-    /// Says whether an envelope is worth opening. A channel with more than can be read through may have a post under it.
-    pub fn count(&mut self, channel: ChannelId, id: ShortId, date: u64, size: usize) -> bool {
-        let Some((watch, bytes)) = self.quiet.get_mut(&channel) else { return false };
-        if date < watch.since() || !self.counted.insert(id) {
-            return false;
-        }
+    /// Says whether an envelope is worth opening.
+    pub fn count(&mut self, channel: ChannelId, id: ShortId, date: u64) -> bool {
+        self.since(channel).is_some_and(|since| since <= date) && self.counted.insert(id)
+    }
+
+    /// A channel with more than can be read through may have a post under it.
+    pub fn charge(&mut self, channel: ChannelId, size: usize) {
+        let Some((_, bytes)) = self.quiet.get_mut(&channel) else { return };
         *bytes += size;
         if *bytes > UNREAD_BYTES_OF_ONE {
             self.note(channel, Seen::Unopened);
         }
-        self.quiet.contains_key(&channel)
     }
 
     pub fn note(&mut self, channel: ChannelId, seen: Seen) {
@@ -134,8 +135,8 @@ mod tests {
 
     #[test]
     fn the_millisecond_decides_within_the_second_that_was_last_read() {
-        assert!(read_until(5_400).count(HALL, ShortId([0; 12]), 5, 100));
-        assert!(!read_until(5_400).count(HALL, ShortId([0; 12]), 4, 100));
+        assert!(read_until(5_400).count(HALL, ShortId([0; 12]), 5));
+        assert!(!read_until(5_400).count(HALL, ShortId([0; 12]), 4));
         assert_eq!([5_399, 5_400, 5_401].map(|ms| has_news(&[post(ms)])), [false, false, true]);
     }
 
@@ -151,9 +152,11 @@ mod tests {
     #[test]
     fn a_channel_with_too_much_to_read_through_may_have_news_but_repeats_do_not_count() {
         let mut tally = read_until(0);
-        (0..3).for_each(|_| _ = tally.count(HALL, ShortId([1; 12]), 9, UNREAD_BYTES_OF_ONE));
+        assert_eq!([(); 3].map(|()| tally.count(HALL, ShortId([1; 12]), 9)), [true, false, false]);
+        tally.charge(HALL, UNREAD_BYTES_OF_ONE);
         assert!(tally.take_news().is_empty());
-        assert!(!tally.count(HALL, ShortId([2; 12]), 9, 1));
+        tally.charge(HALL, 1);
+        assert!(!tally.count(HALL, ShortId([2; 12]), 9));
         assert!(tally.take_news().contains_key(&HALL));
     }
 }
