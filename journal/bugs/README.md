@@ -272,6 +272,7 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 - [A crowd that returns adopts a rotation late](crowd-adopts-late.md)
 - [Members adopt a rotation late during a partition](late-adoption-in-a-rift.md)
 - [Late relays make a page run out of time](late-pages-after-lies.md)
+- [A second that former staff had overfilled marked every page](overfilled-second-marks-pages.md)
 - [Threads waited for keys that never come, and not for those that they needed](thread-reads-hold-each-other.md)
 - [In a partition, one side keeps the old key though the new relays are in its reach](move-in-a-partition.md)
 - [A follower prints a message from its first seconds late](post-during-a-slow-start.md)

@@ -13,7 +13,7 @@ use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::SignedHeader;
 use folkmoot_protocol::message::{Body, KeyRef, Sealing, epoch_ref};
 use folkmoot_protocol::publish::Publisher;
-use folkmoot_protocol::wire::Place;
+use folkmoot_protocol::wire::{Envelope, KIND, Place};
 
 use crate::flooder::*;
 use crate::known_bug::known_bug;
@@ -452,4 +452,27 @@ fn read_past_accomplices(count: usize) -> (Vec<String>, bool) {
 fn sixteen_accomplices_cannot_bury_a_deleted_rotation() {
     assert_eq!(read_past_accomplices(15), (vec![], true));
     assert_eq!(read_past_accomplices(16), (vec![], true));
+}
+
+/// They share a second and a bucket, so a relay without feeds cannot list them all.
+#[test]
+fn a_second_that_former_staff_have_overfilled_marks_a_page_only_if_it_hides_a_used_rotation() {
+    for is_used in [false, true] {
+        let mut moot = Moot::on(3, false);
+        say(&mut moot, XAN, "said");
+        let draft = made_up_rotation(&moot);
+        moot.ban(OWNER, moot.key(MEG));
+        moot.wait(60);
+        if is_used {
+            attest(&mut moot, XAN, draft);
+        }
+        let (key, date) = (moot.secret_key(MEG), moot.unix_s());
+        let at = [moot.address.control.address(Place::Rotations)];
+        let junk = (0_u32..).map(|n| Envelope::new(&key, KIND, date, &at, &n.to_be_bytes()));
+        for envelope in junk.filter(|each| each.compact().bucket == 0).take(21) {
+            (0..3).for_each(|relay| moot.publish_to(relay, &envelope.frame));
+        }
+        moot.boast = Box::new(|_, info| info.features.max_limit = Some(20));
+        assert_eq!(read_afresh(&mut moot), (vec!["said".into()], is_used));
+    }
 }
