@@ -268,6 +268,7 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 - [A change of relays just after a wipe is slow, and holds sends](move-after-a-wipe.md)
 - [A burst of rotations holds back a message](rotations-starve-old-gaps.md)
 - [After a burst, a reader who leaves has not been shown everything](burst-makes-chat-late.md)
+- [A post from just before many quick rotations came 33 s late](late-post-among-quick-rotations.md)
 - [A raid used up the fetches that cover for a lying primary](raid-spends-the-budget.md)
 - [A crowd that returns adopts a rotation late](crowd-adopts-late.md)
 - [Members adopt a rotation late during a partition](late-adoption-in-a-rift.md)
