@@ -11,6 +11,8 @@ Nor did a thread ask whether a rotation that its reader cannot open had moved it
 **Fix.** Each page has its own envelopes, and judges them as a page of history does. It waits up to 10 s while a key is on its way. Then it asks `keys/doubt.rs` whether anyone has used the keys that it is owed and lacks.
 A thread also waits for the search for void rotations, asks the same of the addresses that it does not know since its root was written, and searches again if it has learned of another.
 
+**A mistake on the way.** The first version took an epoch for opened once its text key was known. Playing the seed again showed an old page with deleted text, on a device that had missed the whole epoch of the deletion. It now goes by the epoch's secret.
+
 **Cost.** The first thread of a run waits for that search, as the first page of history does.
 
 **Tests.** `hostile::threads`.
