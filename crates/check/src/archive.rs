@@ -74,8 +74,12 @@ impl Archive {
         self.file(payload, &addresses, history);
     }
 
-    /// All that a relay has at the end, to be checked against what it acknowledged.
-    pub fn holds(&mut self, relay: usize, holdings: Holdings) {
+    /// All that a relay has at the end, to be checked against what it acknowledged. For a cluster, call it for each
+    /// process: a reader may come to any of them, so the relay holds only what they all do.
+    pub fn holds(&mut self, relay: usize, mut holdings: Holdings) {
+        if let Some(others) = self.holdings.get(&relay) {
+            holdings.0.retain(|id| others.0.contains(id));
+        }
         self.holdings.insert(relay, holdings);
     }
 

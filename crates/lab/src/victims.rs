@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::run::Run;
+use crate::run::{Run, cluster};
 use crate::scenario::{RelayFault, Relays, Scenario};
 use crate::time::{Micros, SECOND};
 
@@ -40,7 +40,7 @@ pub async fn of(run: &Run, index: usize) -> Vec<usize> {
     }
     let sample = async |before: Micros| {
         run.clock.sleep_until(run.plan.relay_faults[index].during.start - before).await;
-        join_all(candidates.iter().map(|&relay| sent_bytes(&run.args.relays[relay]))).await
+        join_all(candidates.iter().map(|&relay| sent_by_all(&run.args.relays[relay]))).await
     };
     let (first, second) = (sample(MEASURED_BEFORE[0]).await, sample(MEASURED_BEFORE[1]).await);
     let sent = |n: usize| second[n].map(|bytes| bytes.saturating_sub(first[n].unwrap_or(0)));
@@ -54,6 +54,10 @@ fn agree(run: &Run, fault: usize, relay: usize) -> usize {
     let link = run.args.out.join(format!("busiest-honest-{fault}"));
     let _taken = std::os::unix::fs::symlink(relay.to_string(), &link);
     std::fs::read_link(link).ok().and_then(|first| first.to_str()?.parse().ok()).unwrap_or(relay)
+}
+
+async fn sent_by_all(relay: &str) -> Option<u64> {
+    join_all(cluster::urls(relay).map(sent_bytes)).await.into_iter().sum()
 }
 
 async fn sent_bytes(url: &str) -> Option<u64> {

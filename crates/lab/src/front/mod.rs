@@ -27,7 +27,7 @@ use crate::history::Folder;
 use crate::liar::{self, Facts, Liar, Lie};
 use crate::plan::Plan;
 use crate::run::process::subcommand;
-use crate::run::{Run, RunArgs};
+use crate::run::{Run, RunArgs, cluster};
 use crate::tally::Tally;
 use crate::time::unix_micros;
 use crate::{direct, victims};
@@ -149,7 +149,7 @@ async fn stand(FrontArgs { run, index: relay, listen, backend }: FrontArgs) -> a
     if shared.borrow().liar.passes_on() {
         for (_, url) in run.args.relays.iter().enumerate().filter(|&(other, _)| other != relay) {
             let (sender, frames) = mpsc::channel(PASSED_ON_QUEUE);
-            spawn_local(direct::shout(WebSockets::default(), url.clone(), frames));
+            spawn_local(direct::shout(WebSockets::default(), cluster::any(url).into(), frames));
             shared.borrow_mut().other_relays.push(sender);
         }
     }

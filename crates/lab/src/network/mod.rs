@@ -19,6 +19,7 @@ use folkmoot_runtime::driver::{Clock, Connector, SystemClock};
 use futures_util::future::BoxFuture;
 
 use crate::plan::{MemberNo, Plan};
+use crate::run::cluster;
 use line::Line;
 pub use transport::Shaped;
 
@@ -116,7 +117,7 @@ impl<C: Connector + Clone> Connector for Access<C> {
             if line.cut.load(Ordering::Relaxed) {
                 return Err(ErrorKind::NetworkDown.into());
             }
-            let url = &network.urls[relay];
+            let url = cluster::any(&network.urls[relay]);
             let connecting = match network.fronted[relay] {
                 true => inner.connect(&crate::front::url_for(url, key)),
                 false => inner.connect(url),

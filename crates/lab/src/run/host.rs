@@ -9,6 +9,7 @@ use anyhow::ensure;
 use folkmoot_check::Holdings;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
+use super::cluster::{self, Host};
 use super::program::{RelayProgram, moot, private_address};
 use super::usage::{Role, Usage, cpu_under_load, peak_memory_mb};
 use super::{Run, RunArgs, process, sync};
@@ -29,10 +30,16 @@ pub struct HostArgs {
     /// Which of the scenario's relays this is, counting from 0
     #[arg(long, value_name = "N")]
     index: usize,
+    /// Which of that relay's processes, if it is a cluster
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    process: usize,
+    /// The brokers of that cluster. `moot` must have been built with the feature `kafka`
+    #[arg(long, value_name = "HOST:PORT,...", conflicts_with = "relay_command")]
+    kafka: Option<String>,
     /// Where members connect
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
-    /// The relay's folder. If it does not exist yet, it starts as a copy of the history's
+    /// The relay's folder. If it does not exist yet, it starts as a copy of the history's, or empty after a cluster's first process
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// Do not list what the relay holds at the end, which takes 8 bytes of record for each event
@@ -45,9 +52,18 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
     process::raise_open_files()?;
     let run = Run::load(args.run)?;
     ensure!(index < run.args.relays.len(), "there is no relay {index}");
+    let (host, processes) = (
+        Host { relay: index, process: args.process },
+        cluster::urls(&run.args.relays[index]).count(),
+    );
+    ensure!(host.process < processes, "relay {index} has no process {}", host.process);
+    ensure!(
+        processes == 1 || args.kafka.is_some(),
+        "relay {index} is a cluster, so it needs --kafka"
+    );
     let time = tokio::spawn(sync::serve(listen, run.clock));
     let is_back = data.exists() && run.clock.now() > 0;
-    if !data.exists() {
+    if !data.exists() && host.process == 0 {
         outage::copy_folder(&Folder(&run.args.history).relay(), &data)?;
         // The history is not to be lost with the power.
         sync_tree(&data)?;
@@ -55,7 +71,9 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
     }
     let (fronted, limits) = (front::needed(&run.plan, index), &run.plan.scenario.relay_limits);
     let backend = if fronted { private_address() } else { listen };
-    let relay = program.process(limits, backend, data).await?;
+    let topic = format!("--kafka-topic=lab-{}-{index}", run.args.start);
+    let log = args.kafka.map_or(vec![], |brokers| vec![format!("--kafka={brokers}"), topic]);
+    let relay = program.process(limits, backend, data, log).await?;
     relay.start().await?;
     let back_at_s = is_back.then(|| seconds(run.clock.now()));
     let mut fronts = if fronted { front::spawn(&run, index, listen, backend)? } else { Vec::new() };
@@ -81,7 +99,8 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
     if run.plan.scenario.network.relay_line_mbit.is_some() && !relay_lines::is_in_own_network() {
         not_run.push("`relay_line_mbit`, which only `moot-lab run` imposes".into());
     }
-    let (was_up, name) = (relay.pid().is_some(), format!("relay-{index}"));
+    let (was_up, name) =
+        (relay.pid().is_some(), format!("relay-{}", host.number(&run.args.relays)));
     let usage = Usage {
         peak_memory_mb: relay.pid().map_or(0.0, peak_memory_mb),
         ..Usage::of_this_process(Role::Relay { index, fronts_cpu_s, back_at_s }, cpu_s, not_run)

@@ -8,6 +8,7 @@ use futures_util::future::try_join_all;
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::cluster::Host;
 use super::process::{raise_open_files, subcommand};
 use super::program::{RelayProgram, private_address, publish};
 use super::setting::{PlanArgs, RunArgs};
@@ -36,6 +37,12 @@ pub struct LaunchArgs {
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     #[arg(conflicts_with_all = ["relay_command", "relay_threads"])]
     relays: Vec<String>,
+    /// Make each relay a cluster on these brokers. `moot` must have been built with the feature `kafka`
+    #[arg(long, value_name = "HOST:PORT,...", conflicts_with_all = ["relay_command", "relays"])]
+    kafka: Option<String>,
+    /// The processes in each cluster
+    #[arg(long, value_name = "N", default_value = "1", requires = "kafka")]
+    processes: NonZeroUsize,
     /// Use the history that `prepare` left here, instead of building it afresh
     #[arg(long, value_name = "DIR")]
     history: Option<PathBuf>,
@@ -110,9 +117,12 @@ async fn play(
 ) -> anyhow::Result<bool> {
     let relays = plan.scenario.population.relays;
     ensure!([0, relays].contains(&args.relays.len()), "the scenario needs {relays} relays");
-    let hosted: Vec<_> = (args.relays.len()..relays).map(|_| private_address()).collect();
-    let urls: Vec<_> =
-        args.relays.iter().cloned().chain(hosted.iter().map(|at| format!("ws://{at}"))).collect();
+    let processes = args.processes.get();
+    let hosted: Vec<_> =
+        (args.relays.len()..relays * processes).map(|_| private_address()).collect();
+    let urls: Vec<_> = hosted.iter().map(|at| format!("ws://{at}")).collect();
+    let clusters = urls.chunks(processes).map(|cluster| cluster.join("+"));
+    let urls: Vec<_> = args.relays.iter().cloned().chain(clusters).collect();
     if let Some(mbit) = plan.scenario.network.relay_line_mbit {
         relay_lines::limit(&hosted, mbit)?;
     }
@@ -144,7 +154,7 @@ async fn play(
     let mut program = args.program.clone();
     if program.relay_command.is_none() {
         // Each relay would otherwise take the whole machine for its own.
-        let share = NonZeroUsize::new(cores / 2 / relays).unwrap_or(NonZeroUsize::MIN);
+        let share = NonZeroUsize::new(cores / 2 / relays / processes).unwrap_or(NonZeroUsize::MIN);
         program.relay_threads.get_or_insert(share);
     }
     let run = RunArgs {
@@ -164,11 +174,13 @@ async fn play(
             serde_json::json!({ "invite": invite, "address": address, "owner_key": owner, "start_ms": run.start })
         );
     }
-    for (index, listen) in hosted.iter().enumerate() {
+    for (which, listen) in Host::all(&run.relays).zip(&hosted) {
         let mut host = subcommand("relay")?;
         host.args(run.to_args()).args(program.to_args());
-        host.args([format!("--index={index}"), format!("--listen={listen}")]);
-        let name = format!("relay-{index}");
+        host.args([format!("--index={}", which.relay), format!("--process={}", which.process)]);
+        host.args(args.kafka.iter().map(|brokers| format!("--kafka={brokers}")));
+        host.arg(format!("--listen={listen}"));
+        let name = format!("relay-{}", which.number(&run.relays));
         start(children, name.clone(), host.arg("--data").arg(folder.join(name)))?;
     }
     for index in 0..workers {

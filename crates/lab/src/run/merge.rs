@@ -9,6 +9,7 @@ use anyhow::Context;
 use folkmoot_check::{Archive, Evidence, Holdings, Measured, Record, Report, Stage, judge};
 use serde_json::json;
 
+use super::cluster::Host;
 use super::usage::{self, Machine, Role, Usage};
 use super::{Run, RunArgs, script};
 use crate::history::Folder;
@@ -95,13 +96,17 @@ fn assess(run: &Run) -> anyhow::Result<(Report, String)> {
     for event in BufReader::new(File::open(Folder(&run.args.history).payloads())?).lines() {
         archive.published(&event?);
     }
-    let holdings =
+    let mut holdings =
         found.read(("relay-", ".holdings"), |f| Ok(Holdings::from_bytes(&std::fs::read(f)?)))?;
-    holdings.into_iter().for_each(|(relay, holdings)| archive.holds(relay, holdings));
+    for host in Host::all(&run.args.relays) {
+        if let Some(holdings) = holdings.remove(&host.number(&run.args.relays)) {
+            archive.holds(host.relay, holdings);
+        }
+    }
 
     let tally = Tally::gather(&found.folders)?;
     let not_run =
-        [plan.not_run.clone(), usages.not_run(plan, &records), tally.not_run(&plan.scenario)];
+        [plan.not_run.clone(), usages.not_run(run, &records), tally.not_run(&plan.scenario)];
     let mut machine = json!(Machine::this());
     machine["processes"] = usages.describe();
     machine["faults_fired"] = json!(tally);
@@ -146,7 +151,7 @@ fn spread(usages: &BTreeMap<usize, Usage>, plan: &Plan) -> serde_json::Value {
     })
 }
 
-/// By index.
+/// By index, and by [`Host::number`].
 struct Usages {
     workers: BTreeMap<usize, Usage>,
     relays: BTreeMap<usize, Usage>,
@@ -168,7 +173,8 @@ impl Usages {
         .sum()
     }
 
-    fn not_run(&self, plan: &Plan, records: &BTreeMap<usize, Record>) -> Vec<String> {
+    fn not_run(&self, run: &Run, records: &BTreeMap<usize, Record>) -> Vec<String> {
+        let (plan, urls) = (&run.plan, &run.args.relays);
         let mut not_run: BTreeSet<_> = self.all().flat_map(|usage| usage.not_run.clone()).collect();
         let expected = self.values(|role| {
             if let Role::Worker { of, .. } = role { Some(f64::from(*of)) } else { None }
@@ -186,8 +192,8 @@ impl Usages {
                 .then(|| format!("the power loss of relay {relay}, which was never started again"))
         }));
         let destroyed: Vec<_> = plan.troubles.relays(Mishap::Destroyed).collect();
-        let silent = (0..plan.scenario.population.relays)
-            .filter(|relay| !self.relays.contains_key(relay) && !destroyed.contains(relay));
+        let silent = Host::all(urls).filter(|host| !self.relays.contains_key(&host.number(urls)));
+        let silent = silent.map(|host| host.relay).filter(|relay| !destroyed.contains(relay));
         // Relays that the lab did not start leave nothing.
         if !self.relays.is_empty() {
             not_run.extend(silent.map(|n| format!("relay {n}, whose host left no record")));

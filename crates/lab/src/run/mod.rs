@@ -1,5 +1,6 @@
 //! The processes that play a scenario: `prepare`, then `relay` and `worker` side by side, then `merge`.
 
+pub mod cluster;
 pub mod host;
 pub mod launch;
 pub mod merge;

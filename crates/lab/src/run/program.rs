@@ -38,11 +38,13 @@ impl RelayProgram {
         command.chain(self.relay_threads.map(|n| format!("--relay-threads={n}"))).collect()
     }
 
+    /// `options` are further ones for `moot relay`.
     pub async fn process(
         &self,
         limits: &RelayLimits,
         listen: SocketAddr,
         data: PathBuf,
+        options: Vec<String>,
     ) -> anyhow::Result<RelayProcess> {
         if let Some(command) = &self.relay_command {
             let command = command
@@ -61,6 +63,7 @@ impl RelayProgram {
         // A lying front replays whatever its relay holds.
         args.extend(["--allow-mirror=127.0.0.1".into(), "--data".into(), data.clone().into()]);
         args.extend(flags.filter_map(|(name, n)| Some(format!("--{name}={}", n?).into())));
+        args.extend(options.into_iter().map(OsString::from));
         Ok(RelayProcess::new(moot().await?.into(), args, listen, data))
     }
 
@@ -96,7 +99,8 @@ impl RelayProgram {
             ensure!(status.success(), "the relay could not import the history");
             return Ok(());
         }
-        let relay = self.process(&RelayLimits::default(), private_address(), data.into()).await?;
+        let relay =
+            self.process(&RelayLimits::default(), private_address(), data.into(), vec![]).await?;
         relay.start().await?;
         publish(events, &relay.url()).await?;
         relay.kill().await;

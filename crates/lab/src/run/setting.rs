@@ -46,7 +46,7 @@ pub struct RunArgs {
     /// The folder that `prepare` filled
     #[arg(long, value_name = "DIR")]
     pub history: PathBuf,
-    /// Where members reach each relay, in order
+    /// Where members reach each relay, in order. A cluster has its processes' URLs, with + between
     #[arg(long, value_name = "URL,...", value_delimiter = ',', required = true)]
     pub relays: Vec<String>,
     /// When the timed part starts, in Unix milliseconds

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::net::UdpSocket;
 
-use super::Run;
+use super::{Run, cluster};
 use crate::time::{Micros, RunClock};
 
 const PROBES: u64 = 24;
@@ -44,7 +44,7 @@ pub struct Agreement {
 }
 
 pub async fn measure(run: &Run) -> Option<Agreement> {
-    let host = run.args.relays[0].strip_prefix("ws://")?.trim_end_matches('/');
+    let host = cluster::first(&run.args.relays[0]).strip_prefix("ws://")?.trim_end_matches('/');
     let peer = tokio::net::lookup_host(host).await.ok()?.next()?;
     let socket = UdpSocket::bind(if peer.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).await.ok()?;
     let (mut samples, mut unanswered) = (Vec::new(), 0);

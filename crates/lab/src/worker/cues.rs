@@ -15,7 +15,7 @@ use folkmoot_runtime::driver::{Connector, Transport, WebSockets};
 use tokio::sync::watch;
 
 use crate::plan::MemberNo;
-use crate::run::Run;
+use crate::run::{Run, cluster};
 use crate::time::unix_micros;
 
 const REDIAL: Duration = Duration::from_millis(500);
@@ -82,7 +82,7 @@ impl Cues {
             for url in run.args.relays.clone() {
                 let cues = cues.clone();
                 tokio::spawn(async move {
-                    while cues.exchange(&url).await.is_err() {
+                    while cues.exchange(cluster::any(&url)).await.is_err() {
                         tokio::time::sleep(REDIAL).await;
                     }
                 });
