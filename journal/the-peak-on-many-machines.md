@@ -5,3 +5,5 @@
 1. **Does Tidewater hold when no member shares anything, and an honest relay loses power at peak?** Every promise must hold, with a p99 of 100 ms, and of 1 s in the worst ten seconds.
    Such members [last took](real-faults-on-many-machines.md#for-a-larger-run) 130 to 154 cores and 500 GB, and only a real power cut drops what was not synced.
 2. **Does `town-hall` pass, with each honest relay a cluster?** It connects all 40,000 members, over 317,000 sockets, and spikes to two million deliveries a second.
+
+The first run left a third: **why do over 1% of deliveries wait up to 16 s after a real power cut?** A killed process resets its connections, and a machine without power does not.
