@@ -1,4 +1,7 @@
 //! The thread that appends a process's events and barriers to the log, and says OK once the brokers have synced them.
+//!
+//! One batch is under way at a time, and the next gathers meanwhile. A broker serves a connection's requests one by one, and syncs
+//! its disk for each, so more would only stand in line.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::SeqCst;
@@ -36,6 +39,10 @@ struct Appender<'a> {
     shared: &'a Shared,
     link: &'a Link,
     head: Head,
+    /// The next batch, with the number of each record.
+    gathered: Vec<(usize, Record)>,
+    /// How many records of the last one are unanswered.
+    under_way: usize,
     appended: HashMap<Id, Appended>,
     /// What each number was sent with, and when.
     sent: HashMap<usize, (Id, Instant)>,
@@ -52,37 +59,65 @@ pub(super) fn run(
     submissions: &Receiver<Submission>,
 ) -> Result<(), Error> {
     let (deliveries, listings) = (head.deliveries.clone(), shared.quotas.watch_listings());
-    let (appended, sent, acknowledged) = Default::default();
-    let mut appender =
-        Appender { shared, link, head, appended, sent, last_number: UNWATCHED, acknowledged };
+    let (gathered, under_way, appended, sent, acknowledged) = Default::default();
+    let last_number = UNWATCHED;
+    let mut appender = Appender {
+        shared,
+        link,
+        head,
+        gathered,
+        under_way,
+        appended,
+        sent,
+        last_number,
+        acknowledged,
+    };
     let (mut started_at, mut is_wanted, unwatched) = (Instant::now(), true, never());
     loop {
-        let next_round = started_at + if is_wanted { BARRIER_GAP } else { HEARTBEAT };
-        let wait = next_round.saturating_duration_since(Instant::now());
-        if wait.is_zero() {
-            // Whoever asks from here on wants the round after this one, and leaves a new token.
-            _ = link.wanted.1.try_recv();
-            let round = link.started.fetch_add(1, SeqCst) + 1;
-            appender.head.send(UNWATCHED, &Record::Barrier { process: link.process, round });
-            (started_at, is_wanted) = (Instant::now(), false);
-            appender.forget_what_was_read_back();
-            appender.head.fatal_error().map_or(Ok(()), Err)?;
-            continue;
+        if appender.under_way == 0 {
+            submissions.try_iter().take(submissions.len()).for_each(|each| appender.submit(each));
+            if started_at.elapsed() >= gap(is_wanted) {
+                appender.start_round()?;
+                (started_at, is_wanted) = (Instant::now(), false);
+            }
+            appender.send_batch();
         }
+        let wait = match appender.under_way {
+            0 => gap(is_wanted).saturating_sub(started_at.elapsed()),
+            _ => HEARTBEAT,
+        };
         select! {
             recv(submissions) -> submission => match submission {
                 Ok(submission) => appender.submit(submission),
                 Err(_) => return Ok(()),
             },
             recv(deliveries) -> delivery => delivery.into_iter().for_each(|each| appender.delivered(each)),
-            recv(listings) -> json => json.into_iter().for_each(|json| appender.head.send(UNWATCHED, &Record::Listing(json))),
+            recv(listings) -> json => appender.gathered.extend(json.map(|json| (UNWATCHED, Record::Listing(json)))),
             recv(if is_wanted { &unwatched } else { &link.wanted.1 }) -> _ => is_wanted = true,
             default(wait) => {}
         }
     }
 }
 
+fn gap(is_wanted: bool) -> Duration {
+    if is_wanted { BARRIER_GAP } else { HEARTBEAT }
+}
+
 impl Appender<'_> {
+    fn start_round(&mut self) -> Result<(), Error> {
+        // Whoever asks from here on wants the round after this one, and leaves a new token.
+        _ = self.link.wanted.1.try_recv();
+        let round = self.link.started.fetch_add(1, SeqCst) + 1;
+        self.gathered.push((UNWATCHED, Record::Barrier { process: self.link.process, round }));
+        self.forget_what_was_read_back();
+        self.head.fatal_error().map_or(Ok(()), Err)
+    }
+
+    fn send_batch(&mut self) {
+        self.under_way = self.gathered.len();
+        self.gathered.drain(..).for_each(|(number, record)| self.head.send(number, &record));
+    }
+
     fn submit(&mut self, submission: Submission) {
         let id = submission.event.position.id;
         let verdict = match self.appended.get_mut(&id) {
@@ -97,7 +132,7 @@ impl Appender<'_> {
             (Ok(Outcome::New), _) => {
                 self.last_number += 1;
                 let json = String::from_utf8_lossy(&submission.event.json).into_owned();
-                self.head.send(self.last_number, &Record::Event(json));
+                self.gathered.push((self.last_number, Record::Event(json)));
                 self.sent.insert(self.last_number, (id, Instant::now()));
                 self.appended.insert(id, Appended::Awaited(vec![submission]));
             }
@@ -125,6 +160,7 @@ impl Appender<'_> {
     }
 
     fn delivered(&mut self, (number, offset): Delivery) {
+        self.under_way -= 1;
         let Some((id, sent_at)) = self.sent.remove(&number) else { return };
         let Some(Appended::Awaited(waiting)) = self.appended.remove(&id) else { return };
         let mut verdict = match offset {

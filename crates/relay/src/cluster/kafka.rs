@@ -48,7 +48,8 @@ const PRODUCER: [(&str, &str); 6] = [
     ("acks", "all"),
     ("enable.idempotence", "true"),
     ("request.timeout.ms", "1000"),
-    ("linger.ms", "5"),
+    // The relay makes the batches. This is only for one to be handed over whole.
+    ("linger.ms", "1"),
     ("message.timeout.ms", "5000"),
     // The relay bounds the bytes by itself.
     ("queue.buffering.max.messages", "2000000"),
