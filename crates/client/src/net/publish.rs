@@ -412,7 +412,12 @@ impl Net {
 
     /// Whether most relays have refused an envelope for now, since `time`.
     pub fn is_throttled_since(&self, time: Duration) -> bool {
-        self.publications.throttled.values().filter(|&&at| at >= time).count() >= self.majority()
+        self.throttling_since(time).len() >= self.majority()
+    }
+
+    pub fn throttling_since(&self, time: Duration) -> RelaySet {
+        let recent = self.publications.throttled.iter().filter(|&(_, &at)| at >= time);
+        recent.map(|(&relay, _)| relay).collect()
     }
 
     /// How many copies a relay has yet to answer for.

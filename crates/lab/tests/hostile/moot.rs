@@ -107,6 +107,8 @@ pub struct Moot {
     pub boast: Boast,
     /// The relays that acknowledge every event and store none.
     pub discarding: Vec<usize>,
+    /// If set, they do that only to what this key publishes.
+    pub discarding_only: Option<MemberKey>,
     /// How many events those have been sent.
     pub discarded: usize,
     /// The relays to which every event is lost on the way.
@@ -215,6 +217,7 @@ impl Moot {
             tamper: Box::new(|passing| vec![passing.frame]),
             boast: Box::new(|_, _| {}),
             discarding: Vec::new(),
+            discarding_only: None,
             discarded: 0,
             swallowing: Vec::new(),
             refusing: BTreeMap::new(),
@@ -534,7 +537,10 @@ impl Moot {
             let refusal = format!(r#"["OK","{}",false,"rate-limited: slow down"]"#, &event[..64]);
             return self.deliver(link, vec![refusal.into()]);
         }
-        if let Some(event) = event.filter(|_| self.discarding.contains(&relay)) {
+        let is_by = |key: MemberKey| text.contains(&format!(r#""pubkey":"{key}""#));
+        let is_discarded =
+            self.discarding.contains(&relay) && self.discarding_only.is_none_or(is_by);
+        if let Some(event) = event.filter(|_| is_discarded) {
             self.discarded += 1;
             if link != ATTACKER {
                 self.deliver(link, vec![format!(r#"["OK","{}",true,""]"#, &event[..64]).into()]);

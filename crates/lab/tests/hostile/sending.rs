@@ -273,3 +273,18 @@ fn a_backup_does_not_send_a_refused_message_once_its_author_is_back() {
     moot.wait(60);
     assert_eq!(moot.shown(YUL), ["back"]);
 }
+
+/// Otherwise each member who has connected since is held, and then publishes a copy that all the others are sent.
+#[test]
+fn relays_that_dropped_a_rotation_have_a_stewards_copy_before_a_quorum_needs_them() {
+    let mut moot = Moot::on(8, true);
+    (moot.discarding, moot.discarding_only) = (LIARS.collect(), Some(moot.key(ANN)));
+    moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+    moot.wait(30);
+    moot.restart(XAN);
+    moot.wait(3);
+    moot.stop_relay(HONEST.start);
+    say(&mut moot, XAN, "still here");
+    moot.wait(1);
+    assert_eq!(moot.shown(YUL), ["still here"]);
+}
