@@ -7,3 +7,5 @@
 2. **Does `town-hall` pass, with each honest relay a cluster?** It connects all 40,000 members, over 317,000 sockets, and spikes to two million deliveries a second.
 
 The first run left a third: **why do over 1% of deliveries wait up to 16 s after a real power cut?** A killed process resets its connections, and a machine without power does not.
+
+Two runs of `town-hall` left a fourth: **do appends take 60 to 160 ms because relays share brokers, on a slow disk?**
