@@ -101,6 +101,7 @@ From 82dbfad on, their files were in memory. "The refund" is [this fix](../bugs/
 | `gatecrash` | 41022 | a4bfe6a | none | `worst_window_p99_ms` 1229, limit 1000 | 324 |
 | `new-device-on-a-thin-line` | 41010 | 82dbfad with the refund | none | none | 5308 |
 | `pardon-at-once` | 41023 | a4bfe6a | **`adoption` 1** | none | 42467 |
+| `pardon-at-once` | 41023 | a4bfe6a, logging | none | none | 13238 |
 | `rift` | 41016 | a4bfe6a | none | none | 67 |
 | `rift` | 41002 | 0b33b0e | none | none | 77 |
 | `rift` | 41033 | a4bfe6a | none | none | 90 |
@@ -110,6 +111,7 @@ From 82dbfad on, their files were in memory. "The refund" is [this fix](../bugs/
 | `stalls-among-liars` | 41012 | 82dbfad with the refund | none | none | 25 |
 | `stampede` | 41011 | 82dbfad with the refund | none | none | 242 |
 | `stampede` | 41019 | a4bfe6a | none | `catch_up_p99_s.phone` 6.09, limit 5 | 291 |
+| `stampede` | 41024 | a4bfe6a | none | none | 340 |
 | `surge` | 41003 | 0b33b0e, logging | **`delivery` 171** | none | 340 |
 | `surge` | 41017 | a4bfe6a | **`delivery` 329** | `download_amplification_max` 3.06, limit 2 | 106 |
 | `surge` | 41017 | 0b33b0e | none | `download_amplification_max` 1.68, limit 2; `lockout_max_s` 5.99, limit 5; `send_to_read_p99_ms` 4260, limit 500; not run: 388 of 600 members were not caught up at the start: allow a longer warm-up | 4260 |
@@ -118,6 +120,7 @@ From 82dbfad on, their files were in memory. "The refund" is [this fix](../bugs/
 - `shortage` 41021 had recovered, and was slow only in its last five seconds, when `rift` started beside it and the raid of `gatecrash` began.
 - The worst seconds of `gatecrash` 41022 came while `pardon-at-once` was readmitting its thousand on the same cores. `stampede` 41019 had two others start during its crowd. Neither miss was traced further.
 - `surge` 41017 at 0b33b0e was meant to show whether the refund adds downloads. It ran on the cores of the builds, and shows nothing. Earlier code had 1.5 to 3.1.
-- In `pardon-at-once`, one of 2,233 adoptions took 16.9 s. It needs six cores, and shared twelve with `gatecrash` and `rift`, but those were not slow at the time.
+- In `pardon-at-once`, one of 2,233 adoptions took 16.9 s, and the cause is not known. It needs six cores, and shared twelve with `gatecrash` and `rift`, but those were not slow at the time. Played again with logs and more room,
+  the slowest took 2.4 s, and readmissions 28 s and not 73. That does not undo the failure. In that log the same member paused a stream for junk 29 times, which is where to look first.
 
 Not played: `demotion-at-peak`, `reconnects`, `shortage-without-room`, `siege`, `stalls-without-end` and the four `surge-x*`, for lack of time, and the two `tidewater-*`, which need 32 cores.
