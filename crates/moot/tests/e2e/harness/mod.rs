@@ -94,6 +94,8 @@ impl World {
         let (link, _steward) = (self.owner.invite([]), self.owner.steward());
         let members = names.map(|name| self.home(name).init());
         together(&members, |member| member.ok(["join", &link]));
+        // A member can hear of an admission before its steward hears that it is saved.
+        until("the steward holds no work", || self.owner.start(["outbox"]).wait().success());
         members
     }
 
