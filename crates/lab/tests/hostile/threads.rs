@@ -127,3 +127,35 @@ fn a_new_device_finds_a_reply_that_was_sent_under_a_void_rotation() {
     let mut before_the_end = events.take_while(|event| !matches!(event, Event::Finished { .. }));
     assert!(before_the_end.any(|event| matches!(event, Event::Message(_))));
 }
+
+/// A later epoch gives her the text key of that one at once, but its secret has to be fetched.
+#[test]
+fn a_deletion_under_an_epoch_that_the_reader_has_missed_comes_before_the_search_ends() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let (channel, [of, _]) = (moot.general(), roots(&mut moot));
+        stop(&mut moot, [YUL]);
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        moot.command(XAN, Command::Send { channel, body: Body::Delete { of } });
+        moot.wait(5);
+        (0..3).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
+        moot.wait(700);
+        moot.members[YUL].lag = 5 * TICK;
+        moot.restart(YUL);
+        moot.wait(10);
+        moot.members[YUL].events.clear();
+        moot.command(
+            YUL,
+            Command::FindAmendments { channels: vec![channel], since: 1, until: None },
+        );
+        moot.wait(12);
+        let order = moot.members[YUL].events.iter().filter_map(|event| match event {
+            Event::Message(_) => Some("deletion"),
+            Event::Finished { result: Ok(Outcome::Amendments { whole: Some(_) }), .. } => {
+                Some("whole")
+            }
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(order), ["deletion", "whole"], "feeds: {feeds}");
+    }
+}
