@@ -45,7 +45,7 @@ test("a mention that is on screen only while its channel loads stays unseen", as
   const [ada, bede] = await withLog(world);
   for (let n = 1; n <= 60; n++) await ada.bot.say(n === 1 ? "Over to you, @Bede" : `Entry ${n}.`, "log");
   await bede.intercept({
-    toClient: (text, pass) => (JSON.parse(text).fetch ? setTimeout(pass, 2000, text) : pass(text)),
+    toClient: (text, pass) => (JSON.parse(text).fetch ? void setTimeout(pass, 2000, text) : pass(text)),
   });
   await expect(bede.channel("log")).toContainText("1");
   await bede.channel("log").click();
