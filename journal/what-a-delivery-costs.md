@@ -172,6 +172,23 @@ The times are the best of 3,000 rounds with a warm cache. A share is what the co
 None of them changes a count of frames, requests or checks. Tests hold the first three and the last to the answers of the slow way, and a debug assertion the fourth.
 The second attempt had turned down decoding by hand as a second copy of the format. It is now compared with postcard at every byte of each shape of record.
 
+### All of them together
+
+`scripts/reader-cost` played both builds on twelve cores, while the other twenty were full. The second also has the split of the client's `Core`.
+
+| | 0b33b0e7 | After |
+| --- | --- | --- |
+| A delivery to a reader who shares, in turns | 15.2, 14.9 µs | 12.9, 14.2, 13.5 µs |
+| … to one who shares nothing | 98, 98 µs | 88, 94, 89 µs |
+| … of which its store | 38, 37 µs | 33, 36, 34 µs |
+| An idle member's second, 23 minutes apart | 358 µs | 294 µs |
+| A steward's | 7.8 ms | 6.5 ms |
+| A first join | 0.74 s | 0.65 s |
+
+**The store was not changed, and it fell by as much as the rest.** So these runs show the machine's noise, and no gain beyond it.
+
+A third run of 0b33b0e7 is left out. It had a p50 of 3.5 s, and broke `delivery` for 38 of 2.2 million pairs. Two large builds had just started on the machine, but the cause was not traced.
+
 ### Not built
 
 | Option | At most, by estimate | Why not |
