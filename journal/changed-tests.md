@@ -297,8 +297,25 @@ The first row is older, and had had no verdict.
 
 The lab's judge does not know what member roles add to the first rule. Only the reference in `protocol/tests/fold` does.
 
-## Not yet checked by anyone else
+## Changes that came with the last fixes
 
-- `history/late_message_in_a_private_channel` took the last of a channel's rotations for its epoch, and stopped when two were rivals. It now takes the one whose write key was used.
-- `direct.spec.ts` reloads before it inspects an ended conversation. The page had once been 878 px too wide after a resize, probably from a tooltip.
-- `large-burst-holds-sends` is an expected failure again. It had passed on one random stream, with no fix.
+A model that wrote no product code judged these from the diffs: the three that had had no verdict, and the altered lines of existing tests from 0b33b0e7 to fd9e105c. No existing scenario changed in that time.
+
+| Weaker | Why | Now |
+| --- | --- | --- |
+| `direct.spec.ts` reloaded before it inspected an ended conversation | That went round a page that was 878 px too wide, and no longer showed that the live page keeps its posts after a ban | The tooltip that caused it is fixed, and the reload is gone |
+| `large-burst-holds-sends` became an expected failure again, after it failed | An assertion became its opposite. It had held on one random stream, with no fix | **It stays so,** as in 0.1.0, and the bug is a known issue |
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `history/late_message_in_a_private_channel` takes the epoch whose write key was used, and not the last | As strict | The junk must still have the real key, and exactly one key must fit. The verdict is the same |
+| `only_its_owner_changes_what_is_lent` reads its fields from `Fold` and `Keys` | As strict | They moved there, and it looks for the same two kinds of change |
+| Three browser tests poll a bot's state, `Bot.say` waits for its channel, and tests keep their ports | As strict | The values are the same, and none of those lines had a deadline. A bot is a second connection |
+| Tests of the store no longer require a paged post to keep its later date | As strict | That was the bug. `store::tests::moves` requires the promise behind them: each post is on one page, across processes and both ways. The limits on live and marked copies stay |
+| `a_conversation_outlasts_a_move_that_both_members_slept_through` expects a partial read until both are back | Stricter | It needs the same two messages at the same point, and then a whole read. Before, an empty read could pass for whole |
+| The tally's test calls `count` and `charge` apart | As strict for the tally | The threshold is the same, and a repeat is still refused. That a repeat is not charged now rests on the caller, which this test does not reach |
+| `move-after-a-wipe` and `added-relays-mark-whole-pages` became plain assertions | Stricter | |
+| The lab's `Archive::holds` takes a cluster's processes | As strict | A single process is judged as before. A cluster holds only what all its processes do |
+| `World::admit` waits for its steward's outbox to empty before it kills the steward | As strict | It is set-up, and no assertion changed. Those tests no longer kill a steward in the middle of an admission by chance. The check under load does |
+| In the check under load, a member with two devices no longer mentions his own account | As strict, says a second reader | No client reports such a mention. Each post still names two others |
+| `succession_spreads` counts from when each app can first get the succession | Not checked by anyone else | This reader wrote it. Every earlier case keeps its deadline. Five seeds that had no cases now have 82 |
