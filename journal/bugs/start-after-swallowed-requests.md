@@ -13,6 +13,6 @@ That fits the record: the partition ended at 94.1 s, and she caught up at 126.4 
 | Forget the wait once a sync is answered quickly | That sync may be what is swallowed |
 | Do the same on relays without feeds | `hostile::peak::a_page_from_stock_relays` then fails. Such a relay sends every envelope again when it is asked again, on a line that those have filled. The test here passes on them without it |
 
-**Cost.** A relay whose answers begin to take over 8 s is asked twice in two rounds, and not in one.
+**Cost.** A relay whose answers and syncs both begin to take over 8 s is asked twice in two rounds, and not in one. At first that held for slow answers alone, which the pool's test of a relay that takes twenty seconds forbids. So an answer is now doubted only if a sync was slow meanwhile.
 
 **Test.** `hostile::stalls`. Without the fix its stall of 10 s fails on relays with feeds.
