@@ -253,7 +253,7 @@ impl Client {
     fn drive_void_search(&mut self) {
         let core = &mut self.core;
         let wants_history =
-            self.history.is_wanted() || self.amendments.has_thread() || self.moving.wants_history();
+            self.history.is_wanted() || self.amendments.is_wanted() || self.moving.wants_history();
         let since = if wants_history { 0 } else { self.following.earliest() };
         self.void_search.drive(
             core,

@@ -172,6 +172,8 @@ pub enum Outcome {
     Amendments {
         /// The Unix seconds of which none is missing. Nothing if too few relays answered in time.
         whole: Option<std::ops::RangeInclusive<u64>>,
+        /// Set if the relays have answered, and it is a key that has left fewer seconds whole, or none.
+        key_gap: Option<crate::Cause>,
     },
     /// The messages came before this, as [`Event::Message`].
     History {

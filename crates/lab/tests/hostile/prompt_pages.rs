@@ -63,7 +63,10 @@ fn edits_and_deletions_are_found_with_two_relays_down_and_a_third_suddenly_slow(
     );
     moot.wait(5);
     assert!(moot.members[YUL].events.iter().any(|event| {
-        matches!(event, Event::Finished { result: Ok(Outcome::Amendments { whole: Some(_) }), .. })
+        matches!(
+            event,
+            Event::Finished { result: Ok(Outcome::Amendments { whole: Some(_), .. }), .. }
+        )
     }));
 }
 
@@ -88,7 +91,7 @@ fn a_deletion_under_a_strangers_junk_is_found_with_the_second_request() {
         moot.command(YUL, Command::FindAmendments { channels: vec![channel], since: 1, until });
         moot.wait(10);
         moot.members[YUL].events.iter().find_map(|event| match event {
-            Event::Finished { result: Ok(Outcome::Amendments { whole }), .. } => {
+            Event::Finished { result: Ok(Outcome::Amendments { whole, .. }), .. } => {
                 Some(*whole.as_ref()?.start())
             }
             _ => None,

@@ -622,7 +622,7 @@ fn junk_on_one_relay_does_not_keep_a_search_from_being_checked() {
         );
         moot.wait(10);
         let whole = moot.members[YUL].events.iter().find_map(|event| match event {
-            Event::Finished { result: Ok(Outcome::Amendments { whole }), .. } => whole.clone(),
+            Event::Finished { result: Ok(Outcome::Amendments { whole, .. }), .. } => whole.clone(),
             _ => None,
         });
         assert_eq!(whole.map(|whole| *whole.start()), Some(1), "with feeds: {feeds}");

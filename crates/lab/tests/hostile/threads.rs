@@ -1,6 +1,8 @@
 //! A thread is whole unless a reply may be under a key that its reader is owed.
 
-use folkmoot_client::{Command, Event, Outcome, StaffCommand};
+use std::ops::RangeInclusive;
+
+use folkmoot_client::{Cause, Command, Event, Outcome, StaffCommand};
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{EventId, MessageId, Scope};
 use folkmoot_protocol::message::{Body, KeyRef, Sealing, epoch_ref};
@@ -49,7 +51,7 @@ fn read<const N: usize>(moot: &mut Moot, roots: [MessageId; N]) -> [Option<bool>
     moot.wait(12);
     let mut ends =
         Vec::from_iter(moot.members[YUL].events.iter().filter_map(|event| match event {
-            Event::Finished { task, result: Ok(Outcome::Amendments { whole }) } => {
+            Event::Finished { task, result: Ok(Outcome::Amendments { whole, .. }) } => {
                 Some((*task, whole.is_some()))
             }
             _ => None,
@@ -151,11 +153,59 @@ fn a_deletion_under_an_epoch_that_the_reader_has_missed_comes_before_the_search_
         moot.wait(12);
         let order = moot.members[YUL].events.iter().filter_map(|event| match event {
             Event::Message(_) => Some("deletion"),
-            Event::Finished { result: Ok(Outcome::Amendments { whole: Some(_) }), .. } => {
+            Event::Finished { result: Ok(Outcome::Amendments { whole: Some(_), .. }), .. } => {
                 Some("whole")
             }
             _ => None,
         });
         assert_eq!(Vec::from_iter(order), ["deletion", "whole"], "feeds: {feeds}");
+    }
+}
+
+/// Gives the seconds that Yul is told are whole, and what key she is told is missing.
+fn ask(moot: &mut Moot, command: Command) -> (Option<RangeInclusive<u64>>, Option<Cause>) {
+    moot.members[YUL].events.clear();
+    moot.command(YUL, command);
+    moot.wait(12);
+    let end = moot.members[YUL].events.iter().find_map(|event| match event {
+        Event::Finished { result: Ok(Outcome::Amendments { whole, key_gap }), .. } => {
+            Some((whole.clone(), key_gap.clone()))
+        }
+        _ => None,
+    });
+    end.expect("it has not ended")
+}
+
+fn find_edits(moot: &mut Moot) -> Option<RangeInclusive<u64>> {
+    let channels = vec![moot.general()];
+    ask(moot, Command::FindAmendments { channels, since: 1, until: None }).0
+}
+
+#[test]
+fn edits_are_whole_only_from_after_a_used_key_that_may_have_moved_their_address() {
+    for kind in ALL_KINDS {
+        for is_used in [false, true] {
+            let (mut moot, draft) = with_a_made_up_rotation(3, true, kind);
+            let then = moot.unix_s();
+            if is_used {
+                attest(&mut moot, XAN, draft);
+            }
+            moot.wait(1_000);
+            let whole = find_edits(&mut moot).unwrap();
+            let are_whole = [then, then + 700].map(|second| whole.contains(&second));
+            assert_eq!(are_whole, [!is_used, true], "{kind:?}");
+        }
+    }
+}
+
+#[test]
+fn a_thread_that_lacks_a_key_says_which_kind() {
+    for (kind, cause) in [(MadeUp::Counting, Cause::NoKey), (MadeUp::Void, Cause::UnknownAddress)] {
+        let (mut moot, draft) = with_a_made_up_rotation(3, true, kind);
+        let (channel, [root, _]) = (moot.general(), roots(&mut moot));
+        attest(&mut moot, XAN, draft);
+        moot.wait(700);
+        let command = Command::FindThread { channel, root, since: 0, until: None };
+        assert_eq!(ask(&mut moot, command), (None, Some(cause)));
     }
 }

@@ -685,7 +685,10 @@ fn are_deletions_known(moot: &mut Moot) -> bool {
     moot.command(YUL, Command::FindAmendments { channels: vec![VAULT], since: 1, until: None });
     moot.wait(20);
     moot.members[YUL].events.iter().any(|event| {
-        matches!(event, Event::Finished { result: Ok(Outcome::Amendments { whole: Some(_) }), .. })
+        matches!(
+            event,
+            Event::Finished { result: Ok(Outcome::Amendments { whole: Some(_), .. }), .. }
+        )
     })
 }
 

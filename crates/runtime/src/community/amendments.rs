@@ -2,8 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use folkmoot_client::{Command, Outcome};
+use folkmoot_client::{Cause, Command, Outcome};
 use folkmoot_protocol::ids::ChannelId;
+use folkmoot_session::history::Doubt;
 use folkmoot_session::timeline::Post;
 
 use super::Community;
@@ -91,7 +92,7 @@ impl Community {
                 _ = give_up() => break,
                 page = self.fetch_amendments_page(command) => page,
             };
-            let Some(whole) = page else {
+            let Ok(whole) = page else {
                 failures += 1;
                 continue;
             };
@@ -111,17 +112,25 @@ impl Community {
     }
 
     /// Gives the seconds of which all is then stored. A disk that cannot take it is no reason to show nothing.
-    pub(super) async fn fetch_amendments_page(&self, command: Command) -> Option<Span> {
+    pub(super) async fn fetch_amendments_page(
+        &self,
+        command: Command,
+    ) -> std::result::Result<Span, Doubt> {
         let writer = &self.0.dispatch.store.message_writer;
         let dropped = writer.dropped();
         match self.task(command).await {
-            Ok(Outcome::Amendments { whole }) if writer.dropped() == dropped => {
-                whole.map(|whole| Span { from: *whole.start(), until: *whole.end() })
+            Ok(Outcome::Amendments { whole, key_gap }) if writer.dropped() == dropped => {
+                match (whole, key_gap) {
+                    (Some(whole), _) => Ok(Span { from: *whole.start(), until: *whole.end() }),
+                    (None, Some(Cause::NoKey)) => Err(Doubt::NoKey),
+                    (None, Some(_)) => Err(Doubt::UnknownAddress),
+                    (None, None) => Err(Doubt::TimedOut),
+                }
             }
-            Ok(_) => None,
+            Ok(_) => Err(Doubt::TimedOut),
             Err(error) => {
                 tracing::warn!("cannot look for edits and deletions: {error}");
-                None
+                Err(Doubt::TimedOut)
             }
         }
     }

@@ -58,7 +58,8 @@ impl Community {
                 span = fetch => span,
                 _ = give_up() => break,
             };
-            let Some(span) = span.filter(|span| until.is_none_or(|until| span.from <= until))
+            doubt = span.err().or(doubt);
+            let Some(span) = span.ok().filter(|span| until.is_none_or(|until| span.from <= until))
             else {
                 failures += 1;
                 continue;

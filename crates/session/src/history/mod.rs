@@ -138,7 +138,7 @@ impl fmt::Display for Doubt {
             Self::Unchecked => {
                 write!(
                     f,
-                    "too few relays said in time whether these messages have been edited or deleted"
+                    "these messages may have been edited or deleted: too few relays answered in time, or a later key is missing"
                 )
             }
             Self::Lost => {
