@@ -87,6 +87,7 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 
 ## Sends under a stale key
 
+- [A partition during a change of relays left two majorities](move-in-a-partition.md)
 - [Demoting a steward withdrew her word for refilled relays](voucher-of-former-staff.md)
 - [A wiped relay counted as a witness once its old events were replayed](replayed-relay-vouches.md)
 - [Wiped relays vouched for an old key](empty-relays-vote.md)

@@ -13,15 +13,12 @@ The log's copies shared a queue with the chat's, and the envelope that completes
 
 **Cost.** The chat's copies wait for the log's.
 
-**An interrupted move.** A relay that has only just been listed has saved nothing. So staff who were caught up a moment before count it as [made up for](outage-during-a-refill.md), and their ordinary refill completes it with no order.
-To resume the owner's order unasked would not be safe: days may have passed, in which the new relays saved a ban and lost it.
-
 **What is left.**
 
-- Sends still wait for the log. If the owner's process ends before it has reached the new relays, or they have no feeds, they wait until the command is run again or the silent relay answers.
-  Counting a new relay as a witness sooner was considered and not built. It can acknowledge a ban as soon as it is listed, and a member who was away cannot tell whether it has been wiped since.
+- Sends still wait for the log. If the command is interrupted between listing the new relays and filling them, they wait until it is run again or the silent relay answers, since only the owner's order completes a relay without enough witnesses.
+  Counting a new relay as a witness sooner was built for relays listed in the last 16 s, and [taken back](move-in-a-partition.md). It can acknowledge a ban as soon as it is listed, and a member who was away cannot tell whether it has been wiped since.
 - The slowness of seed 7102 was not reproduced. In 18 runs on the virtual clock, with all relays wiped, two liars and 15 messages a second, the whole move took at most 33 s. The seed's runs were on a machine that was too busy.
 - Seed 7102 broke `prompt_send` in every run after the fix. It was played five times just before this fix and six times after it. In two of the six, the owner copied the log to the new relays at once, but the envelope that completes it
   came 40 and 70 s after the list, and members' sends were held for 34 and 57 s. In the other nine runs that hold was 5 to 13 s. Why was not traced, and so few runs cannot show whether the fix has a part in it.
 
-**Tests.** `hostile::slow_moves::beside_a_silent_relay` and `a_move_that_is_interrupted` show the two fixes.
+**Tests.** `hostile::slow_moves::beside_a_silent_relay` shows the fix. `a_move_that_is_interrupted` is expected to fail.

@@ -1,14 +1,16 @@
-# In a partition, one side kept the old key though it knew of new relays
+# A partition during a change of relays left two majorities
 
-**How it showed, and the likely cause.** Seed 8252 broke `no_stale_key` in [the runs on the final code](../runs/under-load.md#from-seed-8200-on-the-final-code). Nothing was lost.
-The community had chosen a small send quorum, and was split for 35 s between three relays and five. The owner, on the side of three, listed eight new relays and changed the key.
-The other side was given that list but not its parent, so it never tried the new relays, which it could have reached. It sealed 58 envelopes under the old key until the split healed 18 s later, and a member who was banned meanwhile had that key.
-Its messages were not called saved for up to 30 s. A small quorum [is known to let both sides go on](../../docs/security/promises.md#where-a-promise-cannot-hold), and the check objects only because it counts the new relays as in reach. The seed breaks in the same way on 120caf3.
+**How it showed.** [A review](../reviewing-the-last-changes.md) played this on the virtual clock, with no liar and no wipe. The owner adds five relays to three, just as a partition parts her from two of the three.
+Those never hear of the new list. A minute later they save an admin's ban and its rotation, as a majority of the old list. The owner has six of the new eight, and goes on sending under the old key.
 
-**Fix.** A list by the owner that waits for its past now holds messages, unless it keeps a quorum of the relays that have answered. Such a list already stopped the other relays' acknowledgements from counting, so this holds almost nothing that could have been saved.
+**Cause.** The five new relays became witnesses, in either of two ways. The owner's order to fill them always did that, from whichever old relays were in reach.
+And a recent change for [interrupted moves](move-after-a-wipe.md) let any steward do it unasked, if she had been caught up in the last 16 s. Both asked what the new relays might have lost, and neither what the old ones could still save.
 
-Asking the new relays for the list's past would end the wait sooner, and was not built. The pool has only listed and former relays, and both kinds count for something: former ones are copied, and make pages incomplete.
+**Fix.** That change is taken back. The ordered filling waits while a majority of the old list has not answered since the change, unless the owner has enough witnesses anyway.
+Our first guard counted only the old relays that stayed listed. One that had been made a former relay for being out of reach could then complete the other side's majority.
 
-**Test.** `hostile::small_quorum::nothing_is_sealed_on_relays_that_an_unplaced_list_has_dropped`.
+**Cost.** An interrupted move beside a silent relay holds sends again. If most old relays die for good just after the list is signed, the owner needs a rescue.
 
-**Cost.** That side's messages are queued until the list's past reaches it. Before, they were shown live on that side but never called saved.
+**Not covered, and not played.** An answer does not prove that the relay has stored the new list: it may be full, lie, or be cut off a moment later. A refill that the owner orders by hand does not wait, since a rescue uses it.
+
+**Tests.** In `hostile::witnesses`: `relays_that_are_added_behind_a_partition_…`, `nor_do_they_when_…` and `nor_if_one_of_the_absent_…`.

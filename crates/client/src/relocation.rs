@@ -77,12 +77,11 @@ impl Client {
             list.listed != core.address.relays || list.former != core.net.former_urls()
         };
         if let Some(list) = RelayList::of(&self.fold.authority).filter(is_new) {
-            let before = core.net.urls_of(core.net.all() | core.net.former());
             core.net.set_relays(&list.listed, &list.former, &mut core.io);
             core.address.relays = list.listed;
             derived::update_quorum(core, &mut self.fold);
             self.history.guard.copy_marks = Default::default();
-            self.replication.reset(core.net.all() - core.net.named(&before));
+            self.replication.reset();
             // Their searches have been cut off, which must pass neither for silence nor for an empty answer.
             self.void_search = Default::default();
             self.successions = Default::default();

@@ -12,6 +12,7 @@ use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::{Envelope, KIND, Place};
 use moot_lab::simulate::{Relay, RelayPlot};
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, read_afresh, stop, urls};
 use crate::throttle::Throttle;
@@ -190,7 +191,7 @@ fn beside_a_silent_relay_sends_wait_for_the_log_to_be_copied_and_not_for_the_cha
 
 #[test]
 fn a_move_that_is_interrupted_beside_a_silent_relay_does_not_hold_sends() {
-    assert!(wait_beside_a_silent_relay(false).is_some());
+    known_bug("move-after-a-wipe", wait_beside_a_silent_relay(false).is_some());
 }
 
 /// How many seconds it takes to replace five stock relays, with a line of so many bytes a second.

@@ -5,15 +5,18 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use folkmoot_client::{Command, Event, Hold, Progress, StaffCommand, Witnessing};
+use folkmoot_client::{
+    Command, Event, Hold, Progress, RelayList, Setting, StaffCommand, Witnessing,
+};
 use folkmoot_feeds::Incarnation;
-use folkmoot_protocol::control::{Permissions, Rank, Unverified};
+use folkmoot_protocol::control::{Field, Permissions, Rank, Unverified};
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::{Payload, Place};
-use moot_lab::simulate::Relay;
+use moot_lab::simulate::{Relay, RelayPlot};
 
 use crate::moot::*;
+use crate::moves::urls;
 use crate::traffic::withhold;
 
 pub fn say(moot: &mut Moot, member: usize) {
@@ -476,6 +479,76 @@ fn nor_does_it_end_on_relays_that_have_been_wiped_again_since() {
         moot.wait(120);
         moot.restart_with_records(YUL);
         assert_yul_waits_for(&mut moot, holders, epoch);
+    }
+}
+
+/// The owner adds five relays to three, just as a partition parts her from the first two. Those never hear of it, and later
+/// save Ann's ban and its rotation. So many of them are `former` relays on the new list.
+fn assert_the_owner_waits_for_the_first_relays(feeds: bool, former: usize, orders_a_copy: bool) {
+    let mut moot = Moot::on(3, feeds);
+    let plot = RelayPlot { feeds, page: 500, tricks: Vec::new() };
+    moot.relays.resize_with(8, || Some(Relay::new(&plot)));
+    crate::moves::stop(&mut moot, ANN..=YUL);
+    moot.swallowing = vec![0, 1];
+    let list = Setting::Text(RelayList::new(urls(former..8), urls(0..former)).to_text());
+    let before = moot.members[OWNER].log.len();
+    moot.members[OWNER].events.clear();
+    moot.command(OWNER, Command::Staff(StaffCommand::Edit(vec![(Field::Relays, list)])));
+    assert!((0..500).any(|_| {
+        moot.tick();
+        moot.members[OWNER].log.len() > before
+    }));
+    let far_side = stop(&mut moot, 0..2);
+    moot.swallowing.clear();
+    moot.wait(10);
+    let is_saved = |event: &Event| matches!(event, Event::Finished { result: Ok(_), .. });
+    if orders_a_copy && moot.members[OWNER].events.iter().any(is_saved) {
+        moot.command(OWNER, Command::Fill(urls(3..8)));
+    }
+    moot.wait(60);
+
+    stop_everyone(&mut moot);
+    let near_side = stop(&mut moot, 2..8);
+    start(&mut moot, far_side);
+    moot.restart_with_records(ANN);
+    moot.ban(ANN, moot.key(XAN));
+    moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+    stop_everyone(&mut moot);
+    let far_side = stop(&mut moot, 0..2);
+    start(&mut moot, near_side);
+
+    moot.wake(OWNER);
+    moot.wait(30);
+    say(&mut moot, OWNER);
+    moot.wait(60);
+    assert_eq!(sealed_under(&moot, OWNER), [], "feeds: {feeds}");
+
+    start(&mut moot, far_side);
+    moot.wait(120);
+    assert!(moot.fold(OWNER).is_banned(moot.key(XAN)));
+    assert_eq!(sealed_under(&moot, OWNER), [moot.epoch()]);
+    let finished = moot.members[OWNER].events.iter().filter(|event| is_saved(event));
+    assert_eq!(finished.count(), 1 + usize::from(orders_a_copy));
+}
+
+#[test]
+fn relays_that_are_added_behind_a_partition_become_no_witnesses_unasked() {
+    for feeds in [false, true] {
+        assert_the_owner_waits_for_the_first_relays(feeds, 0, false);
+    }
+}
+
+#[test]
+fn nor_do_they_when_the_owner_has_them_filled() {
+    for feeds in [false, true] {
+        assert_the_owner_waits_for_the_first_relays(feeds, 0, true);
+    }
+}
+
+#[test]
+fn nor_if_one_of_the_absent_is_no_longer_listed() {
+    for feeds in [false, true] {
+        assert_the_owner_waits_for_the_first_relays(feeds, 1, true);
     }
 }
 
