@@ -86,6 +86,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Attacks on the fixes for removal](attacks-on-the-fixes-for-removal.md)
 - [Attacks on the fixes on a device](attacks-on-the-fixes-on-a-device.md)
 - [Attacks on the last fixes](attacks-on-the-last-fixes.md)
+- [A review of the last changes](reviewing-the-last-changes.md)
 - [Changed tests, and who checked them](changed-tests.md)
 
 ## Past runs
