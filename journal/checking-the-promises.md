@@ -79,6 +79,7 @@ Each was a false alarm from the simulator, and was settled by the design's words
   that is getting past a rotation whose parent is withheld.
 - With a small quorum, the far side of a partition goes on under a key that a readmitted account may never be given.
 - A readmission that turns out void rightly lets its account be heard until the reader learns of that.
+- An account that only a void grant let in is out again with no removal, and is owed nothing (seed 424761 with `--scarce` at fd9e105). One that any admission names, even a void one, is judged as before.
 - A grant or ban that reached no relay before its signer lost the disk never happened. The checker saw it leave, folded it, and
   so took a banned account for a member (seeds 14871, 36046, 54609, 57598, 64041, 85831 and 91422 at ff9bc78). Such an event is
   now left out, but only if no relay acknowledged it and no other client, nor the signer afterwards, is known to have held it.

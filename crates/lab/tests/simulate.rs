@@ -1,5 +1,9 @@
 use folkmoot_check::{Promise, SECOND};
-use moot_lab::simulate::{Deed, Observation, Plot, RateLimit, Scarcity, play, simulate};
+use folkmoot_client::Event;
+use folkmoot_protocol::control::{Permissions, Rank};
+use moot_lab::simulate::{
+    Deed, Disk, Entry, Observation, Plot, RateLimit, Scarcity, Scene, play, simulate,
+};
 
 #[test]
 fn every_promise_holds_on_three_hundred_seeds() {
@@ -94,4 +98,64 @@ fn only_history_may_use_the_time_that_is_added_for_junk() {
     tape.entries.sort_by_key(|entry| entry.at);
     assert!(tape.judge().passed());
     assert!(tape.until(first_end).judge().promises[&Promise::Delivery].violated > 0);
+}
+
+const APPLICANT: usize = 9;
+
+/// A ban holds the applicant for approval. An admin lets them in by a grant, while the owner demotes her out of her reach.
+fn let_in_by_a_void_grant() -> Plot {
+    let mut plot = Plot::calm(8, 30 * SECOND);
+    plot.deed(-25 * SECOND, 0, Deed::SetQuorum(3));
+    plot.deed(SECOND, 0, Deed::Ban(vec![8]));
+    plot.deed(5 * SECOND, APPLICANT, Deed::Start(Disk::Empty));
+    plot.deed(5 * SECOND, APPLICANT, Deed::Join);
+    plot.follow(5 * SECOND, APPLICANT);
+    let side = |account| if [1, 2, APPLICANT].contains(&account) { 0x0f } else { 0xf0 };
+    let reach = (0..11).map(side).collect();
+    plot.scenes.push((10 * SECOND, Scene::Storm { reach, silent: false }));
+    plot.deed(15 * SECOND, 2, Deed::Grant(APPLICANT, Rank::MODERATOR, Permissions::MODERATOR));
+    plot.deed(16 * SECOND, 0, Deed::Demote(2));
+    plot.scenes.push((20 * SECOND, Scene::Heal));
+    plot.deed(60 * SECOND, 0, Deed::Rotate { private: false });
+    plot.send(75 * SECOND, 5, 0, 40);
+    plot
+}
+
+fn shows_the_applicant_a_message(entry: &Entry) -> bool {
+    entry.account == APPLICANT && matches!(entry.what, Observation::Shown(_))
+}
+
+#[test]
+fn an_account_that_only_a_void_grant_let_in_is_owed_nothing() {
+    let (tape, played) = play(1, let_in_by_a_void_grant()).unwrap();
+    played.unwrap();
+    let was_in = |entry: &Entry| {
+        entry.account == APPLICANT && matches!(entry.what, Observation::Told(Event::Adopted { .. }))
+    };
+    assert!(tape.entries.iter().any(was_in));
+    assert!(!tape.entries.iter().any(shows_the_applicant_a_message));
+    let report = tape.judge();
+    assert!(report.passed(), "{:#?}", Vec::from_iter(report.broken()));
+}
+
+#[test]
+fn an_account_that_is_approved_after_a_void_grant_is_owed_its_messages() {
+    let mut plot = let_in_by_a_void_grant();
+    plot.deed(40 * SECOND, 0, Deed::Approve(APPLICANT));
+    let (mut tape, played) = play(1, plot).unwrap();
+    played.unwrap();
+    assert!(tape.judge().passed());
+    tape.entries.retain(|entry| !shows_the_applicant_a_message(entry));
+    assert!(tape.judge().promises[&Promise::Delivery].violated > 0);
+}
+
+/// Admin 1 saw the grant before the demotion, and so dropped the first request.
+#[test]
+fn the_link_asks_again_after_a_void_grant() {
+    let mut plot = let_in_by_a_void_grant();
+    plot.deed(35 * SECOND, APPLICANT, Deed::Join);
+    plot.deed(40 * SECOND, 1, Deed::Approve(APPLICANT));
+    let (tape, played) = play(1, plot).unwrap();
+    played.unwrap();
+    assert!(tape.entries.iter().any(shows_the_applicant_a_message));
 }

@@ -131,6 +131,9 @@ impl<'a> Case<'a> {
         or_left: bool,
     ) -> bool {
         let key = self.key(account);
+        if self.has_only_void_grants(key) {
+            return true;
+        }
         self.log.naming(key).iter().any(|&event| {
             let (action, published) = (self.log.action(event), self.provenance(event).published);
             let doubted =
@@ -141,6 +144,14 @@ impl<'a> Case<'a> {
                 && (doubted || self.whole.counts_against(event, key))
                 && !self.readmitted(key, scope, event, |later| self.spread(later) <= during.start)
         })
+    }
+
+    /// Such an account was in for those who had not yet heard why, and is out again with no removal.
+    fn has_only_void_grants(&self, account: MemberKey) -> bool {
+        let actions = || self.log.naming(account).iter().map(|&event| self.log.action(event));
+        actions().any(|action| matches!(action, Action::Grant { .. }))
+            && !actions().any(|it| matches!(it, Action::Admit { scope: Scope::Community, .. }))
+            && self.whole.admissions(Scope::Community, account).next().is_none()
     }
 
     /// An event that turns out void counts for a while at those who have not yet heard why.
