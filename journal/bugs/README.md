@@ -292,6 +292,7 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 - [Starts had become slower](slower-starts.md)
 - [A slow line dragged out a move between stock relays](slow-line-drags-out-a-move.md)
 - [Slow lines and small pages on stock relays make a client miss deadlines](slow-stock-relays-miss-deadlines.md)
+- [A newcomer whose admission turns out void stops asking](void-admission-drops-the-request.md)
 
 ## Tests and checks
 

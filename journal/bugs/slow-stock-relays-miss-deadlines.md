@@ -13,6 +13,9 @@ The three new seeds pass at 120caf3, but any change to the client changes what a
 
 **Cause.** A stock relay cannot list ids, so each sends its own copy of everything. A page waits for a relay that is still answering, because it may be the only honest one that saved a message.
 
+Seeds 422595 and 423747 with `--compound` fail so at 0b33b0e and fd9e105. Each has a stock relay with pages of five, some 0.4 s away and back, which was sent 55 and 82 requests in the 20 s and was still answering.
+A second that holds five or more events is split by bucket, one request after another. In 422595 one such second took eight of those. A page stopped waiting among them, and the next made all eight again, which took 3.6 s.
+
 **Fix.** None has been tried for these seeds. Waiting less [loses messages](page-leaves-two-slow-relays.md).
 
 **Test.** Only those commands show it. They are not in `make test`, since an unrelated change to the client would make them pass.

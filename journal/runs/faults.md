@@ -37,3 +37,14 @@ Each row is `moot-lab simulate --seeds A..B`. The last two are 75 seeds each of 
 | a4bfe6a | 410400..410700 | none |
 
 On those busy cores a seed took 1.2 to 1.8 s of processor time.
+
+### 5,000 more seeds
+
+Seeds 420000..425000 at fd9e105, in the full release build: 1,250 each of no flag, `--insider`, `--compound` and `--scarce`. 4,997 passed and **three failed**.
+All three fail in the same way at 0b33b0e, so no change since then brought them.
+
+| Seed and flag | Failure | Cause | State |
+| --- | --- | --- | --- |
+| 424761, `--scarce` | Account 9 never adopted an epoch, was not shown 18 messages, and did not send one | It was no member. Its only way in was a grant by an admin whom the owner demoted across a partition. The checker excused only accounts with a removal | [The checker is corrected](../checking-the-promises.md#where-the-checker-was-wrong). That [the account stopped asking to join](../bugs/void-admission-drops-the-request.md) is open |
+| 422595, `--compound` | Account 8 had fetched one of two channels after 20 s | [A distant stock relay with pages of five](../bugs/slow-stock-relays-miss-deadlines.md) | Open |
+| 423747, `--compound` | Account 6 had fetched two of three | The same | Open |
