@@ -299,7 +299,7 @@ The lab's judge does not know what member roles add to the first rule. Only the 
 
 ## Changes that came with the last fixes
 
-A model that wrote no product code judged these from the diffs: the three that had had no verdict, and the altered lines of existing tests from 0b33b0e7 to fd9e105c. No existing scenario changed in that time.
+A model that wrote no product code judged these from the diffs: the three that had had no verdict, and the altered lines of existing tests from 0b33b0e7 to bdc7afd7. No existing scenario changed in that time.
 
 | Weaker | Why | Now |
 | --- | --- | --- |
@@ -314,7 +314,9 @@ A model that wrote no product code judged these from the diffs: the three that h
 | Tests of the store no longer require a paged post to keep its later date | As strict | That was the bug. `store::tests::moves` requires the promise behind them: each post is on one page, across processes and both ways. The limits on live and marked copies stay |
 | `a_conversation_outlasts_a_move_that_both_members_slept_through` expects a partial read until both are back | Stricter | It needs the same two messages at the same point, and then a whole read. Before, an empty read could pass for whole |
 | The tally's test calls `count` and `charge` apart | As strict for the tally | The threshold is the same, and a repeat is still refused. That a repeat is not charged now rests on the caller, which this test does not reach |
-| `move-after-a-wipe` and `added-relays-mark-whole-pages` became plain assertions | Stricter | |
+| `added-relays-mark-whole-pages` became a plain assertion | Stricter | |
+| `move-after-a-wipe` became one too, and then an expected failure again | As it was | Its fix let a stale key be used, and was taken back |
+| The lab's judge owes nothing to an account that only a void grant let in, after seed 424761 failed | As strict for members | Such an account was never one. `was_removed` excuses only its sends, deliveries and adoption |
 | The lab's `Archive::holds` takes a cluster's processes | As strict | A single process is judged as before. A cluster holds only what all its processes do |
 | `World::admit` waits for its steward's outbox to empty before it kills the steward | As strict | It is set-up, and no assertion changed. Those tests no longer kill a steward in the middle of an admission by chance. The check under load does |
 | In the check under load, a member with two devices no longer mentions his own account | As strict, says a second reader | No client reports such a mention. Each post still names two others |

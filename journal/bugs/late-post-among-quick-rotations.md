@@ -6,3 +6,5 @@ It came together with two posts that were 5 s old, a second after the last of an
 **What was tried.** On the virtual clock, with the follower's primary silent, 24 mixes of timing and lag all showed the post in time. They had one channel and a young community, where the seed had 300 earlier rotations.
 
 **A guess, from the code.** When a rotation narrows the filter, the pool forgets the ids that it still wants and lists their offsets again. It throws that list away if the filter has narrowed once more, and charges it as junk, for which gaps have only half of the budget.
+
+**A second case** is [seed 13134](../runs/under-load.md#from-seed-13000-after-the-last-fixes), also in an aged community. It had one rotation after the post, and no paused relay.

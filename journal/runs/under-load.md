@@ -2,7 +2,7 @@
 
 Every run of `blackbox/under_load.py` on new seeds since 8d005a7, failures included. An independent review played them while the fixes were being made, so the commit changes
 from row to row. [The black box](../../blackbox/README.md#the-promises-under-load) explains the check, and `make under-load SEEDS=N` plays a seed's plan again.
-[The runs on the final code](#from-seed-8200-on-the-final-code) are at the end.
+[The runs on 0.1.0](#from-seed-8200-on-the-final-code) come further down, and [the latest](#from-seed-13000-after-the-last-fixes) are at the end.
 
 | Seeds | Played | Too busy to judge, or not played to the end | Held | Broke only through made-up rotations | Broke otherwise |
 | --- | --- | --- | --- | --- | --- |
@@ -910,3 +910,51 @@ Both have since been fixed: [the threads](../bugs/thread-reads-hold-each-other.m
 | 11203 | 708ce370 | stock 0, liars 3, roaming, lie_to_the_end, replaced 2, rate 3, owner_outside | 101 s | broke no_hang, role_mentions | A `read` took 85 s while the machine was too busy. An `@everyone` from the last second of the move came 26 and 30 s late, though its call was saved at once. By reading, a fetch that the move cut short waits 30 s. [A shorter wait](../trials/late-call.mbox) was never tried: [the fetch now starts again](../reviewing-member-roles.md#findings) |
 | 11204 | 708ce370 | stock 0, liars 2, lie_to_the_end, rate 6, calamity junk |  | held |  |
 | 11205 | 708ce370 | stock 0, liars 2, rate 6, calamity junk |  | held |  |
+
+## From seed 12000, during the last fixes
+
+44 new seeds were played on 0b33b0e7 and a4bfe6a9, at a load of 100 to 300. 27 held, nine broke, and eight were not played to the end: seven aged ones passed the 90 s for setting up, and 12015 its whole time.
+From 12100 on the check had quotas, clusters, lost OKs and pretenders. Before 12121 half of the seeds drew `lost-oks`, and now a third do.
+
+| Seed | Broke | Class | Cause |
+| --- | --- | --- | --- |
+| 12004 | `unread_marks` | Wrong | After a move and a restart, an unread mark was gone. Fixed in b022f6f9 |
+| 12005 | `exit_codes` | Wrong | A newcomer to a private channel was told that it did not exist. Fixed in 20fca5fc |
+| 12005, 12009 | `prompt_mention` | The check's | A member mentioned himself from a second device |
+| 12007 | `prompt_delivery` | Slow | [A post came 33 s late](../bugs/late-post-among-quick-rotations.md) |
+| 12101, and a calm run | `listing_comes` | Stall | A client kept a relay's NIP-11 document across its restart with `--carry`, and so showed no pass. Fixed in e4fc47b6 |
+| 12105 | `prompt_read` | Stall, then alarm | After five relays were wiped, the owner was held until 34 s after the last fault. The machine was starved, and it was not traced further |
+| 12120, 12125, and a calm run | `recovery` | Alarm | A thief took a member out of the private channel, who then [lacked its void key](../bugs/void-channel-key-is-not-passed-on.md) |
+| 12121 | `no_hang` | Slow | A `read` took 79 s on a starved machine. For 35 of them it was cut off from most relays |
+
+## From seed 13000, after the last fixes
+
+Seeds 13000 to 13099 were played on a release build of fd9e105c with Kafka, 20 at a time on 28 cores, with homes and relays in memory. `make under-load SEEDS=13000..13100 FEATURES=kafka` has the same plans.
+**91 held, five broke, and four were not played to the end. None showed a loss, a leak or a wrong answer.**
+
+| Seed | Broke | Class | Cause |
+| --- | --- | --- | --- |
+| 13012 | `prompt_catch_up` | Slow | A returner to an aged community, beside three liars, had her last missed posts after 21 s, where 15 are allowed |
+| 13028 | `small_quorum_talks` | Stall | Devices that reached both sides of a partition brought a rotation to the three relays, but not an earlier one of that side. Sends there waited 19 s, until it healed |
+| 13051 | `listing_comes` | Stall | The owner restarted during a move, just after seven relays were wiped. She showed five relays a pass, and three none, though she was connected to them. Those refused her chat until the move dropped them. Her links to those three had been cut until 0.1 s after her start. The cause was not found |
+| 13081 | `restrictions_hold` | The check's | The admin was shown a marked post from a lockdown that she had lifted a second before. The proxy held her edit back for 4 s, and the check dates it by its publication. That is not corrected yet |
+| 13092 | `move_completes` | Slow | An aged community's move to eight relays was still copying when the owner gave up. The proxy was behind for 281 s |
+| 13072 | Out of time in its last reads | Slow, alarm | After a wipe, beside two liars and a flooding moderator, two old relays were not retired in 169 s, though nothing was listed as owed. Most late reads of #general took 17 to 57 s, and many said that they were incomplete, also once the proxy had caught up. Not traced further. As far as it goes, its record breaks only `move_completes`, `prompt_read` and `recovery` |
+| 13003 | Not played | The check's | Two restorations of one home overlapped, and used one folder. With a folder for each, on the branch `wip/checker`, it held |
+| 13084, 13088 | Not played | The check's | Setting up an aged community passed 90 s on the full machine. Played once more, 13088 held, and 13084 broke `move_completes` as 13092 did |
+
+The 96 that ended played these: files 39, a returning follower 39, threads 36, direct messages 36, the default invite 34, lost OKs 34, old edits 31, restrictions 29, an aged community 25, two devices 25, quotas 20, a change of owner 20 (12 by theft), a move 18, a cluster 10 and member roles 9.
+They and the three replays below judged 60,531 saves, 265,325 deliveries and 451,493 cases of secrecy.
+
+- In 53 seeds the machine was at times too busy to judge deadlines: 12% of all the time played.
+- `hostile_staff_ousted` had no cases. Every other check had some.
+- fd9e105c had a fault that these seeds did not find: [a stale key in a partition during a move](../reviewing-the-last-changes.md).
+
+That fix and two others made bdc7afd7. On it, the first twelve seeds from 13100 on that change relays were played, five at a time. Ten held.
+
+| Seed | Broke | Class | Cause |
+| --- | --- | --- | --- |
+| 13134 | `prompt_delivery` | Slow | A post was sealed 0.3 s before a rotation, and 4 s after the relays were switched. All eight new ones stored it at once, and none lied or was down. Three followers got it 14 to 15 s late, just as the next change of the list made them reconnect. [It is the second such post](../bugs/late-post-among-quick-rotations.md), and neither is known to have come by itself |
+| 13146 | `move_completes` | Slow | As 13092 |
+
+Seeds 10135, 10136 and 12004, which had broken earlier, held on fd9e105c. The first two held on bdc7afd7 as well.
