@@ -957,4 +957,4 @@ That fix and two others made bdc7afd7. On it, the first twelve seeds from 13100 
 | 13134 | `prompt_delivery` | Slow | A post was sealed 0.3 s before a rotation, and 4 s after the relays were switched. All eight new ones stored it at once, and none lied or was down. Three followers got it 14 to 15 s late, just as the next change of the list made them reconnect. [It is the second such post](../bugs/late-post-among-quick-rotations.md), and neither is known to have come by itself |
 | 13146 | `move_completes` | Slow | As 13092 |
 
-Seeds 10135, 10136 and 12004, which had broken earlier, held on fd9e105c. The first two held on bdc7afd7 as well.
+Seeds 10135, 10136 and 12004, which had broken earlier, held on both builds.
