@@ -61,3 +61,19 @@ da94bb1 lies inside the baseline's range, so it was no proven gain.
   CPU first, and latency only between runs that lost alike.
 - `steady.toml` says little about Tidewater. At the same audience, liars and a long ban wave took the p99 of e805e12 from
   47 ms to 15 s.
+
+## Against fd9e105
+
+The baseline took turns with fd9e105 in the same way, on `steady` with new seeds. Every promise held in all six. Each pair of times is over all members, and then over those who share nothing.
+
+| Commit | Seed | p50 | p99 | p99.9 | p99 of the worst 10 s | Cores: members, relays | Withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 00f354d | 8201 | 16.9, 24.1 | 211, 219 | 455, 459 | 279, 274 | 14.1, 8.7 | 96 |
+| fd9e105 | 8201 | 15.0, 15.5 | 27.7, 28.7 | 60, 54 | 30, 31 | 6.8, 4.0 | 1 |
+| 00f354d | 8202 | 11.7, 17.9 | 105, 108 | 918, 885 | 147, 141 | 12.8, 8.5 | 47 |
+| fd9e105 | 8202 | 14.9, 15.1 | 26.9, 27.7 | 96, 78 | 27, 28 | 6.1, 3.9 | 1 |
+| 00f354d | 8203 | 9.6, 16.0 | 56, 73 | 721, 770 | 95, 104 | 13.3, 8.3 | 10 |
+| fd9e105 | 8203 | 15.1, 15.5 | 27.4, 28.4 | 66, 59 | 28, 30 | 6.8, 4.0 | 1 |
+
+The median p99 fell from 105 ms to 27 ms, and the host's count of CPU-seconds from 1,547 to 841. That includes savings in the lab, and the baseline again lost more to its host in every pair.
+The median p50 over all members rose from 11.7 to 15.0 ms. On seed 8201 the p99 of joins was over 17 s on both commits, and otherwise under 2 s. We did not trace that.

@@ -32,6 +32,8 @@ We showed this with two sockets and the relay's settings, sending 25 batches of 
 Halving the limit on the window did nothing. We chose 4 KB, so that two segments fit the small window. We did not see the admin's socket itself, so it is an inference that she got no loan.
 One wait of 0.2 s remains if nothing at all was sent between the loans, probably because TCP cannot take back a window that it has offered.
 
+**The limit also applies to what the relay sends.** On a network with an MTU of 60,000, a relay's packets doubled, from 23,000 to 45,000 a second. At the usual 1,500 it changes nothing. Its cost on loopback was not timed by itself.
+
 ## What else was changed
 
 | Change | Its own gain |
