@@ -9,3 +9,5 @@
 The first run left a third: **why do over 1% of deliveries wait up to 16 s after a real power cut?** A killed process resets its connections, and a machine without power does not.
 
 Two runs of `town-hall` left a fourth: **do appends take 60 to 160 ms because relays share brokers, on a slow disk?**
+
+Tidewater on the final code left a fifth: **did the relay or the client make it slower?**
