@@ -72,6 +72,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Lying in feeds](lying-in-feeds.md), and [what the hostile tests found in the pool](hostile-tests-on-the-pool.md)
 - [The baseline](baseline.md), [carrying Tidewater](carrying-tidewater.md), and [room to spare](room-to-spare.md), all measured on the first transport
 - [First runs on several machines](first-runs-on-several-machines.md), and [real faults on many](real-faults-on-many-machines.md)
+- [The peak on many machines](the-peak-on-many-machines.md)
 
 ## Bugs and attacks
 

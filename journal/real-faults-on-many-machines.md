@@ -177,7 +177,7 @@ downloaded 2.8 copies, one sender's median was 8 s, and 14 pairs were infinite w
 
 ## On 101 machines
 
-Run 12 is [results/many-machines.json](../results/many-machines.json), and is [plotted](runs/speed.md#on-many-machines). With half the machines of run 9 it did not tip, at the wave or at the cut. The median
+Run 12 is `results/many-machines.json` at 0b33b0e7, and is [summarised](runs/speed.md#on-many-machines). With half the machines of run 9 it did not tip, at the wave or at the cut. The median
 second's p99 was 119 ms before the wave, 164 ms in it, 295 ms during the cut and 242 ms from then to the wave's end.
 
 It was slower than run 11, though the client had since been made to ask for fewer writes. The workers were smaller, so a burst had 3 cores and not 8, and the tunnels had more peers: during the cut those of

@@ -258,13 +258,13 @@ On VMs the first thing to fill was a relay's network, at 30,000 to 55,000 packet
 **Tidewater has not been played on 1,000 machines.** The most that could be had was 200 VMs, once, and that run **broke three promises**: the relays' networks
 filled, the p99 was 22 s, and it showed [a bug that lost messages](../when-a-relay-comes-back.md). With that mended it has kept every promise on 42 and on 101,
 but has not been tried on 200 again. [The journal](../real-faults-on-many-machines.md) has every run and every refusal, and
-[results/many-machines.json](../../results/many-machines.json) the last run's report.
+`results/many-machines.json` at 0b33b0e7 the last run's report.
 
 It was `tidewater.toml` unchanged at e953136, with its three liars, and an honest relay's VM without power from 200 to 260 s. The relays
 had 8 VMs of 8 cores, and the members 93 of 3. **No member shared anything.** Each VM's traffic went through a user-space tunnel of one
 thread, and the processors (AMD EPYC) had other tenants, which took up to 2 cores from a relay and 1 from a worker.
 
-![Each second's median and p99 on 101 machines, with rotations and the power cut marked](../../docs/plots/many-machines.svg)
+Its plot is `docs/plots/many-machines.svg` at that commit. There are [later runs](../the-peak-on-many-machines.md).
 
 | | On 101 machines | On 42 (937afe1) |
 | --- | --- | --- |
