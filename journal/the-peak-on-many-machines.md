@@ -12,6 +12,8 @@ Two runs of `town-hall` left a fourth: **do appends take 60 to 160 ms because re
 
 Tidewater on the final code left a fifth: **did the relay or the client make it slower?**
 
+The client then changed once more, so the first question is put to bdc7afd7 too. That run is the one to report, whatever it shows.
+
 ## The runs
 
 These are all that were started, each once, on the scenario's own seed. The scripts were first rehearsed on one machine with 160 members.
