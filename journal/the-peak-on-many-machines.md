@@ -10,14 +10,14 @@ The first run left a third: **why do over 1% of deliveries wait up to 16 s after
 
 Two runs of `town-hall` left a fourth: **do appends take 60 to 160 ms because relays share brokers, on a slow disk?**
 
-Tidewater on the final code left a fifth: **did the relay or the client make it slower?**
+Tidewater at fd9e105c left a fifth: **did the relay or the client make it slower?**
 
 The client then changed once more, so the first question is put to bdc7afd7 too. That run is the one to report, whatever it shows.
 
 ## The runs
 
 These are all that were started, each once, on the scenario's own seed. The scripts were first rehearsed on one machine with 160 members.
-The machines were AMD EPYC VMs, new for each run. Their hosts withheld up to half of some machines' processor time.
+The machines were VMs, new for each run, and in runs 5, 8 and 9 some had older processors. Their hosts withheld up to half of some machines' processor time.
 Traffic went through a user-space tunnel, one thread on each, with an MTU of 60,000. So two runs differ by more than their code.
 
 | | Scenario | Machines × cores | Code | Promises | p50, p99, worst ten seconds, in ms | |
@@ -27,9 +27,10 @@ Traffic went through a user-space tunnel, one thread on each, with an MTU of 60,
 | 3 | Tidewater cut to 2,000 connected, 2,000 messages a second and 170 s, with three power cuts | Relays 8 × 4, workers 10 × 8 | A little later, with traces | All held | 24, 438, 1,884 | **Failed** two limits on busy workers, and did not show the fault |
 | 4 | `town-hall` | As in 2, but brokers 6 × 4, workers 64 × 4 | a4bfe6a9, appending in batches | All held | 122, 344, 446 | **Failed** on the p99 |
 | 5 | `town-hall` | Liars 12 × 5, honest 40 × 3, brokers 18 × 3, workers 64 × 4 | The same | All held | 65, 186, 1,573 | **Failed**: we started the workers too soon |
-| 6 | Tidewater | As in 1 | fd9e105c | All held | 23, 299, 1,229 | **Failed** on the p99, and missed both goals. [The report](../results/many-machines.json) |
+| 6 | Tidewater | As in 1 | fd9e105c | All held | 23, 299, 1,229 | **Failed** on the p99, and missed both goals |
 | 7 | `town-hall` | As in 5 | fd9e105c | All held | 58, 162, 471 | Passed. [The report](../results/town-hall.json) |
-RUN8
+| 8 | Tidewater | As in 1 | fd9e105c, with the relay of 0b33b0e7 | All held | 28, 844, 1,704 | **Failed** two limits |
+| 9 | Tidewater | As in 1 | bdc7afd7 | All held | 27, 541, 1,425 | **Failed** two limits, and missed both goals. [The report](../results/many-machines.json) |
 
 In Tidewater nobody shared anything, and relay 3 was without power from 200 to 260 s. In `town-hall` the times are those of the 851 members who share nothing.
 Over all members, its p99 was 1,999, 418, 303 and 193 ms.
@@ -50,7 +51,7 @@ Each is held, and after up to 30 s publishes a copy of its own, which the liars 
 | Count a relay that has acknowledged the rotation | One that stores nothing would count |
 | **Stewards give such a relay their own envelope, in turn, before anyone needs it** | Chosen. Members already accept any staff's |
 
-A test in `hostile/sending.rs` has that situation, and fails without the change. Run 6 had no such wait. But run 1 had no traces, and a later run may simply not have dropped that rotation. **So the cause is inferred, and the gain is shown only by the test.**
+A test in `hostile/sending.rs` has that situation, and fails without the change. Runs 6, 8 and 9 had no such wait. But run 1 had no traces, and a later run may simply not have dropped that rotation. **So the cause is inferred, and the gain is shown only by the test.**
 Three liars that refuse every copy still stop sends when an honest relay is down.
 
 ## What a cluster's append costs
@@ -75,14 +76,29 @@ What helped was brokers of a relay's own, on a disk where a sync takes fewer wri
 - **In run 5** the workers started with the relays, whose empty processes served while the first was still appending the history. Members started on half a log, and 6,753 were late.
   The same can befall an operator who converts a relay, so the guide now gives the order.
 
-## Small segments
+## Why the later Tidewaters were slower
 
-SEGMENTS
+We do not know. These are for the four honest relays that stayed up, from 60 to 195 s.
+
+| Run | p99, ms | Worst second near a rotation | Packets out a second, median | Tunnel's thread | Retransmissions a second |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 115 | 246 ms | 23,000 | 47% | 93 |
+| 6 | 299 | 786 ms | 45,000 | 60% | 262 |
+| 8 | 844 | 1,638 ms | 27,000 | 59% | 151 |
+| 9 | 541 | 1,442 ms | 38,000 | 64% | 402 |
+
+After run 1 the relay capped its TCP segments at 4 KB. That nearly doubles its packets on this network, and would do nothing at an MTU of 1,500. We took it for the cause.
+**Run 8 did not bear that out:** without the cap the packets fell, and it was the slowest of all. But its hosts withheld up to 3.8 of an honest relay's 6 cores.
+
+So the machines may explain it all. But all three runs with the newer client were slower, most of all at rotations, and **a slower client is not ruled out**, the stewards' copies included.
+To tell, play 0b33b0e7 and bdc7afd7 in turns on the same machines.
+
+One thing did improve. In run 1 the p99 rose to 623 ms after the demotion, and stayed there. In runs 6 and 9 it did not.
 
 ## What is left
 
 - A power cut, and the relay's return, each cost about four seconds with a p99 of 0.6 s.
-- After the return, 300,000 to 460,000 more events were published, which we take for stewards' refills. The liars' intake rose most. It had not ended 140 s later.
+- After the return, 240,000 to 460,000 more events were published, which we take for stewards' refills. In run 1 the liars' intake rose most, and that had not ended 140 s later.
 - In every run, one sender's median was 2 to 10 s. We did not find who.
 - Members who share nothing wrote about 4.5 KB to disk for each delivery.
 - Several relays took their links for full, one at a third of what it later carried, and paced their writes. We did not measure what that cost.
