@@ -65,3 +65,6 @@ On a busy machine a browser test kept its warning for over a minute after three 
 0, 25, 60 and 110 s gave 11, 1, 49 and 13 s until the warning went: each fill gave up after 20 s, and the wait before the next doubled, up to half an hour.
 Waking the fill when such a relay next speaks was considered, but an idle client asks it nothing. So the wait now stops at 24 s where the member is being warned.
 Only the silent relays are asked, within the same allowance.
+
+That was only half of it, for the test failed again. Ten copies with their gaps printed showed one second left as never fetched. The app had shown a stored page in place of a slow one,
+the slow one had stopped short of it, and the next was asked for from below. What nobody has asked for is not filled, so the warning was true and lasting. The app now asks for the rest.

@@ -1,5 +1,6 @@
 // The window over a channel by itself, with the app's answers played by hand.
 
+import { EventEmitter, once } from "node:events";
 import { expect, test } from "@playwright/test";
 import type { Anchor, Page, Post, Push } from "../src/api/types";
 import type { Ask } from "../src/state/community";
@@ -91,4 +92,24 @@ test("a post that moves into the window from below is shown there", async () => 
   await feed.show(post(100));
   feed.handle({ ...push([]), changed: [{ ...post(999), at: 100.5 }] } as Push);
   expect(shown()).toContain(100.5);
+});
+
+test("all of a stored page that was shown in place of a slow one is asked of the relays", async () => {
+  await open();
+  const { Feed } = await import("../src/chat/feed.ts");
+  const [slow, fetchedFrom] = [new EventEmitter(), [] as number[]];
+  const answered = once(slow, "answer");
+  const ask = async (_: string, { anchor, fetch }: { anchor: Anchor; fetch: boolean }): Promise<Page> => {
+    const isShort = fetch && anchor !== "newest";
+    const first = firstOf(anchor) + (isShort ? 30 : 0);
+    if (isShort) await answered.then(() => fetchedFrom.push(first));
+    return { posts: range(first, firstOf(anchor) + 50).map(post), more: true, locked: 0, partial: true, gaps: [] };
+  };
+  const feed = new Feed(ask as Ask, "log");
+  await feed.showNewest();
+  feed.loadOlder();
+  await expect.poll(() => feed.store.getState().posts[0]?.at).toBe(900);
+  slow.emit("answer");
+  await settle();
+  expect(fetchedFrom).toEqual([930, 910, 890]);
 });
