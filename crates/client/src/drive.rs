@@ -218,6 +218,7 @@ impl Client {
 
     fn drive_sync(&mut self, pass: &mut Pass) {
         let was_settled = self.fold.is_settled();
+        self.prepare_review();
         if let Some(epoch) = self.core.awaited_epoch(&self.fold).filter(|_| was_settled) {
             self.catch_up.hear_of(&mut self.core, &self.fold, epoch);
         }
@@ -245,6 +246,7 @@ impl Client {
         self.floods.clear_line(&mut self.core, &self.fold);
         self.successions.drive(&mut self.core, &self.fold);
         self.busy_staff.drive(&mut self.core, &self.fold);
+        self.review_delayed();
         let is_caught_up = self.catch_up.readiness(&self.core, &self.fold).has_heard_all();
         self.backdated.drive(&mut self.core, &mut self.fold, is_caught_up);
         pass.has_settled_or_ceased_to = self.fold.is_settled() != was_settled;
@@ -323,6 +325,8 @@ impl Client {
             self.outbox.yield_turn(core, &self.fold, &post);
         }
         let ((readiness, _), in_doubt) = (self.readiness(pass), self.withdrawals.is_in_doubt());
+        let has_queued = self.outbox.queued_scopes(&self.fold).next().is_some();
+        let in_doubt = in_doubt || has_queued && self.staff.shuts_anyone_out(&self.fold);
         let outside = self.standing.refusal().filter(|_| readiness.has_heard_all());
         self.outbox.drive(
             &mut self.core,

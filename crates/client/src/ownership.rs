@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use folkmoot_protocol::control::{Action, Field};
-use folkmoot_protocol::ids::{EventId, MemberKey};
-use folkmoot_protocol::limits::MAX_BATCH;
+use folkmoot_protocol::control::{Action, ControlEvent, Field};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::recovery::Paper;
 use folkmoot_protocol::request::RequestKey;
 
 use crate::core::Core;
 use crate::log::fold::Fold;
 use crate::log::payload::DecodedPayload;
-use crate::log::succession::{OwnerKeys, next_number, sign, thiefs_guests};
+use crate::log::succession::{OwnerKeys, is_overruled, next_number, sign, thiefs_guests};
+use crate::log::{roles, rules};
 use crate::record::Key;
 use crate::signing::Pen;
 use crate::wake::Change;
@@ -44,7 +44,10 @@ struct Order {
     heir: MemberKey,
     last_good: Option<EventId>,
     bans: Vec<MemberKey>,
+    follow_up: Vec<StaffCommand>,
     since: Duration,
+    /// The heir has been added to the channels that need her.
+    has_entrusted: bool,
 }
 
 impl Ownership {
@@ -76,7 +79,7 @@ impl Order {
         let request_key =
             RequestKey::for_grant(&[&first], *heir, core.address.community, &mut core.io.rng)
                 .map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let number = next_number(&fold.authority);
+        let number = next_number(&fold.authority, core.io.unix_ms());
         let action = Action::Succeed { number, heir: *heir, bans: bans.clone(), request_key };
         let event = sign(&fold.authority, &keys.recovery, parents, core.io.unix_s(), action)?;
         Ok(pen.place_succession(core, fold, event, keys.recovery.clone()))
@@ -113,11 +116,17 @@ impl Client {
             return Err(Refusal::Invalid("the last change of owner has yet to be saved".into()));
         }
         let (keys, fallout) = succession.check(&self.fold.authority, &core.me)?;
-        // The heir bans any guests for whom there is no room.
-        let mut bans = Vec::from_iter(fallout.banned.into_iter().take(MAX_BATCH));
-        bans.sort_unstable();
+        let (bans, follow_up) = (fallout.named, fallout.follow_up);
         let last_good = succession.theft.map(|theft| theft.last_good);
-        let order = Order { keys, heir: succession.heir, last_good, bans, since: core.io.now };
+        let order = Order {
+            keys,
+            heir: succession.heir,
+            last_good,
+            bans,
+            follow_up,
+            since: core.io.now,
+            has_entrusted: false,
+        };
         if let Some((task, _)) =
             self.ownership.pending.replace((task, Stage::Unsigned(order.into())))
         {
@@ -153,18 +162,25 @@ impl Client {
                 Ok(Stage::Saved(id, self.core.io.now))
             }
             Stage::Saved(id, since) if may_sign && self.core.has_read_since(since) => {
-                let result = match self.fold.authority.event_rank(id) {
-                    Some(_) => Ok(Outcome::Saved(vec![id])),
-                    None => Err(Refusal::Invalid(OVERRULED.into())),
+                let result = match is_overruled(&self.fold.authority, id) {
+                    false => Ok(Outcome::Saved(vec![id])),
+                    true => Err(Refusal::Invalid(OVERRULED.into())),
                 };
                 return self.core.io.emit(Event::Finished { task, result });
             }
             // Whatever an honest owner has saved must be in its past, or it would fall. A thief's relays may never answer.
-            Stage::Unsigned(order)
-                if order.last_good.is_some()
-                    || may_sign && self.core.has_read_since(order.since) =>
-            {
+            Stage::Unsigned(order) if order.last_good.is_some() => {
                 self.succeed(&order).map(Stage::Signed)
+            }
+            Stage::Unsigned(mut order) if may_sign && self.core.has_read_since(order.since) => {
+                if !std::mem::replace(&mut order.has_entrusted, true) {
+                    self.entrust_channels(order.heir);
+                }
+                self.core.io.look_again();
+                match self.has_owners_work() {
+                    true => Ok(Stage::Unsigned(order)),
+                    false => self.succeed(&order).map(Stage::Signed),
+                }
             }
             waiting => Ok(waiting),
         };
@@ -187,6 +203,9 @@ impl Client {
             core.io.put(Key::Founder, founder);
             self.epochs.inherit(founder.clone());
         }
+        for command in &order.follow_up {
+            self.staff.push(core, &self.fold, None, command.clone());
+        }
         // No admission has given an heir from outside a name.
         if View::of(core, &self.fold, &self.keys.keyring)
             .member(order.heir)
@@ -196,6 +215,62 @@ impl Client {
             self.queue(StaffCommand::Edit(vec![(Field::OwnerName, name)]));
         }
         Ok(id)
+    }
+
+    /// Puts in the place of a discarded hand-over one that has seen all that the owner has done since.
+    pub(crate) fn sign_succession_again(&mut self, discarded: &ControlEvent) {
+        let Self { core, fold, signer, .. } = self;
+        let mut pen = signer.pen();
+        let signed = signer.recovery_key.clone().ok_or(Refusal::NotPermitted).and_then(|key| {
+            let mut action = discarded.action().clone();
+            if let Action::Succeed { number, .. } = &mut action {
+                *number =
+                    next_number(&fold.authority, core.io.unix_ms().max(number.saturating_add(1)));
+            }
+            let parents = pen.parents(core, fold)?;
+            let event = sign(&fold.authority, &key, parents, core.io.unix_s(), action)?;
+            Ok(pen.place_succession(core, fold, event, key))
+        });
+        signer.take(core, fold, pen.finish());
+        match (signed, &mut self.ownership.pending) {
+            (Ok(new), Some((_, Stage::Signed(id)))) if *id == discarded.id() => *id = new,
+            (Ok(_), _) => {}
+            (Err(refusal), _) => tracing::warn!(%refusal, "cannot sign the change of owner again"),
+        }
+    }
+
+    /// Adds the heir to the private channels and roles in which the owner is the only staff.
+    /// Only staff pass keys on, so afterwards nobody could give her, or anyone else, their names and history.
+    fn entrust_channels(&mut self, heir: MemberKey) {
+        let (authority, me) = (self.fold.authority.clone(), self.core.key());
+        let staff = Vec::from_iter(authority.staff().into_iter().map(|(key, _)| key));
+        let stays =
+            |scope, key| key != me && authority.has_powers(key) && authority.is_member(scope, key);
+        let mut stranded = Vec::clone(&self.fold.scopes);
+        stranded.retain(|&scope| {
+            self.core.is_owner(&self.fold)
+                && !authority.is_member(scope, heir)
+                && !staff.iter().any(|&key| stays(scope, key))
+                && roles::channels_of(&authority, scope)
+                    .into_iter()
+                    .any(|it| rules::channel_exists(&authority, it))
+        });
+        for &scope in &stranded {
+            let members = vec![heir];
+            match (scope, scope.role()) {
+                (_, Some(role)) => self.queue(StaffCommand::GiveRole { role, members }),
+                (Scope::Channel(channel), None) => {
+                    self.queue(StaffCommand::AddToChannel { channel, members })
+                }
+                (Scope::Community, None) => {}
+            }
+        }
+    }
+
+    /// Whether the owner has work to finish that she could not do afterwards.
+    fn has_owners_work(&self) -> bool {
+        self.core.is_owner(&self.fold)
+            && (self.staff.len() + self.signer.unsaved() > 0 || self.steward.is_delivering())
     }
 
     fn queue(&mut self, command: StaffCommand) {

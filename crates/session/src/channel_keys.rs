@@ -16,6 +16,9 @@ pub fn notice(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> Option<
         KeyNeed::First => format!("#{name} has no key yet."),
         KeyNeed::Removal => stopped("someone who holds the old one is out"),
         KeyNeed::EndedTerm => stopped("someone who could manage channels has lost that role"),
+        KeyNeed::Newcomer => {
+            stopped("someone has been added who may not read what was said before")
+        }
         KeyNeed::Move => format!(
             "The relays have changed. Until #{name} has a new key, the owner can see when it is used \
              and who is mentioned there, but not what is said."

@@ -95,6 +95,7 @@ function HandOverDialog({ needsPaper }: { needsPaper: boolean }) {
   return (
     <FormDialog title="Hand the community over" submit="Hand over" tone="danger" disabled={!heir} onSubmit={give}>
       <p>You stay as a member. If you founded it, this account can have no rank afterwards.</p>
+      <p>The new owner is added to the private channels in which you are the only staff, and can read them.</p>
       <SearchField label="Find a member" value={search} onChange={setSearch} />
       <Select
         label="New owner"

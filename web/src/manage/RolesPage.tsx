@@ -127,12 +127,7 @@ function RoleEditor({ role }: { role?: Role }) {
           </Checkbox>
         ))}
       </CheckboxGroup>
-      {role && (
-        <p className="note">
-          Those who hold this role keep the rank and permissions that they were given, until it is given to them again
-          or taken away.
-        </p>
-      )}
+      {role && <p className="note">A change of rank or permissions applies to all who hold this role.</p>}
     </FormDialog>
   );
 }

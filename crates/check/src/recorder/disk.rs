@@ -17,7 +17,7 @@ impl Disk {
         match write {
             Write::Put { key, value } => _ = self.0.insert(key.clone(), value.clone()),
             Write::Delete { key } => _ = self.0.remove(key),
-            Write::Control(_) => {}
+            Write::Control(_) | Write::Discard(_) => {}
         }
     }
 

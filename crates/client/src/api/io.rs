@@ -5,6 +5,7 @@ use std::time::Duration;
 
 pub use folkmoot_pool::{Connection, Features, Frame, StoreDate};
 use folkmoot_protocol::control::ControlEvent;
+use folkmoot_protocol::ids::EventId;
 
 use super::Event;
 
@@ -55,6 +56,8 @@ pub enum Output {
 pub enum Write {
     /// Adds to the control log. Parents come first; the same event may come twice.
     Control(Arc<ControlEvent>),
+    /// Takes out of the control log an event of this member's that will never be published.
+    Discard(EventId),
     /// Records hold keys and unsent messages.
     Put {
         key: Vec<u8>,

@@ -119,7 +119,9 @@ impl RequestKeys {
     ) -> Vec<RequestKey> {
         let mut new = Vec::new();
         let now = (fold.authority.staff_version(), fold.authority.epoch(Scope::Community));
-        if self.surveyed.replace(now) != Some(now) || fold.news.revised {
+        // A grant to someone who stays banned changes neither.
+        let has_grant = fold.news.has(|action| matches!(action, Action::Grant { .. }));
+        if self.surveyed.replace(now) != Some(now) || has_grant {
             self.open_grants(core, fold, keys, &mut new);
             self.survey(fold, keys);
         }

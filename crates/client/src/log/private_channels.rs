@@ -7,6 +7,7 @@ use folkmoot_protocol::control::{Action, Field, Permissions};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::{Keyring, SignedHeader};
 
+use super::newcomers::has_any_left_out;
 use super::rules;
 use crate::limits::MANY_NEWCOMERS;
 use crate::{RelayList, Setting, View};
@@ -20,6 +21,8 @@ pub enum KeyNeed {
     Removal,
     /// Someone who could edit channels has lost that role since the present one was made.
     EndedTerm,
+    /// Someone has been added who may not be given the present one.
+    Newcomer,
     /// The owner can watch its addresses, which a change of relays has shown her.
     Move,
 }
@@ -60,6 +63,7 @@ impl ChannelKeys<'_> {
             _ if is_open_to_the_removed(self.authority, scope) => Some(KeyNeed::Removal),
             Err(Unsendable::TermEnded { .. }) => Some(KeyNeed::EndedTerm),
             Err(_) => Some(KeyNeed::Removal),
+            Ok(()) if has_any_left_out(self.authority, scope) => Some(KeyNeed::Newcomer),
             Ok(()) => is_address_lent(self.authority, self.keyring, scope, self.last_move?)
                 .then_some(KeyNeed::Move),
         }
@@ -105,7 +109,13 @@ pub fn to_rotate(scope: Scope) -> Permissions {
 pub fn needs_key(authority: &Authority, scope: Scope) -> bool {
     authority.sendable(scope).is_err()
         || is_open_to_the_removed(authority, scope)
-        || authority.has_intruder(scope)
+        || has_wrong_holders(authority, scope)
+}
+
+/// Whether the present key went to an account that was never rightly let in, or is kept from a member of a private channel. Nobody may
+/// be online to change a channel's key for days, and that member could never read what was said meanwhile.
+pub fn has_wrong_holders(authority: &Authority, scope: Scope) -> bool {
+    authority.has_intruder(scope) || scope != Scope::Community && has_any_left_out(authority, scope)
 }
 
 /// Whether a member was let into a private channel after its present key was made, so that only its staff could hand that over.

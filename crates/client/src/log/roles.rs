@@ -1,15 +1,17 @@
 //! What the fold says of member roles: who holds them, which channels they open, where they may post and who may mention them.
 
+use std::cmp::Reverse;
+
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Field, Permissions, Rank, Value};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, RoleId, Scope};
-use folkmoot_protocol::limits::{MAX_MEMBER_ROLES, MAX_POSTERS};
+use folkmoot_protocol::limits::MAX_POSTERS;
 use folkmoot_protocol::message::Message;
 use folkmoot_protocol::roles::Crowd;
 
 use super::rules;
 use crate::View;
-use crate::limits::{CLOCK_TOLERANCE_MS, RENEWED_RESTRICTIONS};
+use crate::limits::{CLOCK_TOLERANCE_MS, LISTED_MEMBER_ROLES, RENEWED_RESTRICTIONS};
 
 /// A role that confers no rank and no permission. A member may hold many.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -32,6 +34,15 @@ pub fn exists(authority: &Authority, role: RoleId) -> bool {
         && !rules::flag(authority, Field::RoleDeleted(role))
 }
 
+/// The member roles that exist, in the order of their ids.
+pub fn all(authority: &Authority) -> impl Iterator<Item = RoleId> {
+    let [first, last] = [0, u8::MAX].map(|byte| Field::RoleName(RoleId([byte; _])));
+    authority.editions_in(first..=last).filter_map(|(field, ..)| match field {
+        Field::RoleName(id) if exists(authority, id) => Some(id),
+        _ => None,
+    })
+}
+
 pub fn holds(authority: &Authority, key: MemberKey, role: RoleId) -> bool {
     authority.is_member(role.scope(), key) && exists(authority, role)
 }
@@ -43,6 +54,14 @@ pub fn held_by(authority: &Authority, key: MemberKey) -> impl Iterator<Item = Ro
 
 pub fn is_open(authority: &Authority, role: RoleId) -> bool {
     rules::flag(authority, Field::RoleOpen(role)) && exists(authority, role)
+}
+
+/// The earliest date of a pick that staff have not overruled. Taking a role from someone who has never had it leaves their round as it is.
+pub fn pickable_since(authority: &Authority, role: RoleId, key: MemberKey) -> u64 {
+    let scopes = [role.scope(), Scope::Community].into_iter();
+    let taken = scopes.filter_map(|scope| authority.last_put_out(scope, key)).max();
+    let taken = taken.filter(|_| rules::round_in(authority, role.scope(), key) == 0);
+    taken.map_or(0, |at| at.saturating_add(1))
 }
 
 pub fn is_mentionable(authority: &Authority, crowd: Crowd) -> bool {
@@ -189,16 +208,16 @@ pub fn may_have_been_poster(
 }
 
 impl View {
-    /// By name. If there are too many, those with the most senior managers.
+    /// By name. If hostile staff have made too many, the oldest of those with the most senior managers.
     pub fn member_roles(&self) -> Vec<MemberRole> {
-        let [first, last] = [0, u8::MAX].map(|byte| Field::RoleName(RoleId([byte; _])));
-        let ids =
-            self.authority().editions_in(first..=last).filter_map(|(field, ..)| match field {
-                Field::RoleName(id) => Some(id),
-                _ => None,
-            });
-        let roles = Vec::from_iter(ids).into_iter().rev().filter_map(|id| self.member_role(id));
-        let mut roles = Vec::from_iter(roles.take(MAX_MEMBER_ROLES));
+        let authority = self.authority();
+        let mut ids = Vec::from_iter(all(authority));
+        if ids.len() > LISTED_MEMBER_ROLES {
+            let made = |id| authority.offset(authority.first_edit(Field::RoleName(id))?.id());
+            ids.sort_by_cached_key(|&id| (Reverse(id.scope().managers()), made(id)));
+            ids.truncate(LISTED_MEMBER_ROLES);
+        }
+        let mut roles = Vec::from_iter(ids.into_iter().filter_map(|id| self.member_role(id)));
         roles.sort_by_cached_key(|role| (role.name.to_lowercase(), role.id));
         roles
     }
@@ -221,6 +240,18 @@ impl View {
         held_by(self.authority(), key).collect()
     }
 
+    /// Those who have a sitting term in one of the community's own staff roles, seniors first.
+    pub fn holders_of_staff_role(&self, role: RoleId) -> Vec<MemberKey> {
+        let holds = |&key: &MemberKey| match &self.authority().terms(key)[..] {
+            [] => false,
+            [highest, others @ ..] => {
+                highest.role == Some(role)
+                    || others.iter().any(|term| term.role == Some(role) && !highest.covers(term))
+            }
+        };
+        self.authority().staff().into_iter().map(|(key, _)| key).filter(holds).collect()
+    }
+
     pub fn holds(&self, key: MemberKey, role: RoleId) -> bool {
         holds(self.authority(), key, role)
     }
@@ -238,6 +269,17 @@ impl View {
     pub fn may_take(&self, role: RoleId, holder: MemberKey) -> bool {
         may_take(self.authority(), self.me(), role, holder)
     }
+}
+
+/// The roles of `holder` that nobody can pick, as far as `by` may take them. Deleted ones count, since they come back with their holders.
+pub fn closed_roles_to_take(
+    authority: &Authority,
+    by: MemberKey,
+    holder: MemberKey,
+) -> impl Iterator<Item = RoleId> {
+    authority.scopes_of(holder).filter_map(Scope::role).filter(move |&role| {
+        !rules::flag(authority, Field::RoleOpen(role)) && may_take(authority, by, role, holder)
+    })
 }
 
 /// A rank shields its holder from losing a role to an equal, as it does from any kick.

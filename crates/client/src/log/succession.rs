@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::authority::{Authority, Removal};
 use folkmoot_protocol::control::{Action, ControlEvent, Draft, Field};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
@@ -11,7 +11,7 @@ use folkmoot_protocol::limits::MAX_BATCH;
 use folkmoot_protocol::recovery::Paper;
 
 use super::rules;
-use crate::{Refusal, RelayList, Succession, Theft, View};
+use crate::{Refusal, RelayList, StaffCommand, Succession, Theft, View};
 
 /// What undoing a theft does, as far as this client has seen the thief's work.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -22,6 +22,10 @@ pub struct Fallout {
     pub banned: Vec<MemberKey>,
     /// Those who get back their membership or their rank.
     pub restored: Vec<MemberKey>,
+    /// Those of `banned` whom the succession names, in the order of their keys.
+    pub(crate) named: Vec<MemberKey>,
+    /// What the heir does afterwards: she bans the others, and repeats her own kicks and demotions that fall.
+    pub(crate) follow_up: Vec<StaffCommand>,
 }
 
 #[derive(Debug)]
@@ -79,6 +83,9 @@ impl Succession {
     }
 }
 
+/// The values that the low bits of a succession's number can take.
+const DATES: u64 = 1 << 44;
+
 const OWNER_ALREADY: &str =
     "that account is the owner already. A key that was stolen needs a new identity in its place";
 
@@ -109,25 +116,50 @@ impl Theft {
                 MAX_BATCH - 1
             )));
         }
-        let action = Action::Succeed {
-            number: next_number(before),
-            heir,
-            bans: vec![stolen],
-            request_key: [].into(),
+        let trial = |bans| {
+            let number = next_number(before, 0);
+            let action = Action::Succeed { number, heir, bans, request_key: [].into() };
+            let mut after = before.clone();
+            let event = sign(before, recovery, vec![self.last_good], 0, action)?;
+            after.insert(event).map(|_| after).map_err(invalid)
         };
-        let mut after = before.clone();
-        after.insert(sign(before, recovery, vec![self.last_good], 0, action)?).map_err(invalid)?;
+        let after = trial(vec![stolen])?;
         if RelayList::of(&after).is_none() {
             return Err(invalid("the community had no relays yet at that entry. Name a later one"));
         }
 
         let mut seen = BTreeSet::from([heir]);
-        let suspects =
-            [stolen].into_iter().chain(self.bans.iter().copied()).chain(thiefs_guests(&after));
+        let suspects = [stolen].into_iter().chain(self.bans.iter().copied());
+        let suspects = suspects.chain(own_bans(before, &after, heir)).chain(thiefs_guests(&after));
         let banned = Vec::from_iter(suspects.filter(|&key| seen.insert(key)));
+        // The succession has seen nothing since the last good entry. To end a term by it would void all that was done in it since.
+        let is_sitting =
+            |key| key != stolen && rules::is_staff(before, key) && rules::is_staff(&after, key);
+        let mut named =
+            Vec::from_iter(banned.iter().copied().filter(|&key| !is_sitting(key)).take(MAX_BATCH));
+        named.sort_unstable();
+        let after = trial(named.clone())?;
         let has_fallen =
             |&id: &EventId| before.event_rank(id).is_some() && after.event_rank(id).is_none();
         let undone = Vec::from_iter(before.events().map(|event| event.id()).filter(has_fallen));
+        let targets =
+            Vec::from_iter(banned.iter().copied().filter(|key| named.binary_search(key).is_err()));
+        let ban = (!targets.is_empty()).then(|| StaffCommand::Ban {
+            targets,
+            purge: false,
+            reason: String::new(),
+        });
+        let hers =
+            undone.iter().filter_map(|&id| before.event(id).filter(|event| event.signer() == heir));
+        let repeated = hers.filter_map(|event| repeat(before, &after, event.action()));
+        let follow_up = Vec::from_iter(ban.into_iter().chain(repeated));
+        for command in &follow_up {
+            match command {
+                StaffCommand::Demote(target) => _ = seen.insert(*target),
+                StaffCommand::Kick { scope: Scope::Community, targets, .. } => seen.extend(targets),
+                _ => {}
+            }
+        }
         let is_restored = |&key: &MemberKey| {
             after.rank(key) > before.rank(key)
                 || before.is_banned(key) && !after.is_banned(key)
@@ -136,7 +168,35 @@ impl Theft {
         };
         let everyone = after.members(Scope::Community).chain(before.banned());
         let restored = everyone.filter(is_restored).filter(|&key| seen.insert(key)).collect();
-        Ok(Fallout { undone, banned, restored })
+        Ok(Fallout { undone, banned, restored, named, follow_up })
+    }
+}
+
+/// Those whom an heir has banned, and who would be let back because she takes the community a second time.
+fn own_bans(before: &Authority, after: &Authority, heir: MemberKey) -> Vec<MemberKey> {
+    let is_hers =
+        |ban: &Removal<'_>| ban.stands && ban.event.action().is_ban() && ban.event.signer() == heir;
+    let let_back = before.banned().filter(|&key| !after.is_banned(key));
+    let_back.filter(|&key| before.removals(Scope::Community, key).iter().any(is_hers)).collect()
+}
+
+/// The command that does again as much of a fallen kick or demotion as was still in force.
+fn repeat(before: &Authority, after: &Authority, action: &Action) -> Option<StaffCommand> {
+    match *action {
+        Action::Demote { target } => {
+            (after.rank(target) > before.rank(target)).then_some(StaffCommand::Demote(target))
+        }
+        Action::Kick { scope, ref targets, left: false, .. } => {
+            let is_back =
+                |&key: &MemberKey| after.is_member(scope, key) && !before.is_member(scope, key);
+            let targets = Vec::from_iter(targets.iter().copied().filter(is_back));
+            (!targets.is_empty()).then(|| StaffCommand::Kick {
+                scope,
+                targets,
+                reason: String::new(),
+            })
+        }
+        _ => None,
     }
 }
 
@@ -148,11 +208,26 @@ impl View {
     }
 }
 
-pub(crate) fn next_number(authority: &Authority) -> u64 {
-    match authority.succession().map(|last| last.action()) {
-        Some(Action::Succeed { number, .. }) => number.saturating_add(1),
-        _ => 1,
-    }
+/// The highest number wins. Its high bits count the successions and its low bits are the date, so the later wins of two that follow the same one.
+pub(crate) fn next_number(authority: &Authority, unix_ms: u64) -> u64 {
+    let last = match authority.succession().map(|last| last.action()) {
+        Some(&Action::Succeed { number, .. }) => number,
+        _ => 0,
+    };
+    let count = (last / DATES + 1).saturating_mul(DATES);
+    count.saturating_add(unix_ms % DATES)
+}
+
+/// Whether a succession does not count, or will not once the past of another has arrived.
+pub(crate) fn is_overruled(authority: &Authority, id: EventId) -> bool {
+    let number = |event: &Arc<ControlEvent>| match *event.action() {
+        Action::Succeed { number, .. } => Some(number),
+        _ => None,
+    };
+    let Some(ours) = authority.event(id).filter(|_| authority.event_rank(id).is_some()) else {
+        return true;
+    };
+    authority.waiting().any(|other| other.signer() == ours.signer() && number(other) > number(ours))
 }
 
 pub(crate) fn sign(

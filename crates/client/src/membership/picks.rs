@@ -10,7 +10,7 @@ use folkmoot_protocol::request::Ask;
 use crate::Refusal;
 use crate::core::Core;
 use crate::keys::Keys;
-use crate::limits::{PICK_AGAIN, REQUESTS_KEPT};
+use crate::limits::PICK_AGAIN;
 use crate::log::fold::Fold;
 use crate::log::{roles, rules};
 use crate::record::Key;
@@ -69,6 +69,7 @@ impl Picks {
         // Another process may have picked it in this second, and a pick wins a tie.
         let gives_up = !on && roles::holds(authority, me, role);
         let at = after.max(if gives_up { given.max(now + 1) } else { now });
+        let at = at.max(roles::pickable_since(authority, role, me));
         let wish = Wish { on, round: rules::round_in(authority, role.scope(), me), at };
         core.io.put(Key::Pick(role), &wish);
         self.restore(role, wish);
@@ -102,7 +103,7 @@ impl Picks {
             let is_met = roles::holds(authority, me, role) == *on;
             let applies = fold.is_member()
                 && *round == rules::round_in(authority, role.scope(), me)
-                && core.io.unix_s() <= at.saturating_add(REQUESTS_KEPT.as_secs())
+                && *at >= roles::pickable_since(authority, role, me)
                 && (is_met || !*on || roles::is_open(authority, role));
             // One that is met already is sent once all the same, since it may take back another.
             if applies && (!is_met || *asks == 0) && core.io.due(*next) {

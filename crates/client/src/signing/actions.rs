@@ -7,7 +7,9 @@ use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Admission, Edit, Field, Permissions, Rank, Value};
 use folkmoot_protocol::ids::{InviteId, MemberKey, PublicKey, Scope};
 use folkmoot_protocol::keys::TextError;
-use folkmoot_protocol::limits::{MAX_BATCH, MAX_EDITS, MAX_NAME_BYTES, MAX_POSTERS};
+use folkmoot_protocol::limits::{
+    MAX_BATCH, MAX_EDITS, MAX_MEMBER_ROLES, MAX_NAME_BYTES, MAX_POSTERS,
+};
 use folkmoot_protocol::text;
 
 use crate::core::Core;
@@ -17,13 +19,40 @@ use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::private_channels::{sealed_in, sealing_epoch, to_rotate};
 use crate::log::{roles, rules, urls};
-use crate::signing::seal_text;
+use crate::signing::{seal_text, steps};
 use crate::{InviteTerms, Refusal, RelayList, Setting, StaffCommand, View};
 
 const BY_ROLE: &str = "that channel is for the holders of a role, so give or take the role instead";
 
 /// Whether the fold, as we have it, lets us do this.
 pub fn check(core: &Core, fold: &Fold, keys: &Keys, command: &StaffCommand) -> Result<(), Refusal> {
+    check_alone(core, fold, keys, command)?;
+    if !steps::bears_on_holders(command) {
+        return Ok(());
+    }
+    for mut step in steps::of(&View::of(core, fold, &keys.keyring), command) {
+        // The role is yet to be changed, so a grant is not held to it.
+        if let StaffCommand::Grant { role, .. } = &mut step {
+            *role = None;
+        }
+        if let StaffCommand::Grant { to: holder, .. } | StaffCommand::Demote(holder) = step {
+            check_alone(core, fold, keys, &step).map_err(|refusal| {
+                Refusal::Invalid(format!(
+                    "{holder:.8} holds that role, and you may not change what they can do: {refusal}"
+                ))
+            })?;
+        }
+    }
+    Ok(())
+}
+
+/// The same, without the [steps] that it entails.
+fn check_alone(
+    core: &Core,
+    fold: &Fold,
+    keys: &Keys,
+    command: &StaffCommand,
+) -> Result<(), Refusal> {
     let (authority, me) = (&fold.authority, core.key());
     let permitted =
         |needed| rules::may(authority, me, needed).then_some(()).ok_or(Refusal::NotPermitted);
@@ -37,6 +66,18 @@ pub fn check(core: &Core, fold: &Fold, keys: &Keys, command: &StaffCommand) -> R
         true => Ok(()),
         false => {
             permitted(needed).and_then(|()| invalid(&Forbidden::RankTooLow(least).to_string()))
+        }
+    };
+    let pardonable = |target: &MemberKey| {
+        let bans = authority.removals(Scope::Community, *target);
+        let mut bans = bans.iter().filter(|ban| ban.stands && ban.event.action().is_ban());
+        match authority.is_banned(*target)
+            && bans.any(|ban| authority.event_rank(ban.event.id()) > Some(authority.rank(me)))
+        {
+            true => {
+                invalid("only someone who ranks as high as whoever banned them can lift that ban")
+            }
+            false => Ok(()),
         }
     };
     let too_long = |what: &str, text: &str, most: usize| {
@@ -82,7 +123,7 @@ pub fn check(core: &Core, fold: &Fold, keys: &Keys, command: &StaffCommand) -> R
                 request_key: [].into(),
             };
             authority.term_for(me, &grant).map_err(|_| Refusal::NotPermitted)?;
-            above(to)?;
+            above(to).and_then(|()| pardonable(to))?;
             // The target of a lowering must not escape it by changing the role.
             if let Some(id) = role.filter(|_| !only_takes_away(fold, command)) {
                 match View::of(core, fold, &keys.keyring)
@@ -99,10 +140,14 @@ pub fn check(core: &Core, fold: &Fold, keys: &Keys, command: &StaffCommand) -> R
             }
             if is_replacement(fold, command) { permitted(Permissions::DEMOTE) } else { Ok(()) }
         }
-        StaffCommand::Demote(target) if !rules::is_staff(authority, *target) => {
+        StaffCommand::Demote(target) | StaffCommand::Dismiss(target)
+            if !rules::is_staff(authority, *target) =>
+        {
             invalid("that member has no role")
         }
-        StaffCommand::Demote(target) => permitted(Permissions::DEMOTE).and_then(|()| above(target)),
+        StaffCommand::Demote(target) | StaffCommand::Dismiss(target) => {
+            permitted(Permissions::DEMOTE).and_then(|()| above(target))
+        }
         StaffCommand::Kick { scope: Scope::Community, targets, .. } => {
             permitted(Permissions::KICK).and_then(|()| targets.iter().try_for_each(above))
         }
@@ -130,18 +175,7 @@ pub fn check(core: &Core, fold: &Fold, keys: &Keys, command: &StaffCommand) -> R
         }
         StaffCommand::Unban(targets) => {
             permitted(Permissions::UNBAN).or_else(|_| permitted(Permissions::GRANT))?;
-            let senior = |target: &MemberKey| {
-                let bans = authority.removals(Scope::Community, *target);
-                let mut bans = bans.iter().filter(|ban| ban.stands && ban.event.action().is_ban());
-                authority.is_banned(*target)
-                    && bans
-                        .any(|ban| authority.event_rank(ban.event.id()) > Some(authority.rank(me)))
-            };
-            if targets.iter().any(senior) {
-                invalid("only someone who ranks as high as whoever banned them can lift that ban")
-            } else {
-                Ok(())
-            }
+            targets.iter().try_for_each(pardonable)
         }
         StaffCommand::Rotate(Scope::Community) => permitted(Permissions::ROTATE),
         StaffCommand::Rotate(scope) if !authority.is_member(*scope, me) => {
@@ -170,6 +204,15 @@ pub fn check(core: &Core, fold: &Fold, keys: &Keys, command: &StaffCommand) -> R
                     if rank >= u64::from(authority.rank(me).0) =>
                 {
                     invalid("a role must rank below whoever edits it")
+                }
+                (Field::RoleName(role), _) | (Field::RoleDeleted(role), Setting::Flag(false))
+                    if role.is_for_members()
+                        && !roles::exists(authority, *role)
+                        && roles::all(authority).count() >= MAX_MEMBER_ROLES =>
+                {
+                    invalid(&format!(
+                        "a community can have at most {MAX_MEMBER_ROLES} member roles"
+                    ))
                 }
                 (Field::RolePermissions(_), &Setting::Number(bits)) => {
                     permitted(Permissions::from_bits_truncate(bits as u32))
@@ -243,7 +286,7 @@ pub fn only_takes_away(fold: &Fold, command: &StaffCommand) -> bool {
 /// Those whose terms the command would end. If there are any, it must be signed only after reading a quorum afresh.
 pub fn ended_terms(fold: &Fold, command: &StaffCommand) -> Vec<MemberKey> {
     match command {
-        StaffCommand::Demote(target) => vec![*target],
+        StaffCommand::Demote(target) | StaffCommand::Dismiss(target) => vec![*target],
         StaffCommand::Grant { to, .. } if is_replacement(fold, command) => {
             vec![*to]
         }
@@ -271,7 +314,7 @@ fn admissions(scope: Scope, members: &[MemberKey]) -> Vec<Action> {
     batches(members).into_iter().map(admit).collect()
 }
 
-/// The actions of a command that has passed `check`, but for rotations and answers to applicants, which are steward's work.
+/// The actions of one of the [steps] of a command that has passed `check`, but for rotations and answers to applicants, which are steward's work.
 pub fn actions(
     core: &mut Core,
     fold: &Fold,
@@ -310,7 +353,9 @@ pub fn actions(
                 .chain([Action::Grant { to, rank, permissions, role, request_key }])
                 .collect()
         }
-        StaffCommand::Demote(target) => vec![Action::Demote { target }],
+        StaffCommand::Demote(target) | StaffCommand::Dismiss(target) => {
+            vec![Action::Demote { target }]
+        }
         StaffCommand::Unban(ref targets) => {
             batches(targets).into_iter().map(|targets| Action::Unban { targets }).collect()
         }

@@ -2,7 +2,10 @@
 
 pub mod actions;
 pub mod confirmation;
+mod delayed;
 mod pen;
+mod reread;
+pub mod steps;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +20,7 @@ use folkmoot_protocol::wire::NostrId;
 use tracing::warn;
 
 pub use self::pen::{Pen, Signed};
+pub use self::reread::{EndingPermit, Reread};
 use crate::Refusal;
 use crate::core::Core;
 use crate::keys::Keys;
@@ -32,6 +36,9 @@ struct Unsaved {
     event: Arc<ControlEvent>,
     /// Its envelope, and when that was made.
     sent: Option<(NostrId, Duration)>,
+    /// When it was signed, or last found not to be [overtaken](delayed), if that was in this run.
+    checked: Option<Duration>,
+    is_suspended: bool,
 }
 
 #[derive(Debug, Default)]
@@ -45,6 +52,8 @@ pub struct Signer {
     /// Signs the envelopes of an unsaved succession, since clients do not yet listen to the heir.
     pub recovery_key: Option<SecretKey>,
     latest: LatestSecond,
+    /// Something was delayed at our last turn, so its review has been asked for.
+    was_delayed: bool,
 }
 
 /// How many of our envelopes have the newest date, which is a Unix second.
@@ -79,7 +88,9 @@ impl Signer {
             match each {
                 Signed::Event(event, step) => {
                     self.log.record_own(core, fold, &step);
-                    self.unsaved.push(Unsaved { event, sent: None });
+                    self.log.unheard.insert(event.id());
+                    let checked = Some(core.io.now);
+                    self.unsaved.push(Unsaved { event, sent: None, checked, is_suspended: false });
                 }
                 Signed::WithRecoveryKey(key) => self.recovery_key = Some(key),
                 Signed::WithheldUntil(time) => self.withheld_until = time,
@@ -102,6 +113,18 @@ impl Signer {
 
     /// Takes on the genesis, or an event of ours from before a restart.
     pub fn adopt(&mut self, core: &mut Core, fold: &mut Fold, event: Arc<ControlEvent>) -> EventId {
+        let id = self.put_back(core, fold, event);
+        self.unsaved.last_mut().into_iter().for_each(|adopted| adopted.checked = None);
+        id
+    }
+
+    /// Takes on an event of ours that may go out as it is.
+    pub fn put_back(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        event: Arc<ControlEvent>,
+    ) -> EventId {
         let mut pen = self.pen();
         let id = pen.place(core, fold, event);
         self.take(core, fold, pen.finish());
@@ -136,10 +159,10 @@ impl Signer {
     }
 
     pub fn drive(&mut self, core: &mut Core, fold: &Fold) {
-        if self.unsaved.is_empty() {
+        if self.unsaved.is_empty() && self.recovery_key.is_none() {
             return;
         }
-        self.unsaved.retain(|Unsaved { event, sent }| {
+        self.unsaved.retain(|Unsaved { event, sent, .. }| {
             let saved = sent.filter(|(envelope, _)| core.net.acks(envelope) >= core.net.majority());
             let Some((envelope, _)) = saved else { return true };
             if !is_beyond_any_move(core, fold, event, &envelope) {
@@ -147,6 +170,7 @@ impl Signer {
                 return true;
             }
             core.net.release(envelope, core.io.now + CONTROL_LIFETIME);
+            self.log.unheard.remove(&event.id());
             if confirmation::is_needed(event) {
                 self.unconfirmed.push(event.id());
             } else {
@@ -165,15 +189,29 @@ impl Signer {
         for (index, unsaved) in self.unsaved.iter().enumerate().rev() {
             priorities[index] = priorities[index + 1].min(priority(unsaved.event.action()));
         }
-        let may_publish = core.io.due(self.withheld_until) && !core.net.open().is_empty();
+        let is_offline = core.net.open().is_empty();
+        for Unsaved { event, sent, .. } in &mut self.unsaved {
+            // The pool would send it as soon as it reconnects.
+            let may_be_delayed = |core: &Core, envelope| {
+                is_offline && delayed::is_decision(event.action()) && core.net.acks(&envelope) == 0
+            };
+            if let Some((envelope, _)) =
+                sent.take_if(|sent| may_be_delayed(core, sent.0) || needs_replacing(core, *sent))
+            {
+                core.net.withdraw(&envelope);
+            }
+        }
+        let has_delayed = self.has_delayed(core);
+        if !std::mem::replace(&mut self.was_delayed, has_delayed) && has_delayed {
+            core.io.raise(Change::Progress(Part::Sync));
+        }
+        let may_publish = core.io.due(self.withheld_until) && !is_offline && !has_delayed;
         let may_be_polled = (core.net.all() - core.net.with_feeds()).len() > 1;
         let last = self.unsaved.len().saturating_sub(1);
         for (index, (unsaved, priority)) in self.unsaved.iter_mut().zip(priorities).enumerate() {
-            if let Some((envelope, _)) = unsaved.sent.take_if(|sent| needs_replacing(core, *sent)) {
-                core.net.withdraw(&envelope);
-            }
             match unsaved.sent {
                 Some((envelope, _)) => core.net.hurry(&envelope, priority),
+                None if unsaved.is_suspended => {}
                 // Rotations are never polled for.
                 None if may_be_polled
                     && index == last

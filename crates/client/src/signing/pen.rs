@@ -11,7 +11,8 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::limits::MAX_PARENTS;
 
-use super::{Signer, confirmation};
+use super::reread::ends_a_term;
+use super::{EndingPermit, Signer, confirmation};
 use crate::Refusal;
 use crate::core::Core;
 use crate::log::fold::Fold;
@@ -71,6 +72,7 @@ impl<'a> Pen<'a> {
         }
     }
 
+    /// Refuses an action that ends a term.
     pub fn sign(
         &mut self,
         core: &mut Core,
@@ -88,17 +90,25 @@ impl<'a> Pen<'a> {
         parents: Vec<EventId>,
         action: Action,
     ) -> Result<EventId, Refusal> {
-        let under =
-            fold.authority.term_for(core.key(), &action).map_err(|_| Refusal::NotPermitted)?;
-        let draft = Draft {
-            community: Some(core.address.community),
-            under,
-            parents,
-            at: core.io.unix_s(),
-            action,
-        };
-        let event = draft.sign(&core.me).map_err(|error| Refusal::Invalid(error.to_string()))?;
-        Ok(self.place(core, fold, Arc::new(event)))
+        let event = draft(core, fold, parents, action, None)?;
+        Ok(self.place(core, fold, event))
+    }
+
+    /// Signs all of `actions`, each after the one before, or none.
+    pub fn sign_all(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        actions: Vec<Action>,
+        permit: Option<&EndingPermit>,
+    ) -> Result<Vec<EventId>, Refusal> {
+        let (mut parents, mut events) = (self.parents(core, fold)?, Vec::new());
+        for action in actions {
+            let event = draft(core, fold, parents, action, permit)?;
+            parents = vec![event.id()];
+            events.push(event);
+        }
+        Ok(events.into_iter().map(|event| self.place(core, fold, event)).collect())
     }
 
     pub(super) fn place(
@@ -161,6 +171,24 @@ impl<'a> Pen<'a> {
     }
 }
 
+fn draft(
+    core: &Core,
+    fold: &Fold,
+    parents: Vec<EventId>,
+    action: Action,
+    permit: Option<&EndingPermit>,
+) -> Result<Arc<ControlEvent>, Refusal> {
+    if permit.is_none() && ends_a_term(&fold.authority, &action) {
+        return Err(Refusal::Invalid(
+            "the relays must be read again before a role is ended".into(),
+        ));
+    }
+    let under = fold.authority.term_for(core.key(), &action).map_err(|_| Refusal::NotPermitted)?;
+    let (community, at) = (Some(core.address.community), core.io.unix_s());
+    let event = Draft { community, under, parents, at, action }.sign(&core.me);
+    event.map(Arc::new).map_err(|error| Refusal::Invalid(error.to_string()))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -180,5 +208,15 @@ mod tests {
         signer.take(core, fold, pen.finish());
         assert_eq!(Vec::from_iter(signer.unsaved_ids().skip(before)), ids);
         assert_eq!(signer.withheld_until, secs(3));
+    }
+
+    #[test]
+    fn an_ending_without_a_permit_is_refused_with_all_that_goes_with_it() {
+        let Client { core, fold, signer, .. } = &mut founder();
+        let (before, target) =
+            (fold.authority.held(), SecretKey::random(&mut core.io.rng).public());
+        let actions = vec![Action::Merge { packed: false }, Action::Demote { target }];
+        assert!(signer.pen().sign_all(core, fold, actions, None).is_err());
+        assert_eq!(fold.authority.held(), before);
     }
 }

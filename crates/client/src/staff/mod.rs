@@ -4,4 +4,5 @@ mod overtaken;
 mod queue;
 mod removals;
 
+pub use overtaken::Known;
 pub use queue::StaffQueue;

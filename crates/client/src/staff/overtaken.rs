@@ -32,6 +32,22 @@ impl Known {
         Self { heads: authority.heads().collect(), own: Vec::new() }
     }
 
+    /// What the signer of these events knew. They are all of one device, in the order of signing.
+    pub fn by_signer_of<'a>(events: impl IntoIterator<Item = &'a ControlEvent>) -> Self {
+        let mut known = Self { heads: Vec::new(), own: Vec::new() };
+        for event in events {
+            known.heads.extend(event.parents().iter().filter(|parent| !known.own.contains(parent)));
+            known.own.push(event.id());
+        }
+        known
+    }
+
+    /// Whether any part of `command` would overrule a later decision.
+    pub fn is_overtaken(&self, core: &Core, fold: &Fold, command: &StaffCommand) -> bool {
+        self.overtaken_by(core, fold, command).is_some()
+            || !self.spared(core, fold, command).is_empty()
+    }
+
     pub fn add_own(&mut self, event: EventId) {
         if !self.own.contains(&event) {
             self.own.push(event);
@@ -44,7 +60,7 @@ impl Known {
     }
 
     /// The later events that count and pass `test`, newest first.
-    fn later<'a>(
+    pub fn later<'a>(
         &'a self,
         authority: &'a Authority,
         test: impl Fn(&ControlEvent) -> bool,
@@ -113,7 +129,7 @@ fn is_by_peer(core: &Core, fold: &Fold, event: &ControlEvent) -> bool {
 ///
 /// An admission to the community is none, since stewards sign those unasked for whoever leaves and comes back.
 pub fn reconsidered(event: &ControlEvent, me: MemberKey, command: &StaffCommand) -> Vec<MemberKey> {
-    use StaffCommand::{Ban, Demote, Kick, Resign, WithEdits};
+    use StaffCommand::{Ban, Demote, Dismiss, Kick, Resign, WithEdits};
     let among = |targets: &[MemberKey], decided: &[MemberKey]| {
         Vec::from_iter(decided.iter().copied().filter(|key| targets.contains(key)))
     };
@@ -135,7 +151,7 @@ pub fn reconsidered(event: &ControlEvent, me: MemberKey, command: &StaffCommand)
         ) if scope == admitted_to => {
             among(targets, &Vec::from_iter(members.iter().map(|each| each.member)))
         }
-        (Demote(target), Action::Grant { to, .. }) => among(&[*target], &[*to]),
+        (Demote(target) | Dismiss(target), Action::Grant { to, .. }) => among(&[*target], &[*to]),
         (Resign, Action::Grant { to, .. }) => among(&[me], &[*to]),
         _ => Vec::new(),
     }
@@ -159,7 +175,10 @@ pub fn overtakes(event: &ControlEvent, me: MemberKey, command: &StaffCommand) ->
             StaffCommand::Kick { scope, targets, .. },
             Action::Kick { scope: signed, targets: batch, left: false, .. },
         ) => scope == signed && is_batch_of(batch, targets),
-        (StaffCommand::Demote(member), Action::Demote { target }) => is_mine && member == target,
+        (
+            StaffCommand::Demote(member) | StaffCommand::Dismiss(member),
+            Action::Demote { target },
+        ) => is_mine && member == target,
         (StaffCommand::Resign, Action::Resign) => is_mine,
         (StaffCommand::Invite(_), Action::Edit { edits }) => {
             is_mine && edits.iter().any(|edit| matches!(edit.field, Field::InviteExpiry(_)))

@@ -172,7 +172,12 @@ fn applies(authority: &Authority, (role, member): Asker, pick: Pick) -> bool {
     authority.is_member(Scope::Community, member)
         && roles::holds(authority, member, role) != pick.on
         && rules::round_in(authority, role.scope(), member) == pick.round
-        && if pick.on { roles::is_open(authority, role) } else { was_given_before() }
+        && if pick.on {
+            roles::is_open(authority, role)
+                && pick.at >= roles::pickable_since(authority, role, member)
+        } else {
+            was_given_before()
+        }
 }
 
 fn action(scope: Scope, on: bool, members: &[MemberKey]) -> Action {

@@ -26,6 +26,7 @@ impl Store {
     pub fn write(&mut self, write: Write) {
         match write {
             Write::Control(event) => self.log.push(event),
+            Write::Discard(id) => self.log.retain(|event| event.id() != id),
             record => self.memory.write(record),
         }
     }

@@ -55,7 +55,7 @@ pub fn take(moot: &mut Moot, by: usize, role: RoleId, member: usize) {
     moot.order(by, staff::take_role(role, vec![moot.key(member)]));
 }
 
-fn say(moot: &mut Moot, member: usize, channel: ChannelId, text: &str) {
+pub fn say(moot: &mut Moot, member: usize, channel: ChannelId, text: &str) {
     moot.command(member, Command::Send { channel, body: Body::text(text) });
     moot.wait(8);
 }
@@ -66,7 +66,7 @@ pub fn refusal(moot: &mut Moot, member: usize, command: Command) -> Refusal {
 }
 
 /// What the relays hold that opens with a member's keys of a role, and the community's key, which any other account could give them.
-fn readable_by(moot: &Moot, member: usize, role: RoleId) -> Vec<String> {
+pub fn readable_by(moot: &Moot, member: usize, role: RoleId) -> Vec<String> {
     let (own, owners) = (view(moot, member), view(moot, OWNER));
     let mut keyring = own.keyring().clone();
     keyring

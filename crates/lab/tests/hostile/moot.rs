@@ -55,6 +55,8 @@ pub struct Member {
     /// Its other records on disk.
     pub records: BTreeMap<Vec<u8>, Vec<u8>>,
     pub running: bool,
+    /// Whose device it is.
+    identity: usize,
     /// Whether it does a steward's work once it has been restarted.
     pub is_steward: bool,
     pub received_bytes: usize,
@@ -264,6 +266,7 @@ impl Moot {
             log: Vec::new(),
             records: BTreeMap::new(),
             running: true,
+            identity: self.members.len(),
             is_steward: self.members.len() == OWNER,
             received_bytes: 0,
             cost: Cost::default(),
@@ -295,6 +298,7 @@ impl Moot {
         let (device, saved) = (self.members.len(), Saved::empty(self.address.community));
         let setup = Setup { identity: identity(member), ..setup(device) };
         self.add(Client::open(self.now(), setup, self.address.clone(), saved).unwrap());
+        self.members[device].identity = member;
         device
     }
 
@@ -313,7 +317,8 @@ impl Moot {
         self.dialling.retain(|each| each.member != member);
         let records = self.members[member].records.clone().into_iter().collect();
         let saved = Saved { log: Arc::new(log), records };
-        let setup = Setup { steward: self.members[member].is_steward, ..setup(member) };
+        let Member { is_steward: steward, identity: whose, .. } = self.members[member];
+        let setup = Setup { steward, identity: identity(whose), ..setup(member) };
         let client =
             Client::open(self.now_for(member), setup, self.address.clone(), saved).unwrap();
         (self.members[member].client, self.members[member].running) = (client, true);
@@ -843,6 +848,9 @@ impl Moot {
                     }
                 }
                 Output::Store(Write::Control(event)) => self.members[member].log.push(event),
+                Output::Store(Write::Discard(id)) => {
+                    self.members[member].log.retain(|event| event.id() != id)
+                }
                 Output::Event(Event::WantsKept) => {
                     let records = Vec::from_iter(self.members[member].records.clone());
                     let now = self.now_for(member);

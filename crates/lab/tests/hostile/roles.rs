@@ -15,11 +15,11 @@ fn view(moot: &Moot, member: usize) -> View {
     moot.members[member].client.view()
 }
 
-fn named(moot: &Moot, name: &str) -> Role {
+pub fn named(moot: &Moot, name: &str) -> Role {
     staff::roles(&view(moot, OWNER)).into_iter().find(|role| role.name == name).unwrap()
 }
 
-fn fields(name: &str, rank: u8, permissions: Permissions) -> RoleFields {
+pub fn fields(name: &str, rank: u8, permissions: Permissions) -> RoleFields {
     RoleFields {
         name: Some(name.into()),
         rank: Some(Rank(rank)),
@@ -28,12 +28,12 @@ fn fields(name: &str, rank: u8, permissions: Permissions) -> RoleFields {
     }
 }
 
-fn create(moot: &mut Moot, name: &str, rank: u8, permissions: Permissions) {
+pub fn create(moot: &mut Moot, name: &str, rank: u8, permissions: Permissions) {
     let command = fields(name, rank, permissions).create(&view(moot, OWNER), &mut moot.rng);
     moot.order(OWNER, command.unwrap());
 }
 
-fn give(moot: &mut Moot, member: usize, role: &str, replace: bool) -> Result<(), Error> {
+pub fn give(moot: &mut Moot, member: usize, role: &str, replace: bool) -> Result<(), Error> {
     let grant = staff::grant(&view(moot, OWNER), moot.key(member), &named(moot, role), replace)?;
     moot.order(OWNER, grant);
     Ok(())

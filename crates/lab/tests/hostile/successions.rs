@@ -18,16 +18,16 @@ use crate::private_channels::{remove, vault, yul_says};
 use crate::stolen_keys::readable_with;
 use crate::traffic::BOTH_KINDS;
 
-fn paper(moot: &Moot) -> Option<Paper> {
+pub fn paper(moot: &Moot) -> Option<Paper> {
     moot.members[OWNER].client.recovery_key()
 }
 
-fn last_entry(moot: &Moot) -> Option<EventId> {
+pub fn last_entry(moot: &Moot) -> Option<EventId> {
     moot.fold(OWNER).events().last().map(|event| event.id())
 }
 
 /// A steward's client for an identity that the community has never seen.
-fn outsider(moot: &mut Moot) -> usize {
+pub fn outsider(moot: &mut Moot) -> usize {
     let heir = moot.second_device(moot.members.len());
     moot.members[heir].is_steward = true;
     moot.restart_with_records(heir);
@@ -35,7 +35,7 @@ fn outsider(moot: &mut Moot) -> usize {
     heir
 }
 
-fn try_to_succeed(moot: &mut Moot, by: usize, succession: Succession) -> Result<(), Refusal> {
+pub fn try_to_succeed(moot: &mut Moot, by: usize, succession: Succession) -> Result<(), Refusal> {
     let (now, from) = (moot.now(), moot.members[by].events.len());
     moot.members[by].client.handle_command(now, Command::Succeed(succession.into()))?;
     moot.wait(20);
@@ -61,7 +61,7 @@ fn say(moot: &mut Moot, member: usize, text: &str) {
 }
 
 /// What the relays hold that opens with any key of a member's.
-fn readable_by(moot: &Moot, member: usize) -> Vec<String> {
+pub fn readable_by(moot: &Moot, member: usize) -> Vec<String> {
     let view = moot.members[member].client.view();
     let epochs = view.authority().rotation_ids(Scope::Community);
     let keys = epochs.filter_map(|epoch| view.keyring().chat_key(epoch, None));

@@ -15,7 +15,7 @@ use super::output::{count, note};
 pub enum Change {
     /// Show the recovery key if this device still has it, and then delete it here
     Key,
-    /// Make a member the owner. Asks for the recovery key, or reads it from standard input
+    /// Make a member the owner, and add them to the private channels in which you are the only staff. Asks for the recovery key, or reads it from standard input
     Give { who: String },
     /// Become the owner in place of a lost or stolen key. Asks for the recovery key, or reads it from standard input
     Take {
@@ -145,7 +145,7 @@ async fn succeed(session: &Session<'_>, succession: Succession, dry_run: bool) -
     Ok(())
 }
 
-fn describe(view: &View, Fallout { undone, banned, restored }: &Fallout) -> String {
+fn describe(view: &View, Fallout { undone, banned, restored, .. }: &Fallout) -> String {
     let mut text = String::new();
     if !undone.is_empty() {
         text += &format!(

@@ -13,7 +13,7 @@ use super::terms::TermState;
 use super::trie::Trie;
 use super::view::View;
 use crate::codec::Codec;
-use crate::control::{Action, ControlEvent, Edit, Field, Value};
+use crate::control::{Action, ControlEvent, Edit, Field, Rank, Value};
 use crate::crypto;
 use crate::ids::{EventId, MemberKey};
 
@@ -92,13 +92,15 @@ impl Authority {
 
     /// What [`edition`](Self::edition) would be if only those who outrank `member` had edited the field. They must do
     /// so now and have done so then, or a demotion would give force to what a junior had signed before it.
+    /// A message that was removed stays so whatever rank its author gains.
     pub fn edition_about(&self, field: Field, member: MemberKey) -> Option<(&Value, EventId)> {
         // Asked for every message, and hardly ever set.
         let unrestricted = self.edition(field)?;
         if self.graph.grants(member).is_empty() {
             return Some(unrestricted);
         }
-        let node = &self.graph[self.editions.winner(self.view(), field, self.outranks(member))?];
+        let node =
+            &self.graph[self.editions.winner(self.view(), field, self.outranks(field, member))?];
         Some((&edit_of(node, field).value, node.event.id()))
     }
 
@@ -108,7 +110,7 @@ impl Authority {
         field: Field,
         about: Option<MemberKey>,
     ) -> impl Iterator<Item = (&Value, EventId)> {
-        let outranks = about.map(|member| self.outranks(member));
+        let outranks = about.map(|member| self.outranks(field, member));
         let candidates =
             self.editions.candidates.get(&field).into_iter().flat_map(|all| all.iter().rev());
         let counting = candidates.filter(move |&&slot| {
@@ -125,8 +127,10 @@ impl Authority {
         candidates.map(|&slot| &*self.graph[slot].event)
     }
 
-    fn outranks(&self, member: MemberKey) -> impl Fn(Slot) -> bool {
-        let (graph, rank) = (&self.graph, self.rank(member));
+    fn outranks(&self, field: Field, member: MemberKey) -> impl Fn(Slot) -> bool {
+        let is_for_good = matches!(field, Field::MessageRemoved(..));
+        let (graph, rank) =
+            (&self.graph, if is_for_good { Rank::MEMBER } else { self.rank(member) });
         let held_then = move |grant: Slot, edit: Slot| {
             let ended = |term: &TermState| term.endings.meets(&graph[edit].past);
             !graph.in_past(edit, grant) && self.terms.get(grant).is_some_and(|term| !ended(term))

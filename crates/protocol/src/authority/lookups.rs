@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use imbl::OrdMap;
+
 use super::Authority;
 use super::event_set::{EventSet, Slot};
 use super::graph::Graph;
 use crate::control::ControlEvent;
-use crate::ids::MemberKey;
+use crate::ids::{MemberKey, Scope};
 
 /// Events whose dates are summed up together.
 const RUN: usize = 128;
@@ -15,6 +17,8 @@ const RUN: usize = 128;
 #[derive(Debug, Clone, Default)]
 pub(super) struct Lookups {
     grants: EventSet,
+    /// The admissions to each scope. A grant admits to the community.
+    admissions: OrdMap<Scope, EventSet>,
     /// The latest date that any event claims, and what that was at the end of each whole run.
     latest: u64,
     latest_by_run: Arc<Vec<u64>>,
@@ -25,6 +29,9 @@ impl Lookups {
         let event = &graph[slot].event;
         if slot > 0 && event.appointee().is_some() {
             self.grants.insert(slot);
+        }
+        if let Some((scope, _)) = event.action().admitted() {
+            self.admissions.entry(scope).or_default().insert(slot);
         }
         self.latest = self.latest.max(event.at());
         if graph.nodes.len().is_multiple_of(RUN) {
@@ -39,6 +46,17 @@ impl Authority {
         set: &EventSet,
     ) -> impl Iterator<Item = &'a Arc<ControlEvent>> + use<'a> {
         set.iter().map(|slot| &self.graph[slot].event)
+    }
+
+    /// The authorised admissions to a scope that its current epoch is not after. None if it has no epoch.
+    pub fn admissions_since_epoch(&self, scope: Scope) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        let epoch = self.epoch(scope).and_then(|epoch| self.graph.node(epoch));
+        let since = epoch
+            .zip(self.lookups.admissions.get(&scope))
+            .map(|(epoch, all)| all.minus(&epoch.past));
+        let authorised =
+            since.unwrap_or_default().iter().filter(|&slot| self.view().is_authorised(slot));
+        authorised.map(|slot| &self.graph[slot].event)
     }
 
     /// The placed grants and successions, void ones too, the last placed first.

@@ -59,7 +59,11 @@ impl Authority {
         let then = LazyCell::new(|| self.terms.as_of(graph, past).0);
         graph.all_grants.iter().any(|grant| {
             let was_given = || match self.terms.get(grant) {
-                Some(term) => !term.endings.meets(past),
+                // A grant to someone who stays banned is ended by that ban, however much earlier it was.
+                Some(term) => {
+                    !term.endings.meets(past)
+                        || self.last_renewal().is_some_and(|renewal| graph.in_past(renewal, grant))
+                }
                 None => past.contains(grant) && then.is_sitting(grant),
             };
             let (holder, power) = graph.term(grant);

@@ -253,6 +253,16 @@ impl Authority {
         self.sorted(account.removals.iter().copied()).map(removal).collect()
     }
 
+    /// The latest date of a counting kick or ban that names an account in `scope`, whether or not it was ever admitted there.
+    pub fn last_put_out(&self, scope: Scope, key: MemberKey) -> Option<u64> {
+        let target = self.view().target(key);
+        let counting =
+            self.graph.mentions(scope, key).iter().filter(|&&slot| target.is_reached_by(slot));
+        let events = counting.map(|&slot| &self.graph[slot].event);
+        let is_forced = |action: &Action| action.is_removal() && action.removed().contains(&key);
+        events.filter(|event| is_forced(event.action())).map(|event| event.at()).max()
+    }
+
     /// The counting admissions, grants and successions of an account, oldest first.
     pub fn admissions(&self, scope: Scope, key: MemberKey) -> Vec<&Arc<ControlEvent>> {
         let admissions =

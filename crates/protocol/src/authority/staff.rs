@@ -20,6 +20,13 @@ pub struct Term {
     pub role: Option<RoleId>,
 }
 
+impl Term {
+    /// Whether it gives all that `other` does.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.rank >= other.rank && self.permissions.contains(other.permissions)
+    }
+}
+
 #[derive(Debug, Clone, Default)]
 pub(super) struct Staff {
     pub owner: Option<MemberKey>,
@@ -152,15 +159,18 @@ impl Authority {
         self.ahead_of_this_version().any(|signer| Some(signer) == self.owner())
     }
 
-    /// Those who resigned from a term that is still sitting, in the order of their keys.
+    /// Those who resigned from a term that is still sitting, and have not been given as high a rank since, in the order of their keys.
     pub fn pending_resignations(&self) -> Vec<MemberKey> {
         let graph = &self.graph;
         let pending = self.staff.resignations.iter().filter_map(|slot| {
             let signer = graph[slot].event.signer();
-            let resigned =
-                |&grant: &Slot| self.terms.is_sitting(grant) && graph.in_past(grant, slot);
-            (self.owner() != Some(signer) && graph.grants(signer).iter().any(resigned))
-                .then_some(signer)
+            let highest = |is_resigned: bool| {
+                let terms = graph.grants(signer).iter().filter(|&&grant| {
+                    self.terms.is_sitting(grant) && graph.in_past(grant, slot) == is_resigned
+                });
+                terms.map(|&grant| graph.term(grant).1.rank).max()
+            };
+            (self.owner() != Some(signer) && highest(true) > highest(false)).then_some(signer)
         });
         pending.collect::<BTreeSet<_>>().into_iter().collect()
     }

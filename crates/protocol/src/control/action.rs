@@ -98,6 +98,18 @@ impl Action {
         )
     }
 
+    /// The scope that it lets accounts into, and those accounts.
+    pub fn admitted(&self) -> Option<(Scope, impl Iterator<Item = MemberKey>)> {
+        let (scope, members, appointee) = match *self {
+            Self::Admit { scope, ref members, .. } => (scope, &members[..], None),
+            Self::Grant { to, .. } | Self::Succeed { heir: to, .. } => {
+                (Scope::Community, &[][..], Some(to))
+            }
+            _ => return None,
+        };
+        Some((scope, members.iter().map(|each| each.member).chain(appointee)))
+    }
+
     /// The accounts that it kicks, from any scope, or bans.
     pub fn removed(&self) -> &[MemberKey] {
         match self {

@@ -111,10 +111,15 @@ pub fn check_accounts(fold: &Authority, reference: &Reference) {
             *reference.action(e) == Action::Resign && reference.events[e].signer() == key
         };
         let sitting = reference.sitting(key);
+        let rank = |g: usize| reference.granted(g).unwrap().1;
+        let is_pending = |e, g| {
+            reference.before(g, e)
+                && sitting.iter().all(|&other| reference.before(other, e) || rank(other) < rank(g))
+        };
         reference
             .all()
             .filter(resigns)
-            .any(|e| reference.authorised(e) && sitting.iter().any(|&g| reference.before(g, e)))
+            .any(|e| reference.authorised(e) && sitting.iter().any(|&g| is_pending(e, g)))
     };
     assert_eq!(fold.pending_resignations(), keys_where(resigned));
 

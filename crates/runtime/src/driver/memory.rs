@@ -29,7 +29,7 @@ impl Memory {
 impl Storage for Memory {
     fn write(&mut self, write: Write) {
         match write {
-            Write::Control(_) => None,
+            Write::Control(_) | Write::Discard(_) => None,
             Write::Put { key, value } => self.records.insert(key, value),
             Write::Delete { key } => self.records.remove(&key),
         };

@@ -123,7 +123,9 @@ pub fn describe_command(view: &View, command: &StaffCommand) -> String {
         StaffCommand::Grant { to, rank, role, .. } => {
             format!("make {} {}", who(&[*to]), title(&roles(view), *rank, *role))
         }
-        StaffCommand::Demote(target) => format!("demote {}", who(&[*target])),
+        StaffCommand::Demote(target) | StaffCommand::Dismiss(target) => {
+            format!("demote {}", who(&[*target]))
+        }
         StaffCommand::Kick { scope: Scope::Community, targets, .. } => {
             format!("kick {}", who(targets))
         }

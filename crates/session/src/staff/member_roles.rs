@@ -82,16 +82,9 @@ pub fn lost_by_demotion(view: &View, member: MemberKey) -> Vec<MemberRole> {
 }
 
 /// A demotion, and the taking of the [roles that go with it](lost_by_demotion) unless the member is to `keep_roles`.
-pub fn demote(view: &View, member: MemberKey, keep_roles: bool) -> Vec<StaffCommand> {
-    let log = view.authority();
-    // A demotion that is going to be refused must take nothing.
-    let will_count =
-        view.may(Permissions::DEMOTE) && (Rank(1)..log.rank(view.me())).contains(&log.rank(member));
-    let lost = lost_by_demotion(view, member).into_iter().filter(|_| will_count && !keep_roles);
-    [StaffCommand::Demote(member)]
-        .into_iter()
-        .chain(lost.map(|role| take_role(role.id, vec![member])))
-        .collect()
+/// Which those are is settled when it is signed, and not by this view.
+pub fn demote(_view: &View, member: MemberKey, keep_roles: bool) -> Vec<StaffCommand> {
+    vec![if keep_roles { StaffCommand::Demote(member) } else { StaffCommand::Dismiss(member) }]
 }
 
 /// The value of [`Field::ChannelPosters`] that lets these roles post.

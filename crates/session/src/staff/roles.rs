@@ -54,7 +54,7 @@ pub fn title(roles: &[Role], rank: Rank, role: Option<RoleId>) -> String {
 
 /// Whether `higher` gives all that `lower` does.
 pub(crate) fn covers(higher: &Term, lower: &Term) -> bool {
-    higher.rank >= lower.rank && higher.permissions.contains(lower.permissions)
+    higher.covers(lower)
 }
 
 /// The command that gives `to` what a term gives, and ends whatever else they hold beyond that.
@@ -93,15 +93,7 @@ pub fn grant(view: &View, to: MemberKey, role: &Role, replace: bool) -> Result<S
 
 /// Those who have a sitting term in one of the community's own roles, seniors first.
 pub fn holders(view: &View, role: RoleId) -> Vec<MemberKey> {
-    let log = view.authority();
-    let holds = |&key: &MemberKey| match &log.terms(key)[..] {
-        [] => false,
-        [highest, others @ ..] => {
-            highest.role == Some(role)
-                || others.iter().any(|term| term.role == Some(role) && !covers(highest, term))
-        }
-    };
-    log.staff().into_iter().map(|(key, _)| key).filter(holds).collect()
+    view.holders_of_staff_role(role)
 }
 
 fn own_role(view: &View, id: RoleId) -> Result<Role> {
@@ -128,19 +120,18 @@ pub(crate) fn take_from_holders(view: &View, id: RoleId) -> Result<Vec<(MemberKe
     holders(view, id).into_iter().map(take_away).collect()
 }
 
-/// Takes a role from its holders, and then deletes it. A term outlives its role, so deleting alone would take no power away.
-/// A member role needs only the deletion, which takes its channels with it.
+/// Deletes a role. A staff role is taken from whoever holds it when that is signed, and a member role takes its channels with it.
 pub fn delete_role(view: &View, id: RoleId) -> Result<Vec<StaffCommand>> {
     if view.member_role(id).is_none() {
         own_role(view, id)?;
     }
     let deleted = Field::RoleDeleted(id);
-    // Checked here, so that nobody is demoted for a deletion that is then refused.
     if !view.may(Permissions::ROLES) {
         return Err(Refusal::NotPermitted.into());
     }
-    let demotions = take_from_holders(view, id)?.into_iter().map(|(_, command)| command);
-    Ok(demotions.chain([StaffCommand::Edit(vec![(deleted, Setting::Flag(true))])]).collect())
+    // The client checks this too, but cannot name the holder.
+    take_from_holders(view, id)?;
+    Ok(vec![StaffCommand::Edit(vec![(deleted, Setting::Flag(true))])])
 }
 
 /// What to set of a role. A new one needs a name and a rank.

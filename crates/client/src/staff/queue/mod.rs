@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use folkmoot_protocol::codec::{Codec, DecodeError};
-use folkmoot_protocol::control::Field;
+use folkmoot_protocol::control::{ControlEvent, Field};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::invite::Invite;
@@ -21,12 +21,12 @@ use crate::log::private_channels::{sealed_in, sealing_epoch};
 use crate::net::batching::Batches;
 use crate::record::Key;
 use crate::signing::actions::{check, ended_terms};
-use crate::signing::{Pen, Signer};
+use crate::signing::{Pen, Reread, Signer, steps};
 use crate::steward::{Errand, Steward};
 use crate::wake::{Change, Part};
 use crate::withdrawals::{self, Name, Picks};
 use crate::{
-    Event, InviteTerms, Outcome, QueuedWork, Refusal, Setting, StaffCommand, Task, WorkId,
+    Event, InviteTerms, Outcome, QueuedWork, Refusal, Setting, StaffCommand, Task, View, WorkId,
 };
 
 codec_enum!(Setting { 0 => Flag(flag), 1 => Number(number), 2 => Text(text) });
@@ -46,6 +46,7 @@ codec_enum!(StaffCommand {
     11 => Decline(members),
     12 => WithEdits { removal, edits },
     16 => GiveRole { role, members },
+    17 => Dismiss(target),
 });
 
 /// A command as the disk has it.
@@ -102,13 +103,16 @@ codec_struct!(SetAside { command, reason });
 struct Job {
     /// Absent after a restart, when nobody is waiting to hear.
     task: Option<Task>,
+    /// The other commands that shared the event which it was [taken back](StaffQueue::take_back) from.
+    sharers: Vec<Task>,
     /// When this client took it on.
     taken: Duration,
     /// Sorts as the jobs were asked for.
     name: [u8; 16],
     order: Order,
-    /// When the relays were asked for their newest events on its account.
+    /// When it began to wait for a key or a rotation.
     began: Option<Duration>,
+    reread: Option<Reread>,
 }
 
 impl Job {
@@ -119,6 +123,22 @@ impl Job {
     fn ends_a_term(&self, core: &Core, fold: &Fold, keys: &Keys) -> bool {
         let command = &self.order.command;
         !ended_terms(fold, command).is_empty() && check(core, fold, keys, command).is_ok()
+    }
+
+    /// What it takes to carry it out now. It takes no role that an equal or a senior has given since it was asked for.
+    fn steps(&self, core: &Core, fold: &Fold, keys: &Keys) -> Vec<StaffCommand> {
+        let Order { command, known, given_s } = &self.order;
+        let is_newer =
+            |&id: &EventId| fold.authority.event(id).is_some_and(|it| it.at() > *given_s);
+        let view = View::of(core, fold, &keys.keyring);
+        let mut steps = steps::of(&view, &self.order.as_of(core.io.unix_s()));
+        steps.retain(|step| {
+            step == command
+                || !matches!(step, StaffCommand::Kick { .. })
+                || !self.is_unwatched(core)
+                || !known.spared(core, fold, step).values().any(is_newer)
+        });
+        steps
     }
 
     /// The private channels whose texts it cannot seal until they have a key.
@@ -181,10 +201,12 @@ impl StaffQueue {
     pub fn restore(&mut self, name: [u8; 16], record: &[u8]) -> Result<(), DecodeError> {
         let job = Job {
             task: None,
+            sharers: Vec::new(),
             taken: Duration::ZERO,
             name,
             order: Order::read(record)?,
             began: None,
+            reread: None,
         };
         self.jobs.insert(self.jobs.partition_point(|earlier| earlier.name < name), job);
         Ok(())
@@ -208,7 +230,47 @@ impl StaffQueue {
         let order =
             Order { command, known: Known::now(&fold.authority), given_s: core.io.unix_s() };
         core.io.put(Key::Staff(name), &order);
-        self.jobs.push_back(Job { task, taken: core.io.now, name, order, began: None });
+        self.jobs.push_back(Job {
+            task,
+            sharers: Vec::new(),
+            taken: core.io.now,
+            name,
+            order,
+            began: None,
+            reread: None,
+        });
+    }
+
+    /// Takes up again what a discarded event was to do, as if it had waited here since it was signed. `place` orders those of one second.
+    pub fn take_back(
+        &mut self,
+        core: &mut Core,
+        (event, place): (&ControlEvent, usize),
+        command: StaffCommand,
+        known: Known,
+    ) {
+        let mut name: [u8; 16] = crypto::random(&mut core.io.rng);
+        let signed_ms =
+            (event.at().saturating_mul(1000)).saturating_add_signed(-core.io.correction_ms);
+        let latest_ms = core.io.local_ms().saturating_sub(2 * STAFF_WATCHED.as_millis() as u64);
+        name[..8].copy_from_slice(&(signed_ms.min(latest_ms) + place as u64).to_be_bytes());
+        let order = Order { command, known, given_s: event.at() };
+        core.io.put(Key::Staff(name), &order);
+        // An invite's link is good whichever event makes the invite.
+        let is_waiting =
+            |signed: &mut Signed| signed.invite.is_none() && signed.events.contains(&event.id());
+        let mut tasks =
+            Vec::from_iter(self.signed.extract_if(.., is_waiting).map(|signed| signed.task));
+        let job = Job {
+            task: tasks.pop(),
+            sharers: tasks,
+            taken: core.io.now,
+            name,
+            order,
+            began: None,
+            reread: None,
+        };
+        self.jobs.insert(self.jobs.partition_point(|earlier| earlier.name < name), job);
     }
 
     pub fn list(&self) -> Vec<QueuedWork> {
@@ -246,7 +308,7 @@ impl StaffQueue {
         let Some(job) = self.jobs.remove(place) else { return };
         core.io.delete(Key::Staff(job.name));
         withdrawals::withdraw(core, job.withdrawal(core));
-        if let Some(task) = job.task {
+        for task in job.task.into_iter().chain(job.sharers) {
             core.io.emit(Event::Finished { task, result: Err(Refusal::Cancelled) });
         }
     }
@@ -288,6 +350,14 @@ impl StaffQueue {
     /// Whether a queued job will end someone's term.
     pub fn ends_a_term(&self, core: &Core, fold: &Fold, keys: &Keys) -> bool {
         self.jobs.iter().any(|job| job.ends_a_term(core, fold, keys))
+    }
+
+    /// Whether a queued job will change who can read what is sent next. The member's own messages must not overtake it.
+    pub fn shuts_anyone_out(&self, fold: &Fold) -> bool {
+        self.jobs.iter().any(|job| match &job.order.command {
+            StaffCommand::Rotate(_) | StaffCommand::Kick { scope: Scope::Channel(_), .. } => true,
+            command => !ended_terms(fold, command).is_empty(),
+        })
     }
 
     /// `ready` says that we are caught up with a quorum.
@@ -348,6 +418,8 @@ impl StaffQueue {
         match (job.task, done) {
             (task, Ok((events, invite))) => {
                 self.note_own_events(core, fold, &events);
+                let shared = |task| Signed { task, events: events.clone(), invite: None };
+                self.signed.extend(job.sharers.into_iter().map(shared));
                 self.signed.extend(task.map(|task| Signed { task, events, invite }));
             }
             (task, Err(refusal)) => {
@@ -358,8 +430,8 @@ impl StaffQueue {
                     core.io.put(Key::SetAside(job.name), &aside);
                     self.set_aside.insert(job.name, aside);
                 }
-                if let Some(task) = task {
-                    core.io.emit(Event::Finished { task, result: Err(refusal) });
+                for task in task.into_iter().chain(job.sharers) {
+                    core.io.emit(Event::Finished { task, result: Err(refusal.clone()) });
                 }
             }
         }

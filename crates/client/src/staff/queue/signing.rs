@@ -1,6 +1,6 @@
 //! Signing the jobs at the front of the queue.
 
-use folkmoot_protocol::control::{Action, Permissions};
+use folkmoot_protocol::control::Permissions;
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::invite::Invite;
@@ -13,8 +13,9 @@ use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::record::Key;
-use crate::signing::Pen;
 use crate::signing::actions::{actions, check, editions, ended_terms, invite_edits};
+use crate::signing::steps::bears_on_holders;
+use crate::signing::{Pen, Reread};
 use crate::staff::removals;
 use crate::steward::{Errand, Steward};
 use crate::{Refusal, StaffCommand, View};
@@ -84,7 +85,7 @@ impl StaffQueue {
             name[..8].copy_from_slice(&job.name[..8]);
             let order = Order { command, known: job.order.known.clone(), ..job.order };
             core.io.put(Key::Staff(name), &order);
-            self.jobs.push_front(Job { task: None, name, order, ..job });
+            self.jobs.push_front(Job { task: None, sharers: Vec::new(), name, order, ..job });
             job.order.command = left_out;
             reason += &format!(" for {} of its accounts. The others are removed", spared.len());
         }
@@ -140,8 +141,7 @@ impl StaffQueue {
                 }
             }
             let Ok(actions) = actions(core, fold, keys, &shared) else { break };
-            let events: Result<Vec<_>, _> =
-                actions.into_iter().map(|action| pen.sign(core, fold, action)).collect();
+            let events = pen.sign_all(core, fold, actions, None);
             has_signed = true;
             count -= places.len();
             let done = places.into_iter().enumerate();
@@ -184,15 +184,11 @@ fn carry_out(
     if let Err(refusal) = vet(job, core, fold, keys) {
         return Ok(Err(refusal));
     }
-    let ending = !ended_terms(fold, &job.order.command).is_empty();
-    if ending {
-        // Whatever the target did that was saved before now must be in the ending's past, or it would be voided.
-        let began = *job.began.get_or_insert_with(|| {
-            core.net.sync(&core.io);
-            core.io.now
-        });
-        core.has_read_since(began).then_some(()).ok_or(Wait)?;
-    }
+    let steps = job.steps(core, fold, keys);
+    let ending = steps.iter().any(|step| !ended_terms(fold, step).is_empty());
+    let reread = (ending || bears_on_holders(&job.order.command))
+        .then(|| *job.reread.get_or_insert_with(|| Reread::begin(core)));
+    let permit = reread.map(|reread| reread.permit(core).ok_or(Wait)).transpose()?;
     let awaited = Vec::from_iter(job.awaited_keys(fold, keys));
     if !awaited.is_empty() {
         errands.extend(awaited.into_iter().map(Errand::NeedKey));
@@ -200,7 +196,7 @@ fn carry_out(
         let has_waited = core.io.due(*job.began.get_or_insert(core.io.now) + NAME_WAITS);
         return has_waited.then(|| Err(Refusal::Invalid(why.into()))).ok_or(Wait);
     }
-    if matches!(job.order.command, StaffCommand::Grant { .. })
+    if steps.iter().any(|step| matches!(step, StaffCommand::Grant { .. }))
         && !ending
         && steward.awaits_request_key()
     {
@@ -229,7 +225,10 @@ fn carry_out(
             invite = Some(Box::new(made));
             editions(core, fold, keys, edits.into_iter())?
         }
-        _ => actions(core, fold, keys, &job.order.as_of(core.io.unix_s()))?,
+        _ => {
+            let all = steps.iter().map(|step| actions(core, fold, keys, step));
+            all.collect::<Result<Vec<_>, _>>()?.concat()
+        }
     };
     let welcomed = match &job.order.command {
         StaffCommand::AddToChannel { channel, members } => Some((channel.scope(), members.clone())),
@@ -239,8 +238,7 @@ fn carry_out(
         }
         _ => None,
     };
-    let events: Result<Vec<_>, _> =
-        actions.into_iter().map(|action: Action| pen.sign(core, fold, action)).collect();
+    let events = pen.sign_all(core, fold, actions, permit.as_ref());
     errands.extend(welcomed.map(|(scope, members)| Errand::Welcome(scope, members)));
     if ending && rules::may(&fold.authority, core.key(), Permissions::ROTATE) {
         errands.push(Errand::FollowEnding);

@@ -8,6 +8,7 @@ use folkmoot_protocol::control::{Action, Admission, Permissions};
 use folkmoot_protocol::ids::{EventId, InviteId, MemberKey, Scope};
 use folkmoot_protocol::limits::{MAX_ADMITTED_NAMES_BYTES, MAX_BATCH};
 use folkmoot_protocol::text;
+use tracing::warn;
 
 use super::{Join, JoinRequests, judge, uses_left};
 use crate::core::Core;
@@ -17,7 +18,7 @@ use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::net::batching::Batches;
-use crate::signing::{Pen, seal_text};
+use crate::signing::{Pen, Reread, seal_text};
 use crate::steward::Tools;
 use crate::steward::invite_limits::Places;
 use crate::steward::key_delivery::KeyDelivery;
@@ -140,6 +141,7 @@ impl JoinRequests {
     ) {
         if tools.ready && !rotating {
             self.admit_batch(core, fold, keys, &mut tools.pen, key_delivery);
+            self.let_go(core, fold, &mut tools.pen);
         }
         if self.joins.is_empty() && self.leaves.is_empty() {
             return;
@@ -206,15 +208,23 @@ impl JoinRequests {
                 self.admissions.published(core.io.now);
             }
         }
-        if let_go {
-            for targets in leavers.chunks(MAX_BATCH) {
-                let kick = Action::Kick {
-                    scope: Scope::Community,
-                    targets: targets.to_vec(),
-                    left: true,
-                    reason: None,
-                };
-                _ = tools.pen.sign(core, fold, kick);
+        if let_go && self.departing.is_none() {
+            self.departing = Some(Reread::begin(core));
+        }
+    }
+
+    /// Lets go those who had asked when the relays were read for it.
+    fn let_go(&mut self, core: &mut Core, fold: &mut Fold, pen: &mut Pen<'_>) {
+        let Some(reread) = self.departing else { return };
+        let Some(permit) = reread.permit(core) else { return };
+        self.departing = None;
+        let mut leavers = self.leavers(core, fold);
+        leavers.retain(|member| reread.covers(self.leaves[member].seen));
+        for targets in leavers.chunks(MAX_BATCH) {
+            let (scope, targets) = (Scope::Community, targets.to_vec());
+            let kick = Action::Kick { scope, targets, left: true, reason: None };
+            if let Err(refusal) = pen.sign_all(core, fold, vec![kick], Some(&permit)) {
+                warn!(%refusal, "cannot let go those who have asked to leave");
             }
             self.departures.published(core.io.now);
         }

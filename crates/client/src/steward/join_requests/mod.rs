@@ -18,6 +18,7 @@ use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::{invites, rules};
 use crate::net::batching::Batches;
+use crate::signing::Reread;
 use crate::{Applicant, Joining, Refusal};
 
 #[derive(Debug)]
@@ -62,6 +63,8 @@ pub struct JoinRequests {
     approval: Option<Reservation>,
     admissions: Batches,
     departures: Batches,
+    /// Begun when the next departures fell due. Anyone may have been made staff since the last answers.
+    departing: Option<Reread>,
     /// Until when those who would need a new epoch are not let back in.
     returners_wait_until: Duration,
     /// The same for those whom staff have asked in: by lifting a ban, or by an invite without history.

@@ -1,0 +1,80 @@
+//! Which members are kept from the keys of earlier epochs, and so need a new epoch before they can read anything.
+
+use std::sync::Arc;
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, ControlEvent, Edit, Field, Value};
+use folkmoot_protocol::ids::{InviteId, MemberKey, Scope};
+use folkmoot_protocol::keys;
+
+use super::rules;
+
+/// Whether a member is handed the keys of epochs from before they last joined.
+pub fn gets_history(authority: &Authority, member: MemberKey) -> bool {
+    withheld_by(authority, member).next().is_none()
+}
+
+/// Whether someone has been let into `scope` to whom its current key may not be delivered.
+pub fn has_any_left_out(authority: &Authority, scope: Scope) -> bool {
+    leaves_out(authority, scope, authority.admissions_since_epoch(scope))
+}
+
+/// The same, of those whom `events` let in.
+pub fn leaves_out<'a>(
+    authority: &Authority,
+    scope: Scope,
+    events: impl IntoIterator<Item = &'a Arc<ControlEvent>>,
+) -> bool {
+    let Some(audience) = authority.epoch(scope).and_then(|epoch| authority.audience(epoch)) else {
+        return false;
+    };
+    events.into_iter().any(|event| {
+        // Whoever was let in before history was withheld has been given the key.
+        let is_later = |field| {
+            authority.edition(field).is_some_and(|(value, edit)| {
+                *value == Value::Flag(true) && authority.in_past(event.id(), edit)
+            })
+        };
+        let admitted = event.action().admitted().filter(|(to, _)| *to == scope);
+        admitted.into_iter().flat_map(|(_, members)| members).any(|member| {
+            let history = || withheld_by(authority, member).all(is_later);
+            authority.is_member(scope, member)
+                && !keys::may_deliver(authority, &audience, member, history())
+        })
+    })
+}
+
+/// The settings that keep history from a member: the community's, and that of their invite.
+fn withheld_by(authority: &Authority, member: MemberKey) -> impl Iterator<Item = Field> {
+    let admission = rules::present_admissions(authority, Scope::Community, member).next();
+    // Whoever is let back in without an invite keeps the terms of their last one.
+    let invite = admission.and_then(|admission| {
+        invite_of(admission).or_else(|| {
+            let all = authority.admissions(Scope::Community, member).into_iter();
+            all.take_while(|each| each.id() != admission.id())
+                .filter_map(|each| invite_of(each))
+                .last()
+        })
+    });
+    // An edit under which they came in opens nothing by turning void. It takes a later decision to do that.
+    let came_in_under = move |field| {
+        authority.all_edits(field).any(|event| {
+            let set = Edit { field, value: Value::Flag(true) };
+            matches!(event.action(), Action::Edit { edits } if edits.contains(&set))
+                && admission.is_some_and(|admission| authority.in_past(event.id(), admission.id()))
+                && !authority
+                    .edits(field, None)
+                    .any(|(_, later)| authority.in_past(event.id(), later))
+        })
+    };
+    let fields =
+        invite.map(Field::InviteWithholdsHistory).into_iter().chain([Field::WithholdHistory]);
+    fields.filter(move |&field| rules::flag(authority, field) || came_in_under(field))
+}
+
+fn invite_of(event: &ControlEvent) -> Option<InviteId> {
+    match *event.action() {
+        Action::Admit { invite, .. } => invite,
+        _ => None,
+    }
+}

@@ -1,0 +1,130 @@
+//! Comparing our delayed decisions with what has been decided since, before they are published.
+//!
+//! One that has been overtaken is discarded, with all that we signed after it. What those events were to do goes back into the queue
+//! of staff work, which sets aside what no longer applies and signs the rest anew.
+
+use std::sync::Arc;
+
+use folkmoot_protocol::control::{Action, ControlEvent};
+use tracing::warn;
+
+use crate::limits::FRESH;
+use crate::staff::Known;
+use crate::wake::Change;
+use crate::{Client, StaffCommand};
+
+impl Client {
+    /// For before the relays are read.
+    pub(crate) fn prepare_review(&mut self) {
+        if self.signer.has_delayed(&self.core)
+            && self.signer.suspend_what_hides_rivals(&mut self.core, &mut self.fold)
+        {
+            self.take_in_news();
+        }
+    }
+
+    /// For after that, and before anything is sealed or signed.
+    pub(crate) fn review_delayed(&mut self) {
+        if !self.signer.has_delayed(&self.core) && !self.signer.has_suspended() {
+            return;
+        }
+        self.core.net.attend(&self.core.io);
+        if self.signer.has_delayed(&self.core) && self.can_review() {
+            let overtaken = self.signer.unpublished(&self.core, &self.fold).find(|event| {
+                let mut known = Known::by_signer_of([&***event]);
+                self.signer.unsaved_ids().for_each(|own| known.add_own(own));
+                self.is_overtaken(event, &known)
+            });
+            if let Some(id) = overtaken.map(|event| event.id()) {
+                self.signer.suspend_from(&mut self.core, &mut self.fold, id);
+                self.take_in_news();
+            }
+            self.signer.release_delayed(&mut self.core);
+        }
+        if self.signer.has_suspended() && self.catch_up.readiness(&self.core, &self.fold).may_sign()
+        {
+            self.settle_suspended();
+        }
+    }
+
+    /// This asks less than signing does, since the delayed event may be the very one that lets us catch up.
+    fn can_review(&mut self) -> bool {
+        let (core, lately) = (&self.core, self.core.io.now.saturating_sub(FRESH));
+        let has_read = match self.signer.has_emergency() {
+            true => {
+                !core.net.answered_since(lately).is_empty()
+                    && self.core.net.is_decided(&mut self.core.io)
+            }
+            false => core.net.read_since(lately).len() >= core.net.quorum() && core.has_witnesses(),
+        };
+        has_read && (self.catch_up.is_fed || !self.catch_up.is_searching(&self.fold))
+    }
+
+    fn is_overtaken(&self, event: &ControlEvent, known: &Known) -> bool {
+        let (core, fold) = (&self.core, &self.fold);
+        match event.action() {
+            // Another steward has answered the request, and its member may have come back since.
+            Action::Kick { scope, targets, left: true, .. } => {
+                let readmits = |later: &ControlEvent| {
+                    let admitted = later.action().admitted();
+                    admitted.is_some_and(|(to, mut keys)| {
+                        to == *scope && keys.any(|key| targets.contains(&key))
+                    })
+                };
+                known.later(&fold.authority, readmits).next().is_some()
+            }
+            action => self
+                .view()
+                .command_for(action)
+                .is_some_and(|it| known.is_overtaken(core, fold, &it)),
+        }
+    }
+
+    fn settle_suspended(&mut self) {
+        let events = self.signer.take_suspended();
+        for (place, event) in events.iter().enumerate() {
+            let known = Known::by_signer_of(events[..=place].iter().map(Arc::as_ref));
+            let authority = self.fold.authority.clone();
+            let is_succession =
+                |event: &ControlEvent| matches!(event.action(), Action::Succeed { .. });
+            let would_fall = |later: &ControlEvent| {
+                is_succession(later) || Some(later.signer()) == authority.owner()
+            };
+            let stands = authority.is_placed(event.id())
+                || event.parents().iter().all(|&parent| authority.is_placed(parent))
+                    && !self.is_overtaken(event, &known)
+                    && !(is_succession(event)
+                        && known.later(&authority, would_fall).next().is_some());
+            if stands {
+                self.signer.put_back(&mut self.core, &mut self.fold, event.clone());
+                continue;
+            }
+            self.signer.discard(&mut self.core, event.id());
+            let command = match event.action() {
+                Action::Succeed { .. }
+                    if known.later(&authority, is_succession).next().is_some() =>
+                {
+                    warn!(
+                        "a change of owner that this device never published has been dropped, since another was made"
+                    );
+                    None
+                }
+                Action::Succeed { .. } => {
+                    self.sign_succession_again(event);
+                    None
+                }
+                Action::Admit { invite: Some(_), members, .. } => {
+                    Some(StaffCommand::Approve(members.iter().map(|each| each.member).collect()))
+                }
+                Action::Resign => Some(StaffCommand::Resign),
+                action => self.view().command_for(action),
+            };
+            if let Some(command) = command {
+                self.staff.take_back(&mut self.core, (event, place), command, known);
+            }
+        }
+        self.fold.news.revised = true;
+        self.take_in_news();
+        self.core.io.raise(Change::Folded);
+    }
+}

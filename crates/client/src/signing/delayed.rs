@@ -1,0 +1,124 @@
+//! Decisions that were signed, and then did not reach the relays.
+//!
+//! The fold cannot tell which of two events is the later if neither has seen the other. So a decision that has lain on this device
+//! goes out only once it has been compared with a fresh reading of the relays. If it is in doubt it is *suspended*: taken out of the
+//! fold with all that we signed after it, so that nothing follows it, cites it or passes it on.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use folkmoot_protocol::control::{Action, ControlEvent, Field};
+use folkmoot_protocol::ids::{EventId, Scope};
+
+use super::{Signer, Unsaved};
+use crate::core::Core;
+use crate::limits::STAFF_WATCHED;
+use crate::log::fold::Fold;
+use crate::record::Key;
+use crate::wake::{Change, Part};
+use crate::{Output, RelayList, Write};
+
+/// Whether a later decision could be overruled by it.
+pub(super) fn is_decision(action: &Action) -> bool {
+    !matches!(
+        action,
+        Action::Genesis { .. }
+            | Action::Rotate { .. }
+            | Action::Merge { .. }
+            | Action::Resign
+            | Action::Admit { scope: Scope::Community, .. }
+    )
+}
+
+/// A rescue, or the undoing of a theft. Both are signed without a quorum, which may never answer.
+fn is_emergency(action: &Action) -> bool {
+    matches!(action, Action::Succeed { bans, .. } if !bans.is_empty())
+        || RelayList::set_by(action).is_some_and(|list| !list.lost.is_empty())
+}
+
+impl Unsaved {
+    pub(super) fn is_delayed(&self, core: &Core) -> bool {
+        self.sent.is_none()
+            && !self.is_suspended
+            && is_decision(self.event.action())
+            && self.checked.is_none_or(|checked| checked + STAFF_WATCHED <= core.io.now)
+    }
+}
+
+impl Signer {
+    /// Nothing new is published while this holds. Before the genesis is saved, nobody else can have decided anything.
+    pub fn has_delayed(&self, core: &Core) -> bool {
+        self.unsaved.iter().any(|each| each.is_delayed(core))
+            && self.is_saved(core.address.community.genesis())
+    }
+
+    pub fn has_emergency(&self) -> bool {
+        self.unsaved.iter().any(|each| is_emergency(each.event.action()))
+    }
+
+    pub fn has_suspended(&self) -> bool {
+        self.unsaved.iter().any(|each| each.is_suspended)
+    }
+
+    /// A list of relays decides where we read, and a change of owner whom we listen to. So they could hide their own rivals.
+    pub fn suspend_what_hides_rivals(&mut self, core: &mut Core, fold: &mut Fold) -> bool {
+        let hides = |action: &Action| {
+            matches!(action, Action::Succeed { .. }) || RelayList::set_by(action).is_some()
+        };
+        // Without its first list, a community has no relays to read.
+        let is_first = |event: &ControlEvent| {
+            let first = fold.authority.first_edit(Field::Relays);
+            first.is_some_and(|first| first.id() == event.id())
+        };
+        let found =
+            self.unpublished(core, fold).find(|event| hides(event.action()) && !is_first(event));
+        let found = found.map(|event| event.id()).filter(|_| !self.has_emergency());
+        found.is_some_and(|id| self.suspend_from(core, fold, id))
+    }
+
+    /// The delayed decisions that no relay has shown us, and that nothing which was saved has in its past.
+    pub fn unpublished<'a>(
+        &'a self,
+        core: &'a Core,
+        fold: &'a Fold,
+    ) -> impl Iterator<Item = &'a Arc<ControlEvent>> {
+        let authority = &fold.authority;
+        let cited = self.unsaved.iter().flat_map(|each| each.event.parents().iter().copied());
+        let mut public = BTreeSet::from_iter(authority.heads().chain(cited));
+        public.retain(|id| !self.log.unheard.contains(id));
+        let delayed = self.unsaved.iter().filter(|each| each.is_delayed(core));
+        delayed.map(|each| &each.event).filter(move |event| {
+            self.log.unheard.contains(&event.id())
+                && !public.iter().any(|&other| authority.in_past(event.id(), other))
+        })
+    }
+
+    /// Says whether there was such an event.
+    pub fn suspend_from(&mut self, core: &mut Core, fold: &mut Fold, first: EventId) -> bool {
+        let gone = self.log.take_out(core, fold, first);
+        for each in self.unsaved.iter_mut().filter(|each| gone.contains(&each.event.id())) {
+            each.is_suspended = true;
+            each.sent.take().into_iter().for_each(|(envelope, _)| core.net.withdraw(&envelope));
+        }
+        !gone.is_empty()
+    }
+
+    /// The delayed decisions have been compared with a fresh reading of the relays, and may go out.
+    pub fn release_delayed(&mut self, core: &mut Core) {
+        for each in self.unsaved.iter_mut().filter(|each| each.is_delayed(core)) {
+            each.checked = Some(core.io.now);
+        }
+        core.io.raise(Change::Progress(Part::Signer));
+    }
+
+    /// In the order of signing. Each must then be [put back](Self::put_back) or [discarded](Self::discard).
+    pub fn take_suspended(&mut self) -> Vec<Arc<ControlEvent>> {
+        self.unsaved.extract_if(.., |each| each.is_suspended).map(|each| each.event).collect()
+    }
+
+    pub fn discard(&mut self, core: &mut Core, id: EventId) {
+        self.log.unheard.remove(&id);
+        core.io.outputs.push_back(Output::Store(Write::Discard(id)));
+        core.io.delete(Key::Unsaved(id));
+    }
+}

@@ -1,0 +1,128 @@
+//! Whoever is let in can read what is sent afterwards, and no more of the past than they were meant to.
+
+use folkmoot_client::{Command, InviteTerms, Outcome, Setting, StaffCommand, Succession};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::invite::Invite;
+
+use crate::member_roles::{say, view};
+use crate::moot::*;
+use crate::moves::{VAULT, stop};
+use crate::old_decisions::{laptop_that_signed, set_steward};
+use crate::private_channels::{self, vault};
+use crate::successions::{paper, readable_by, try_to_succeed};
+
+fn invite_without_history(moot: &mut Moot, by: usize, needs_approval: bool) -> Invite {
+    let terms = InviteTerms { withholds_history: true, needs_approval, ..InviteTerms::default() };
+    let Outcome::Invite(invite) = moot.order(by, StaffCommand::Invite(terms)) else { panic!() };
+    *invite
+}
+
+fn add(moot: &mut Moot, by: usize, member: usize) {
+    moot.order(by, StaffCommand::AddToChannel { channel: VAULT, members: vec![moot.key(member)] });
+}
+
+#[test]
+fn an_approved_newcomer_who_is_away_misses_no_later_post() {
+    for steward_starts_later in [false, true] {
+        let mut moot = Moot::on(3, true);
+        let invite = invite_without_history(&mut moot, OWNER, true);
+        let (nina, general) = (moot.arrive(&invite), moot.general());
+        say(&mut moot, YUL, general, "before");
+        stop(&mut moot, [nina].into_iter().chain(steward_starts_later.then_some(OWNER)));
+        moot.order(ANN, StaffCommand::Approve(vec![moot.key(nina)]));
+        if steward_starts_later {
+            moot.restart_with_records(OWNER);
+        }
+        moot.wait(10);
+        say(&mut moot, YUL, general, "welcome");
+        moot.wake(nina);
+        moot.wait(30);
+        assert_eq!(readable_by(&moot, nina), ["welcome"]);
+    }
+}
+
+#[test]
+fn an_added_member_who_is_away_misses_no_later_post() {
+    for is_ann_a_steward in [true, false] {
+        let mut moot = vault(true, is_ann_a_steward);
+        let invite = moot.invite();
+        let nina = moot.arrive(&invite);
+        say(&mut moot, YUL, VAULT, "before");
+        moot.set(OWNER, Field::WithholdHistory, Setting::Flag(true));
+        stop(&mut moot, [nina]);
+        add(&mut moot, OWNER, nina);
+        say(&mut moot, YUL, VAULT, "welcome");
+        assert_eq!(moot.shown(YUL), ["before", "welcome"]);
+        moot.wake(nina);
+        moot.wait(30);
+        assert_eq!(private_channels::readable_by(&moot, nina), ["welcome"]);
+    }
+}
+
+#[test]
+fn a_hand_over_strands_no_private_channel() {
+    let mut moot = Moot::on(3, true);
+    add(&mut moot, OWNER, OWNER);
+    moot.set(OWNER, Field::ChannelName(VAULT), Setting::Text("vault".into()));
+    say(&mut moot, OWNER, VAULT, "before");
+    stop(&mut moot, [XAN]);
+    let gift = Succession { paper: paper(&moot), heir: moot.key(XAN), theft: None };
+    try_to_succeed(&mut moot, OWNER, gift).unwrap();
+    set_steward(&mut moot, XAN, true);
+    add(&mut moot, XAN, XAN);
+    moot.wait(20);
+    moot.command(XAN, Command::History { channel: VAULT, until: None, count: 10 });
+    moot.wait(30);
+    assert_eq!(
+        view(&moot, XAN).setting(Field::ChannelName(VAULT)),
+        Some(Setting::Text("vault".into()))
+    );
+    assert_eq!(moot.shown(XAN), ["before"]);
+}
+
+#[test]
+fn a_void_invite_opens_no_history() {
+    let mut moot = Moot::on(3, true);
+    let (general, demotion) = (moot.general(), StaffCommand::Demote(moot.key(MEG)));
+    say(&mut moot, YUL, general, "before");
+    stop(&mut moot, [OWNER]);
+    set_steward(&mut moot, ANN, true);
+    let laptop = laptop_that_signed(&mut moot, OWNER, vec![Command::Staff(demotion)]);
+    let invite = invite_without_history(&mut moot, MEG, false);
+    let nina = moot.arrive(&invite);
+    moot.wait(20);
+    moot.restart_with_records(laptop);
+    moot.wait(20);
+    assert_eq!(view(&moot, ANN).invites().len(), 1, "Meg's is void");
+    say(&mut moot, YUL, general, "after");
+    moot.command(nina, Command::History { channel: general, until: None, count: 10 });
+    moot.wait(30);
+    assert_eq!(readable_by(&moot, nina), ["after"]);
+}
+
+#[test]
+fn a_member_whose_admission_turns_void_opens_no_later_topic() {
+    let mut moot = vault(true, false);
+    let (invite, demotion) = (moot.invite(), StaffCommand::Demote(moot.key(MEG)));
+    stop(&mut moot, [OWNER]);
+    set_steward(&mut moot, MEG, true);
+    let laptop = laptop_that_signed(&mut moot, OWNER, vec![Command::Staff(demotion)]);
+    let nina = moot.arrive(&invite);
+    moot.wait(10);
+    add(&mut moot, ANN, nina);
+    moot.wait(5);
+    let has_key = |moot: &Moot| {
+        view(moot, nina).keyring().text_key(moot.fold(ANN).epoch(VAULT.scope()).unwrap()).is_some()
+    };
+    assert!(has_key(&moot));
+    stop(&mut moot, [nina]);
+    moot.order(
+        ANN,
+        StaffCommand::Edit(vec![(Field::InviteRevoked(invite.id()), Setting::Flag(true))]),
+    );
+    set_steward(&mut moot, ANN, true);
+    moot.restart_with_records(laptop);
+    moot.wait(20);
+    assert!(!moot.fold(ANN).is_member(VAULT.scope(), moot.key(nina)));
+    assert!(!has_key(&moot));
+}

@@ -1,0 +1,242 @@
+//! Nothing is signed or published on a view too old for it, and an older decision never overrules a newer one.
+
+use folkmoot_client::{Command, Event, RelayList, Setting, StaffCommand, Succession, Theft};
+use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
+use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::request::Ask;
+
+use crate::member_roles::{audited, refusal, role, say, take, view};
+use crate::moot::*;
+use crate::moves::{Move, NEW, stop, urls};
+use crate::successions::{last_entry, outsider, paper, readable_by, try_to_succeed};
+use crate::traffic::{BOTH_KINDS, withhold};
+
+pub fn grant(to: MemberKey, rank: Rank) -> StaffCommand {
+    let permissions = if rank == Rank::ADMIN { Permissions::ADMIN } else { Permissions::MODERATOR };
+    StaffCommand::Grant { to, rank, permissions, role: None }
+}
+
+pub fn ban(target: MemberKey) -> StaffCommand {
+    StaffCommand::Ban { targets: vec![target], purge: false, reason: String::new() }
+}
+
+pub fn set_steward(moot: &mut Moot, member: usize, is_steward: bool) {
+    moot.members[member].is_steward = is_steward;
+    moot.restart_with_records(member);
+    moot.wait(5);
+}
+
+/// Another device of `member` signs these, and is stopped before any relay has them.
+pub fn laptop_that_signed(moot: &mut Moot, member: usize, commands: Vec<Command>) -> usize {
+    let laptop = moot.second_device(member);
+    moot.wait(5);
+    moot.swallowing = (0..moot.relays.len()).collect();
+    let before = moot.fold(laptop).events().len() + commands.len();
+    commands.into_iter().for_each(|command| moot.command(laptop, command));
+    moot.wait(3);
+    assert!(moot.fold(laptop).events().len() >= before, "not all was signed");
+    stop(moot, [laptop]);
+    moot.swallowing.clear();
+    moot.wait(10);
+    laptop
+}
+
+fn hand_over(moot: &Moot, heir: usize) -> Succession {
+    Succession { paper: paper(moot), heir: moot.key(heir), theft: None }
+}
+
+#[test]
+fn a_leave_voids_no_saved_ban() {
+    for feeds in BOTH_KINDS {
+        let mut moot = audited(3, feeds);
+        stop(&mut moot, [ANN, XAN, YUL]);
+        moot.command(OWNER, Command::Typing);
+        moot.wait(1);
+        withhold(&mut moot, |passing| passing.member == OWNER && passing.relay < 2);
+        moot.swallowing = vec![2];
+        moot.ban(MEG, moot.key(XAN));
+        stop(&mut moot, [MEG]);
+        moot.swallowing.clear();
+        moot.ask(MEG, Ask::Leave);
+        moot.wait(3);
+        withhold(&mut moot, |_| false);
+        moot.wake(OWNER);
+        moot.wait(30);
+        assert!(!moot.fold(OWNER).is_member(Scope::Community, moot.key(MEG)));
+        assert!(moot.fold(OWNER).is_banned(moot.key(XAN)));
+    }
+}
+
+#[test]
+fn a_resignation_undoes_no_later_grant() {
+    for rank in [Rank::ADMIN, Rank::MODERATOR] {
+        let mut moot = Moot::on(3, true);
+        set_steward(&mut moot, OWNER, false);
+        moot.order(MEG, StaffCommand::Resign);
+        moot.order(OWNER, grant(moot.key(MEG), rank));
+        set_steward(&mut moot, OWNER, true);
+        moot.wait(15);
+        assert_eq!(moot.fold(YUL).rank(moot.key(MEG)), rank);
+
+        moot.order(MEG, StaffCommand::Resign);
+        moot.wait(5);
+        assert_eq!(moot.fold(YUL).rank(moot.key(MEG)), Rank::MEMBER);
+    }
+}
+
+#[test]
+fn a_grant_to_someone_whom_a_senior_has_banned_is_refused_and_opens_no_later_request() {
+    let mut moot = Moot::on(3, true);
+    let to = moot.key(MEG);
+    moot.ban(OWNER, to);
+    moot.wait(10);
+    let refusal = refusal(&mut moot, ANN, Command::Staff(grant(to, Rank::MODERATOR)));
+    assert!(refusal.to_string().contains("lift that ban"));
+
+    // Another program signs it all the same.
+    let key = moot.fold(OWNER).request_key();
+    let (rank, permissions) = (Rank::MODERATOR, Permissions::MODERATOR);
+    let grant = Action::Grant { to, rank, permissions, role: None, request_key: [1].into() };
+    moot.forge(ANN, moot.draft(ANN, grant));
+    moot.wait(15);
+    assert_ne!(moot.fold(OWNER).request_key(), key);
+    assert!(!moot.fold(OWNER).is_request_key_stale());
+}
+
+#[test]
+fn a_take_with_a_ban_lets_nobody_else_back() {
+    let mut moot = Moot::on(3, true);
+    let theft = Theft { last_good: last_entry(&moot).unwrap(), bans: vec![moot.key(MEG)] };
+    moot.ban(MEG, moot.key(XAN));
+    let heir = outsider(&mut moot);
+    let take = Succession { theft: Some(theft), ..hand_over(&moot, heir) };
+    try_to_succeed(&mut moot, heir, take).unwrap();
+    let general = moot.general();
+    say(&mut moot, YUL, general, "after");
+    assert_eq!(moot.shown(ANN), ["after"]);
+    for banned in [MEG, XAN] {
+        assert!(moot.fold(YUL).is_banned(moot.key(banned)));
+        assert_eq!(readable_by(&moot, banned), [""; 0]);
+    }
+}
+
+#[test]
+fn a_second_take_keeps_the_heirs_own_removals() {
+    let mut moot = Moot::on(3, true);
+    let right = last_entry(&moot).unwrap();
+    moot.set(OWNER, Field::Name, Setting::Text("The thief's".into()));
+    let (wrong, heir) = (last_entry(&moot).unwrap(), outsider(&mut moot));
+    let take = |moot: &mut Moot, last_good| {
+        let theft = Some(Theft { last_good, bans: Vec::new() });
+        try_to_succeed(moot, heir, Succession { theft, ..hand_over(moot, heir) }).unwrap();
+    };
+    take(&mut moot, wrong);
+    moot.ban(heir, moot.key(XAN));
+    let (scope, targets) = (Scope::Community, vec![moot.key(MEG)]);
+    moot.order(heir, StaffCommand::Kick { scope, targets, reason: String::new() });
+    moot.order(heir, StaffCommand::Demote(moot.key(ANN)));
+    take(&mut moot, right);
+    let fold = moot.fold(YUL);
+    assert_eq!(view(&moot, YUL).name(), "Moot");
+    assert!(fold.is_banned(moot.key(XAN)) && !fold.is_member(scope, moot.key(MEG)));
+    assert_eq!(fold.rank(moot.key(ANN)), Rank::MEMBER);
+}
+
+#[test]
+fn an_older_pick_does_not_overrule_a_take() {
+    let mut moot = Moot::on(3, true);
+    let role = role(&mut moot, "Sailors", true);
+    set_steward(&mut moot, OWNER, false);
+    moot.command(XAN, Command::PickRole { role, on: true });
+    moot.wait(2);
+    take(&mut moot, OWNER, role, XAN);
+    set_steward(&mut moot, OWNER, true);
+    moot.wait(30);
+    assert!(!view(&moot, YUL).holds(moot.key(XAN), role));
+    assert_eq!(moot.members[XAN].client.status().picks, []);
+
+    moot.command(XAN, Command::PickRole { role, on: true });
+    moot.wait(5);
+    assert!(view(&moot, YUL).holds(moot.key(XAN), role));
+}
+
+#[test]
+fn an_old_list_of_relays_does_not_come_back() {
+    let mut moot = Moot::on(3, true);
+    let old = moot.address.relays.clone();
+    drop(Move::new(&mut moot));
+    let list = (Field::Relays, Setting::Text(RelayList::new(urls(0..4), None).to_text()));
+    let change = StaffCommand::Edit(vec![list]);
+    let laptop = laptop_that_signed(&mut moot, OWNER, vec![Command::Staff(change.clone())]);
+    let signed = moot.fold(laptop).edition(Field::Relays).unwrap().1;
+    stop(&mut moot, [YUL]);
+    let mut change_of_relays = Move::new(&mut moot).begin();
+    change_of_relays.finish(Command::CopyFromFormerRelays);
+    change_of_relays.list(NEW, 0..0);
+    drop(change_of_relays);
+    moot.address.relays = old;
+    for returner in [laptop, laptop, YUL] {
+        moot.restart_with_records(returner);
+        moot.wait(20);
+        assert!(!moot.fold(returner).holds(signed));
+        assert_eq!(view(&moot, returner).relays(), urls(NEW));
+    }
+    let [work] = &moot.members[laptop].client.queued_work()[..] else { panic!("it is not listed") };
+    assert_eq!((&work.command, work.set_aside.is_some()), (&change, true));
+}
+
+#[test]
+fn an_old_hand_over_voids_no_ban() {
+    for is_given_again in [true, false] {
+        let mut moot = Moot::on(3, true);
+        let gift = hand_over(&moot, ANN);
+        let laptop =
+            laptop_that_signed(&mut moot, OWNER, vec![Command::Succeed(gift.clone().into())]);
+        let signed = moot.fold(laptop).succession().unwrap().id();
+        if is_given_again {
+            try_to_succeed(&mut moot, OWNER, gift).unwrap();
+        }
+        moot.ban(if is_given_again { ANN } else { OWNER }, moot.key(XAN));
+        moot.restart_with_records(laptop);
+        moot.wait(30);
+        let fold = moot.fold(YUL);
+        assert!(fold.is_banned(moot.key(XAN)) && !fold.holds(signed));
+        assert_eq!(fold.owner(), Some(moot.key(ANN)));
+        assert_eq!(moot.fold(laptop).fingerprint(), fold.fingerprint());
+        assert!(!moot.members[laptop].records.keys().any(|key| folkmoot_client::is_work(key)));
+    }
+}
+
+#[test]
+fn of_what_was_signed_and_not_published_only_the_overtaken_part_is_set_aside() {
+    for (feeds, restarts) in [(true, true), (false, true), (true, false), (false, false)] {
+        let mut moot = Moot::on(3, feeds);
+        let (meg, xan, yul) = (moot.key(MEG), moot.key(XAN), moot.key(YUL));
+        let history_on = StaffCommand::Edit(vec![(Field::WithholdHistory, Setting::Flag(false))]);
+        let old = [history_on.clone(), ban(xan), StaffCommand::Demote(meg), ban(yul)];
+        let laptop = laptop_that_signed(&mut moot, OWNER, old.map(Command::Staff).into());
+        moot.set(ANN, Field::WithholdHistory, Setting::Flag(true));
+        moot.order(OWNER, grant(meg, Rank::ADMIN));
+        moot.ban(OWNER, yul);
+        moot.order(OWNER, StaffCommand::Unban(vec![yul]));
+        match restarts {
+            true => moot.restart_with_records(laptop),
+            false => moot.wake(laptop),
+        }
+        moot.members[laptop].client.audit_sleeping_parts();
+        moot.wait(90);
+
+        let fold = moot.fold(ANN);
+        assert_eq!(view(&moot, ANN).setting(Field::WithholdHistory), Some(Setting::Flag(true)));
+        assert_eq!((fold.rank(meg), Vec::from_iter(fold.banned())), (Rank::ADMIN, vec![xan]));
+        assert_eq!(moot.fold(laptop).fingerprint(), fold.fingerprint());
+        let status = moot.members[laptop].client.status();
+        assert_eq!((status.set_aside, status.unsaved), (3, 0));
+        let ends = moot.members[laptop].events.iter().filter_map(|event| match event {
+            Event::Finished { result, .. } => Some(result.is_ok()),
+            _ => None,
+        });
+        let (saved, refused): (Vec<_>, Vec<_>) = ends.partition(|&is_ok| is_ok);
+        assert_eq!((saved.len(), refused.len()), if restarts { (0, 0) } else { (1, 3) });
+    }
+}
