@@ -36,6 +36,10 @@ enum Mood {
     Endless,
     /// Says "200 OK" to everything, as a web server might.
     Agrees,
+    /// Answers the requests that start so with this status, and passes on the rest.
+    Says(&'static str, u16),
+    /// Sends a download on to a relative address.
+    Redirects,
 }
 
 struct Server {
@@ -60,6 +64,25 @@ async fn front(
             if mood == Mood::Endless {
                 tokio::io::copy(&mut tokio::io::repeat(0), &mut client).await?;
             }
+            return tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop);
+        }
+        Mood::Says(..) | Mood::Redirects => {
+            let mut head = [0; 200];
+            let length = client.peek(&mut head).await?;
+            let head = String::from_utf8_lossy(&head[..length]);
+            let path = head.split(' ').nth(1).unwrap_or_default();
+            let answer = match mood {
+                Mood::Says(start, status) if head.starts_with(start) => format!("{status} So"),
+                Mood::Redirects if head.starts_with("GET") && path.len() == 65 => {
+                    format!("307 There\r\nLocation: /store{path}")
+                }
+                _ => {
+                    let mut relay = TcpStream::connect(relay).await?;
+                    return tokio::io::copy_bidirectional(&mut client, &mut relay).await.map(drop);
+                }
+            };
+            let answer = format!("HTTP/1.1 {answer}\r\nContent-Length: 0\r\n\r\n");
+            client.write_all(answer.as_bytes()).await?;
             return tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop);
         }
         _ => {}
@@ -135,6 +158,19 @@ impl World {
         let owner = home.found("Commons", vec![relay.relay.url()], Duty::Steward).await.unwrap();
         let servers = futures_util::future::join_all((0..servers).map(|_| Server::start())).await;
         owner.set_file_servers(urls(&servers), false).await.unwrap();
+        Self { owner, servers, relay, folder }
+    }
+
+    /// Its files are on its three relays, of which the last is behind its front at `path`.
+    async fn on_relays(path: &str, mood: Mood) -> Self {
+        let (folder, relay) = (tempfile::tempdir().unwrap(), Server::start().await);
+        let servers = vec![Server::start().await, Server::start().await];
+        relay.be(mood);
+        let mut relays = Vec::from_iter(servers.iter().map(|server| server.relay.url()));
+        relays.push(relay.url.replace("http", "ws") + path);
+        let home = Home::create(folder.path().join("home"), "olive", Identity::generate(), None);
+        let owner = home.unwrap().found("Commons", relays, Duty::StandIn).await.unwrap();
+        owner.until(|status| status.hold.is_none()).await.unwrap();
         Self { owner, servers, relay, folder }
     }
 
@@ -428,4 +464,65 @@ async fn a_server_that_lets_files_expire_is_not_given_them_again() {
     until("it is back on the other", || world.servers[0].has(&file.blob)).await;
     sleep(Duration::from_secs(1)).await;
     assert!(!brief.data.path().join("files").exists());
+}
+
+const PASSES_ALL: Mood = Mood::Says("NOTHING", 0);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relay_under_a_path_gets_no_files() {
+    let world = World::on_relays("/relay/", Mood::Says("GET /relay ", 301)).await;
+    assert!(world.relay.has(&world.upload(b"x").await.unwrap().blob));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proxys_error_page_does_not_make_a_relay_one_that_takes_no_files() {
+    let world = World::on_relays("", PASSES_ALL).await;
+    world.relay.be(Mood::Says("", 404));
+    let refused = world.upload(b"x").await;
+    assert!(matches!(refused, Err(Error::Files(FileError::NotStored { stored: 2, .. }))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proxys_error_page_ends_a_deletion_and_a_refused_one_passes_for_done() {
+    let world = World::on_relays("", PASSES_ALL).await;
+    for (mood, is_asked_again) in [(Mood::Says("", 404), true), (Mood::Says("DELETE", 405), false)]
+    {
+        let file = world.upload(b"x").await.unwrap();
+        let post = world.post(std::slice::from_ref(&file)).await;
+        world.relay.be(mood);
+        world.send(Body::Delete { of: post.id }).await;
+        while !world.owner.post(post.id).await.unwrap().unwrap().deleted {
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!(!world.owner.discard_deleted_files().await.unwrap());
+        world.relay.be(PASSES_ALL);
+        assert!(world.owner.discard_deleted_files().await.unwrap());
+        assert_eq!(world.relay.has(&file.blob), !is_asked_again);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_server_is_never_read_back_and_a_relative_redirect_is_not_followed() {
+    let (world, new) = (World::new(0).await, [Server::start().await]);
+    let file = world.upload(b"minutes").await.unwrap();
+    world.post(std::slice::from_ref(&file)).await;
+    for mood in [Mood::Says("GET", 401), Mood::Says("DELETE", 405)] {
+        new[0].be(mood);
+        let refused = world.owner.set_file_servers(urls(&new), false).await;
+        assert!(matches!(refused, Err(Error::Files(FileError::Unfit(_)))), "{mood:?}");
+    }
+    new[0].be(Mood::Redirects);
+    world.owner.set_file_servers(urls(&new), false).await.unwrap();
+    assert_eq!(world.download(&file).await.unwrap(), b"minutes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn server_only_says_it_has_a_file() {
+    let (world, new) = (World::new(0).await, [Server::start().await, Server::start().await]);
+    let file = world.upload(b"minutes").await.unwrap();
+    world.post(std::slice::from_ref(&file)).await;
+    new[0].be(Mood::Says("HEAD", 200));
+    world.owner.set_file_servers(urls(&new), false).await.unwrap();
+    std::fs::remove_dir_all(new[0].folder(&file.blob)).expect("the change gave it the file");
+    until("a refill has given it back", || new[0].has(&file.blob)).await;
 }

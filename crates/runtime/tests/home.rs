@@ -199,3 +199,19 @@ async fn of_two_moves_at_once_only_one_signs_a_list() -> Result<()> {
     assert_eq!(owner.view().await?.authority().events().len(), before + 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn remove_leaves_only_forgetful_relays() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let keeper = Relay::start(Config::new(folder.path().join("keeper"))).unwrap();
+    let (mut brief, retention) = (Config::new(folder.path().join("brief")), Duration::from_secs(2));
+    brief.limits.retention = Some(retention);
+    let brief = Relay::start(brief).unwrap();
+    let home = Home::create(folder.path().join("home"), "Ana", Identity::generate(), None)?;
+    let owner = home.found("Commons", vec![keeper.url(), brief.url()], Duty::Steward).await?;
+    tokio::time::sleep(2 * retention).await;
+    let refusal = owner.set_relays(vec![brief.url()]).await.unwrap_err().to_string();
+    assert!(refusal.contains("older messages would be lost"), "{refusal}");
+    assert_eq!(owner.view().await?.relays().len(), 2);
+    owner.set_relays_anyway(vec![brief.url()]).await
+}

@@ -2,7 +2,7 @@
 
 use folkmoot_client::{Hold, Membership, Owed, Setting, Status, View, Witnessing};
 use folkmoot_protocol::control::Field;
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{ChannelId, Scope};
 
 use crate::names;
 
@@ -110,23 +110,7 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
                  those did not give it all, or most of the listed relays did not take it all. The owner can try again."
             ),
             Scope::Channel(channel) => {
-                let is_deleted = view.setting(Field::ChannelDeleted(channel)) == Some(Setting::Flag(true));
-                let name = match view.channel(channel) {
-                    Some(channel) => format!("The private channel #{}", channel.name),
-                    None if let Some(role) = channel.role() => match view.member_role(role) {
-                        Some(role) => format!("The chat of the role {}", role.name),
-                        None => "The chat of a deleted role, which can still be restored,".into(),
-                    },
-                    None if is_deleted => "A deleted private channel, which can still be restored,".into(),
-                    None => "The private channel".into(),
-                };
-                let members = view.authority().members(*scope);
-                let members = members.filter(|&member| !*lacks_keys || member != view.me());
-                let named = members.take(COPIERS_NAMED).map(|key| names::describe(view, key));
-                let who = match view.authority().member_count(*scope) {
-                    0 => "it has none now, so a former one must first be added again".to_owned(),
-                    _ => Vec::from_iter(named).join(", "),
-                };
+                let (name, who) = private_scope(view, channel, *lacks_keys);
                 format!(
                     "- {name} is not wholly copied from {from}. One of its members who has all its keys \
                      must open the app or run `moot relays copy`: {who}."
@@ -147,6 +131,43 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
             .to_owned(),
     );
     lines.join("\n")
+}
+
+/// Says whose files a change is waiting for, and who can copy them.
+pub fn files_owed(view: &View, owed: &[Scope]) -> String {
+    let mut lines = vec!["only its members can find a private channel's files.".to_owned()];
+    for &scope in owed {
+        let Scope::Channel(channel) = scope else { continue };
+        let (name, who) = private_scope(view, channel, true);
+        lines.push(format!(
+            "- {name} needs a member who has all its keys to open the app or run `moot servers copy`: {who}."
+        ));
+    }
+    lines.push("Until then the old servers are still read. Give the change again when that is done, or with --anyway to give those files up.".into());
+    lines.join("\n")
+}
+
+/// What to call it at the start of a sentence, and some of its members.
+fn private_scope(view: &View, channel: ChannelId, but_me: bool) -> (String, String) {
+    let scope = Scope::Channel(channel);
+    let is_deleted = view.setting(Field::ChannelDeleted(channel)) == Some(Setting::Flag(true));
+    let name = match view.channel(channel) {
+        Some(channel) => format!("The private channel #{}", channel.name),
+        None if let Some(role) = channel.role() => match view.member_role(role) {
+            Some(role) => format!("The chat of the role {}", role.name),
+            None => "The chat of a deleted role, which can still be restored,".into(),
+        },
+        None if is_deleted => "A deleted private channel, which can still be restored,".into(),
+        None => "The private channel".into(),
+    };
+    let members = view.authority().members(scope);
+    let members = members.filter(|&member| !but_me || member != view.me());
+    let named = members.take(COPIERS_NAMED).map(|key| names::describe(view, key));
+    let who = match view.authority().member_count(scope) {
+        0 => "it has none now, so a former one must first be added again".to_owned(),
+        _ => Vec::from_iter(named).join(", "),
+    };
+    (name, who)
 }
 
 /// Why the member should update the program, if there is a reason.

@@ -40,10 +40,7 @@ export function FileServers() {
               <Button icon={FolderSync} action={() => ask("copyFiles", {}).then(reportCopying("Files copied."))}>
                 Copy missing files
               </Button>
-              <p className="help">
-                Gives the servers any file that you can read and they lack. After a change of servers, a member of each
-                private channel should do this.
-              </p>
+              <p className="help">Gives the servers any file that you can read and they lack.</p>
             </dd>
           </dl>
         </Section>
@@ -61,7 +58,7 @@ function ServersDialog({ servers }: { servers: string[] }) {
     <FormDialog title="Change file servers" submit="Copy files and save" onSubmit={save}>
       <TextField
         label="Blossom servers"
-        help="One on each line. With none, the relays keep the files. Files in private channels that you are not in are copied by their members, so keep the old servers running for a while."
+        help="One on each line. With none, the relays keep the files. Files in private channels that you are not in are copied by their members, so keep the old servers running until this has succeeded."
         placeholder="https://files.example.org"
         rows={5}
         code

@@ -168,6 +168,8 @@ pub enum Outcome {
     Invite(Box<Invite>),
     /// What may still be on the former relays alone. If there is nothing, they can be retired.
     Owed(Vec<Owed>),
+    /// The private scopes whose files nobody has said are copied: for the owner all, and for another member their own.
+    FilesOwed(Vec<Scope>),
     /// What the relays in reach had came before this, as [`Event::Message`].
     Amendments {
         /// The Unix seconds of which none is missing. Nothing if too few relays answered in time.

@@ -31,7 +31,7 @@ pub enum Cause {
     UnknownAddress,
     /// Some relay holds more junk than could be read through.
     Buried,
-    /// A rescue left the relays at these URLs before they were copied, and they were enough to save a message.
+    /// The owner left the relays at these URLs before they were copied, and they were enough to save a message.
     Lost { relays: Vec<String> },
     /// Most relays have deleted it for its age.
     Expired,

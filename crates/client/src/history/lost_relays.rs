@@ -1,4 +1,4 @@
-//! What a rescue has left behind for good.
+//! What a rescue has left behind for good, or an owner has [`abandoned`].
 //!
 //! It is worked out from the log, so every device tells the same, whenever it joins. A relay is lost if the last list that
 //! names it says so: the owner takes that word back before she retires one that has been copied.
@@ -10,6 +10,7 @@ use folkmoot_protocol::control::{Action, ControlEvent, Field};
 use folkmoot_protocol::ids::ChannelId;
 
 use crate::limits::RESUME_SLACK_S;
+use crate::log::abandoned;
 use crate::net::saved_acks_among;
 use crate::{Cause, Gap, RelayList};
 
@@ -22,15 +23,16 @@ struct Rescue<'a> {
 
 /// The time in which messages of `channel` may have been saved on lost relays alone. Those at `answered` have come back.
 pub fn gap(authority: &Authority, channel: ChannelId, answered: &[String]) -> Option<Gap> {
-    rescues(authority).into_iter().rev().find_map(|Rescue { event, saved_acks, mut lost }| {
-        lost.retain(|url| !answered.contains(url));
-        let until = event.at().saturating_add(RESUME_SLACK_S);
-        (lost.len() >= saved_acks && !was_made_after(authority, channel, event)).then_some(Gap {
-            from: 0,
-            until,
-            cause: Cause::Lost { relays: lost },
-        })
-    })
+    let rescued =
+        rescues(authority).into_iter().filter_map(|Rescue { event, saved_acks, mut lost }| {
+            lost.retain(|url| !answered.contains(url));
+            (lost.len() >= saved_acks).then_some((event, lost))
+        });
+    let losses = rescued.chain(abandoned::losses(authority, channel.scope()));
+    let losses = losses.filter(|(event, _)| !was_made_after(authority, channel, event));
+    let (event, relays) = losses.max_by_key(|(event, _)| event.at())?;
+    let until = event.at().saturating_add(RESUME_SLACK_S);
+    Some(Gap { from: 0, until, cause: Cause::Lost { relays } })
 }
 
 fn rescues(authority: &Authority) -> Vec<Rescue<'_>> {

@@ -14,28 +14,35 @@ use folkmoot_protocol::limits::MAX_RELAYS;
 
 use crate::View;
 use crate::core::Core;
-use crate::limits::{EARLIER_RELAYS, FRESH};
+use crate::limits::{EARLIER_RELAYS, FRESH, UNCOPIED_NAMED};
 use crate::log::fold::Fold;
 use crate::net::RelaySet;
 
 /// What the line of a former relay starts with: one that a rescue has left, and one that an ordinary change has.
 const LOST: &str = "former ";
 const LEAVING: &str = "leaving ";
+/// The same for one that the owner is about to retire though it is owed, and for a scope that she gives up with it.
+const ABANDONED: &str = "abandoned ";
+const UNCOPIED: &str = "uncopied ";
+const COMMUNITY: &str = "community";
 
 /// The value of the owner's relays field.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct RelayList {
     pub listed: Vec<String>,
     pub former: Vec<String>,
     /// The former relays that a rescue has left. The owner has accepted that they may never answer again.
     pub lost: Vec<String>,
+    /// The former relays that the owner gives up, and the scopes of which they may hold the only copies. None means all.
+    pub abandoned: Vec<String>,
+    pub uncopied: Vec<Scope>,
 }
 
 impl RelayList {
     /// Leaves out any former relay that is listed again, and those beyond the limit.
     pub fn new(listed: Vec<String>, former: impl IntoIterator<Item = String>) -> Self {
         let former = former.into_iter().filter(|url| !listed.contains(url));
-        Self { former: former.take(MAX_RELAYS).collect(), listed, lost: Vec::new() }
+        Self { former: former.take(MAX_RELAYS).collect(), listed, ..Self::default() }
     }
 
     /// Takes those of the former relays for lost that are among `lost`.
@@ -46,22 +53,47 @@ impl RelayList {
         }
     }
 
+    /// Gives up what those of the former relays that are among `relays` hold of `scopes`.
+    pub fn abandoning(self, relays: &[String], mut scopes: Vec<Scope>) -> Self {
+        let is_given_up = |url: &&String| relays.contains(url) && !self.lost.contains(url);
+        let abandoned = Vec::from_iter(self.former.iter().filter(is_given_up).cloned());
+        if abandoned.is_empty() || scopes.len() > UNCOPIED_NAMED {
+            scopes.clear();
+        }
+        Self { abandoned, uncopied: scopes, ..self }
+    }
+
     pub fn parse(text: &str) -> Result<Self, LinkError> {
-        let lost = |line: &str| line.strip_prefix(LOST).map(str::to_owned);
-        let former = |line: &str| lost(line).or(line.strip_prefix(LEAVING).map(str::to_owned));
-        let listed = text.lines().filter(|line| former(line).is_none()).map(str::to_owned);
-        let list = Self::new(listed.collect(), text.lines().filter_map(former));
+        let after = |starts: &'static [&str]| {
+            let rest =
+                |line: &str| Some(starts.iter().find_map(|it| line.strip_prefix(it))?.into());
+            Vec::<String>::from_iter(text.lines().filter_map(rest))
+        };
+        let is_listed = |line: &&str| {
+            ![LOST, LEAVING, ABANDONED, UNCOPIED].iter().any(|it| line.starts_with(it))
+        };
+        let listed = text.lines().filter(is_listed).map(str::to_owned);
+        let list = Self::new(listed.collect(), after(&[LOST, LEAVING, ABANDONED]));
         check_relays(&list.listed)?;
         if !list.former.is_empty() {
             check_relays(&list.former)?;
         }
-        Ok(list.with_lost(&Vec::from_iter(text.lines().filter_map(lost))))
+        let scope = |name: String| name.parse().map_or(Scope::Community, Scope::Channel);
+        let scopes = after(&[UNCOPIED]).into_iter().map(scope).collect();
+        Ok(list.with_lost(&after(&[LOST])).abandoning(&after(&[ABANDONED]), scopes))
     }
 
     pub fn to_text(&self) -> String {
-        let line = |url| format!("{}{url}", if self.lost.contains(url) { LOST } else { LEAVING });
-        let former = self.former.iter().map(line);
-        Vec::from_iter(self.listed.iter().cloned().chain(former)).join("\n")
+        let former = self.former.iter().map(|url| match url {
+            _ if self.lost.contains(url) => format!("{LOST}{url}"),
+            _ if self.abandoned.contains(url) => format!("{ABANDONED}{url}"),
+            _ => format!("{LEAVING}{url}"),
+        });
+        let uncopied = self.uncopied.iter().map(|scope| match scope {
+            Scope::Community => format!("{UNCOPIED}{COMMUNITY}"),
+            Scope::Channel(channel) => format!("{UNCOPIED}{channel}"),
+        });
+        Vec::from_iter(self.listed.iter().cloned().chain(former).chain(uncopied)).join("\n")
     }
 
     /// The list that the owner has signed, if it is a sound one.

@@ -31,6 +31,8 @@ pub fn parse(field: Field, text: &str) -> Result<Vec<String>, Refusal> {
         Field::AppUrl => (&["https://"], 1),
         _ => (&["https://", "http://"], MAX_FILE_SERVERS),
     };
+    // See `file_servers.rs` for what a last newline means.
+    let text = text.strip_suffix('\n').unwrap_or(text);
     let mut seen = Vec::new();
     for url in text.lines() {
         let invalid = |why: &str| Err(Refusal::Invalid(format!("{url:.200?} {why}")));

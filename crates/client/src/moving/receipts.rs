@@ -78,7 +78,12 @@ impl Receipts {
         searches
     }
 
-    fn search_at(
+    /// Whose receipt key it is, among those that have been searched for.
+    pub fn signer(&self, key: PublicKey) -> Option<MemberKey> {
+        self.signers.get(&key).copied()
+    }
+
+    pub fn search_at(
         &mut self,
         core: &mut Core,
         list: EventId,

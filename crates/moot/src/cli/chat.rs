@@ -144,11 +144,6 @@ async fn send_one(session: &Session<'_>, channel: ChannelId, body: Body) -> Resu
         discard(session, post.files).await;
     }
     session.options.show(sent?.pop(), "");
-    if matches!(body, Body::Delete { .. }) && !session.community.discard_deleted_files().await? {
-        note(
-            "warning: a server did not answer, and may still have a deleted message's files. It is asked again at your next deletion, or while the app runs",
-        );
-    }
     Ok(())
 }
 

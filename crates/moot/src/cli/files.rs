@@ -4,21 +4,25 @@ use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Mutex;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use folkmoot_protocol::file::Attachment;
 use folkmoot_protocol::limits::MAX_ATTACHMENTS;
 use folkmoot_runtime::Error;
-use folkmoot_runtime::files::{Copied, NewFile, Spool, Transferred, Watcher};
+use folkmoot_runtime::files::{Copied, FileError, NewFile, Spool, Transferred, Watcher};
 use folkmoot_session::files::fit;
 use futures_util::TryStreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use serde_json::json;
+use tokio::time::timeout;
 
 use super::output::{count, note};
 use super::session::EXPLAIN;
 use super::{Session, chat};
+
+/// How long a finished command stays to delete and to carry files.
+const TENDING: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub struct Attach {
@@ -60,7 +64,11 @@ pub enum Change {
         anyway: bool,
     },
     /// Give every file that you can read to the servers that should have it and do not
-    Copy,
+    Copy {
+        /// Give up the files that only an earlier server, which is out of reach, may have
+        #[arg(long)]
+        anyway: bool,
+    },
 }
 
 impl Attach {
@@ -187,13 +195,23 @@ async fn servers(session: &Session<'_>, change: Option<Change>) -> Result<()> {
         );
         let Copied { checked, copied, lost } = match change {
             Change::Set { urls, anyway } => community.set_file_servers(urls, anyway).await?,
-            Change::Copy => community.copy_files().await?,
+            Change::Copy { anyway: true } => community.copy_files_anyway().await?,
+            Change::Copy { anyway: false } => match community.copy_files().await {
+                Err(error @ Error::Files(FileError::Stranded(_))) => {
+                    bail!("{error}. If it is gone for good, --anyway gives them up")
+                }
+                copied => copied?,
+            },
         };
         note(format_args!("Checked {checked} files and thumbnails, and copied {copied}."));
         if lost > 0 {
-            note(format_args!("warning: no server has {lost} of them"));
+            note(format_args!("warning: no server in use has {lost} of them"));
         }
-        warn_of_private_files(session).await?;
+    }
+    for url in community.former_file_servers().await? {
+        note(format_args!(
+            "{url} is a former server, which is read until the owner has finished the change"
+        ));
     }
     let servers = community.file_servers().await?;
     if community.view().await?.file_servers().is_empty() {
@@ -202,19 +220,27 @@ async fn servers(session: &Session<'_>, change: Option<Change>) -> Result<()> {
     session.answer(&servers, servers.join("\n"))
 }
 
-/// For an owner who has just changed where files are kept.
-pub async fn warn_of_private_files(session: &Session<'_>) -> Result<()> {
-    let view = session.community.view().await?;
-    let channels = view.channels();
-    let closed =
-        channels.iter().filter(|one| !view.authority().is_member(one.id.scope(), view.me()));
-    if let (closed @ 1.., true) = (closed.count(), view.authority().owner() == Some(view.me())) {
-        note(format_args!(
-            "You cannot read {}. Keep the old servers running until a member of each has run `moot servers copy`.",
-            count(closed, "private channel")
-        ));
+/// Does at the end of a command what a client that stays online does unasked, and says what is left.
+pub async fn tend(session: &Session<'_>) {
+    let (community, patience) = (&session.community, session.patience().min(TENDING));
+    if !community.status().await.is_ok_and(|status| status.caught_up && status.hold.is_none()) {
+        return;
     }
-    Ok(())
+    let deleting = timeout(patience, community.discard_deleted_files());
+    let (deleted, carried) =
+        join(deleting, timeout(patience, community.follow_file_servers())).await;
+    // Trouble with the disk is reported when the community is closed.
+    if matches!(deleted, Ok(Ok(false)) | Err(_)) {
+        note(
+            "warning: a server may still have a deleted message's files. One that did not answer is asked again whenever `moot` runs, \
+             and a copy that another member made goes when they hear of the deletion. A server that refuses keeps them",
+        );
+    }
+    if matches!(carried, Ok(Err(Error::Files(_))) | Err(_)) {
+        note(
+            "warning: the servers have changed, and some of your files are not on the new ones yet. `moot servers copy` copies them, or says why not",
+        );
+    }
 }
 
 /// Says nothing of a transfer that is quick.

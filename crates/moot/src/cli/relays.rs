@@ -76,9 +76,6 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
              Make new invites, and ask the members to save a new backup or `moot address`.",
         );
     }
-    if view.file_servers().is_empty() && before.iter().any(|url| !view.relays().contains(url)) {
-        super::files::warn_of_private_files(session).await?;
-    }
     session.answer(view.relays(), view.relays().join("\n"))
 }
 
@@ -111,6 +108,7 @@ async fn set(session: &Session<'_>, relays: Vec<String>, anyway: bool) -> Result
 async fn copy(session: &Session<'_>) -> Result<()> {
     let community = &session.community;
     let mut owed = finish(session, community.copy_from_former_relays()).await?;
+    let files = finish(session, community.copy_owed_files()).await;
     let (status, view) = (community.status().await?, community.latest_view().await?);
     let authority = view.authority();
     owed.retain(|each| {
@@ -118,7 +116,7 @@ async fn copy(session: &Session<'_>) -> Result<()> {
             || each.scope != Scope::Community && authority.is_member(each.scope, view.me())
     });
     ensure!(owed.is_empty(), still_owed(&view, &status, &owed));
-    Ok(())
+    files
 }
 
 async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool) -> Result<()> {

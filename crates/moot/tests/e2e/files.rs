@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::harness::{Kind, Member, World};
 
 /// Writes a file beside the member's home, and gives its path.
-fn write(member: &Member, name: &str, contents: &[u8]) -> String {
+pub fn write(member: &Member, name: &str, contents: &[u8]) -> String {
     let path = member.home.with_file_name(name);
     fs::write(&path, contents).unwrap();
     path.to_str().unwrap().into()
@@ -107,9 +107,11 @@ fn files_follow_a_change_of_relays_or_of_servers_and_those_of_a_private_channel_
     let url = format!("http://{}", server.address());
     ann.fails(["servers", "set", &url], "your role does not allow this");
     olive.fails(["servers", "set", server.url()], "does not start with https:// or http://");
-    olive.start(["servers", "set", &url]).exits(0).prints("`moot servers copy`");
+    olive.fails(["servers", "set", &url], "`moot servers copy`");
     assert_eq!((olive.json(["servers"]), server.files()), (json!([url]), 1));
+    assert_eq!(ann.ok(["download", &private, "--to", "-"]), "hello");
     ann.ok(["servers", "copy"]);
+    olive.ok(["servers", "set", &url]);
     second.lose_files();
     assert_eq!([download(&ann, &private), download(&olive, &public)], ["hello"; 2]);
 }

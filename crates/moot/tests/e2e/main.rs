@@ -11,6 +11,8 @@ mod harness;
 mod incomplete;
 mod invites;
 mod links;
+mod moved_files;
+mod moved_history;
 mod names;
 mod operating;
 mod owner;

@@ -3,20 +3,20 @@
 //! Servers cannot list files, so a client asks after a few. If one is short of copies, or a relay has lost its disk, it goes through
 //! all of them. Stewards do that for every file that they can read, and other members for their own.
 
-use std::collections::BTreeMap;
-use std::future::pending;
 use std::sync::Weak;
 use std::time::Duration;
 
 use folkmoot_client::{Client, View};
 use futures_util::{StreamExt, stream};
 use rand::Rng;
+use rand::seq::IndexedRandom;
 
-use super::file_servers::Route;
+use super::file_copies::Copying;
+use super::file_inventory::Inventory;
 use super::{Community, Inner};
 use crate::files::{
-    COPIES_AT_ONCE, FILE_SAMPLE, MEMBER_SAMPLES_EVERY, REFILL_REST, SAMPLE_FETCH_TIME,
-    STEWARD_SAMPLES_EVERY, Server, Silence, TENDING_INTERVAL,
+    COPIES_AT_ONCE, FILE_SAMPLE, MEMBER_SAMPLES_EVERY, Proof, REFILL_REST, SAMPLE_FETCH_TIME,
+    SPOT_CHECK_BYTES, STEWARD_SAMPLES_EVERY, Server, Silence, TENDING_INTERVAL,
 };
 use crate::host::{Instant, sleep};
 use crate::store::{PostedBlob, Reader, read_file, write_file};
@@ -56,6 +56,8 @@ struct Watch {
     /// The part of the interval that the next sample waits, so that members who start together do not ask together.
     share: f32,
     failures: u32,
+    /// A steward keeps it from one refill to the next, or a lying server could have her fetch all history again and again.
+    inventory: Option<Inventory>,
 }
 
 impl Watch {
@@ -74,7 +76,7 @@ impl Watch {
             return Ok(Duration::ZERO);
         }
         self.relay_losses = standing.relay_losses;
-        if let Err(error) = community.refill_files(&standing).await {
+        if let Err(error) = community.refill_files(&standing, &mut self.inventory).await {
             tracing::debug!("cannot give every file its copies back: {error}");
             self.failures += 1;
             let wait = TENDING_INTERVAL.saturating_mul(2_u32.saturating_pow(self.failures));
@@ -104,7 +106,14 @@ impl Watch {
         if standing.place == Some(0) && !is_on_relays && sample().await?.len() < FILE_SAMPLE {
             community.fetch_unsearched(None, sleep(SAMPLE_FETCH_TIME)).await?;
         }
-        let short = community.short_of_copies(sample().await?, &standing.view, Silence::IsOutage);
+        let sample = sample().await?;
+        let spot = sample.choose(&mut rand::rng());
+        if let Some(PostedBlob { blob, .. }) = spot {
+            let is_whole = rand::rng().random_range(0..=blob.size) <= SPOT_CHECK_BYTES;
+            let proof = if is_whole { Proof::Whole } else { Proof::FirstChunk };
+            community.0.blossom.spot_check(blob, &Server::listed(&standing.view), proof).await;
+        }
+        let short = community.short_of_copies(sample, &standing.view, Silence::IsOutage);
         Ok(!short.await?.is_empty())
     }
 }
@@ -115,7 +124,7 @@ pub(super) async fn watch(community: Weak<Inner>) -> Option<()> {
     let is_owed = blocking(move || Ok(read_file(path).is_ok_and(|note| !note.is_empty())));
     let owed = is_owed.await.ok()?.then(Instant::now);
     let (sampled, share) = (Instant::now(), rand::rng().random());
-    let mut watch = Watch { owed, relay_losses: 0, sampled, share, failures: 0 };
+    let mut watch = Watch { owed, relay_losses: 0, sampled, share, failures: 0, inventory: None };
     let mut rest = Duration::ZERO;
     loop {
         sleep(rest.max(TENDING_INTERVAL)).await;
@@ -145,7 +154,7 @@ impl Community {
     ) -> Result<Vec<PostedBlob>> {
         let (servers, now_s) = (&Server::listed(view), self.signer().await?.now_s);
         let each = all.into_iter().map(|posted| async move {
-            let age_s = now_s.saturating_sub(posted.at_ms / 1000);
+            let age_s = posted.age_s(now_s);
             let is_short = self.0.blossom.lacks_copies((&posted.blob, age_s), servers, silence);
             is_short.await.then_some(posted)
         });
@@ -153,28 +162,33 @@ impl Community {
         Ok(answers.collect::<Vec<_>>().await.into_iter().flatten().collect())
     }
 
-    async fn refill_files(&self, Standing { view, place, .. }: &Standing) -> Result<()> {
-        let only_own = place.is_none();
-        // That brings the deletions too, so that no file is put back which its author is taking away.
-        let left = match only_own {
-            true => BTreeMap::new(),
-            false => self.fetch_unsearched(None, pending::<()>()).await?,
+    async fn refill_files(
+        &self,
+        Standing { view, place, .. }: &Standing,
+        inventory: &mut Option<Inventory>,
+    ) -> Result<()> {
+        let (mut outcome, all) = match place {
+            None => (Ok(()), self.read_stored(|reader| reader.blobs(true)).await?),
+            // That brings the deletions too, so that no file is put back which its author is taking away.
+            Some(_) => {
+                let inventory = inventory.get_or_insert_with(|| Inventory::new(self, Vec::new()));
+                let listing = inventory.take(self, |_| true).await?;
+                (listing.check_read(), listing.blobs)
+            }
         };
-        let all = self.read_stored(move |reader| reader.blobs(only_own)).await?;
         let (servers, now_s) = (Server::listed(view), self.signer().await?.now_s);
         let mut groups = Vec::<(Vec<Server>, Vec<PostedBlob>)>::new();
         for posted in self.short_of_copies(all, view, Silence::IsLoss).await? {
-            let age_s = now_s.saturating_sub(posted.at_ms / 1000);
+            let age_s = posted.age_s(now_s);
             let to = self.0.blossom.keepers(&servers, age_s);
             match groups.iter_mut().find(|(servers, _)| *servers == to) {
                 Some((_, group)) => group.push(posted),
                 None => groups.push((to, vec![posted])),
             }
         }
-        let mut outcome = Route::among(view, servers).check_read(&left);
         for (to, group) in groups {
-            let route = Route::among(view, to);
-            outcome = outcome.and(self.copy_posted(group, &route, &mut BTreeMap::new()).await);
+            let mut copying = Copying::new(self, view, to, Proof::Word).without_retired();
+            outcome = outcome.and(copying.copy_posted(&group).await);
         }
         outcome
     }

@@ -1,70 +1,78 @@
 //! Changing the servers of files without leaving any behind.
+//!
+//! The owner copies all that she can read. For each other private channel she waits for a member's receipt.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::future::pending;
-use std::sync::{Arc, Weak};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use folkmoot_client::{Cause, Gap, Gaps, Refusal, Setting, StaffCommand, View, parse_urls};
+use folkmoot_client::{Command, Outcome, Refusal, Setting, StaffCommand, View, parse_urls};
 use folkmoot_protocol::control::Field;
-use folkmoot_protocol::file::Blob;
-use folkmoot_protocol::ids::ChannelId;
-use futures_util::future::join_all;
-use futures_util::{StreamExt, stream};
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_session::status::files_owed;
 
-use super::{Community, Inner};
-use crate::files::{
-    COPIES, COPIES_AT_ONCE, COPIES_PER_NOTE, Copied, FileError, Keep, Server, TENDING_INTERVAL,
-    TENDING_RETRY,
-};
-use crate::host::sleep;
-use crate::store::{Job, PostedBlob, Reader, read_file, write_file};
-use crate::{Error, Result, blocking, lock};
+use super::Community;
+use super::file_copies::Copying;
+use super::file_inventory::{Extent, Inventory, Listing};
+use crate::files::{Copied, FILE_RECEIPTS_AGAIN, FILE_RECEIPTS_WAIT, FileError, Proof, Server};
+use crate::host::{Instant, sleep};
+use crate::{Error, Result};
 
-/// The file that lists the servers to which this home has last copied the member's own files.
-const TENDED_SERVERS: &str = "file-servers";
-
-/// Where a copying takes files to, and where it may find them.
-pub(super) struct Route {
-    to: Vec<Server>,
-    /// A file is not given up while one of these is out of reach.
-    present: Vec<Server>,
-    /// Those, and any that were ever listed.
-    from: Vec<Server>,
-    /// Former relays whose chat is on the listed ones by now, so that no post is missed if they do not answer.
-    drained: Vec<String>,
+/// A copying of all the files in some scopes.
+struct Sweep<'a> {
+    community: &'a Community,
+    inventory: Inventory,
+    copying: Copying<'a>,
+    /// The scopes of which the last run left nothing behind.
+    whole: BTreeSet<Scope>,
+    _is_copying: Arc<()>,
 }
 
-impl Route {
-    fn new(view: &View, to: Vec<Server>) -> Self {
-        let (present, mut from) = (Server::read(view), Server::ever_listed(view));
-        from.extend(Vec::from_iter(to.iter().filter(|one| !from.contains(one)).cloned()));
-        Self { to, present, from, drained: Vec::new() }
-    }
-
-    /// One that asks no former server.
-    pub fn among(view: &View, to: Vec<Server>) -> Self {
-        Self { to, present: Server::read(view), from: Server::read(view), drained: Vec::new() }
-    }
-
-    /// Fails if posts may yet turn up in these gaps.
-    pub fn check_read(&self, left: &BTreeMap<ChannelId, Gaps>) -> Result<()> {
-        let may_yet_come = |gap: &Gap| match &gap.cause {
-            Cause::Unread { relays, .. } => relays.iter().any(|url| !self.drained.contains(url)),
-            cause => matches!(cause, Cause::Unfetched | Cause::Skipped),
-        };
-        match left.values().any(|gaps| gaps.iter().any(may_yet_come)) {
-            true => {
-                Err(FileError::NotCopied("part of the history could not be read".into()).into())
-            }
-            false => Ok(()),
+impl<'a> Sweep<'a> {
+    fn new(community: &'a Community, view: &View, to: Vec<Server>, drained: &[String]) -> Self {
+        Self {
+            community,
+            inventory: Inventory::new(community, drained.to_vec()),
+            copying: Copying::new(community, view, to, Proof::FirstChunk),
+            whole: BTreeSet::new(),
+            _is_copying: community.0.copying_files.clone(),
         }
     }
-}
 
-pub(super) enum Fate {
-    InPlace,
-    Copied,
-    Lost,
+    async fn run(&mut self, wanted: impl Fn(Scope) -> bool) -> Result<Listing> {
+        self.whole.clear();
+        let listing = self.inventory.take(self.community, wanted).await?;
+        let copied = self.copying.copy_posted(&listing.blobs).await;
+        let read = listing.scopes.iter().filter(|(_, extent)| **extent == Extent::Whole);
+        self.whole.extend(read.map(|(&scope, _)| scope));
+        for posted in listing.blobs.iter().filter(|it| !self.copying.has_settled(&it.blob)) {
+            self.whole.remove(&posted.channel.scope());
+        }
+        copied.and(listing.check_read()).and(Ok(listing))
+    }
+
+    /// Publishes receipts for what is whole, and gives the scopes that still have none.
+    async fn report(&self, change: Option<EventId>) -> Result<Vec<Scope>> {
+        self.community.file_receipts(change, self.whole.iter().copied().collect()).await
+    }
+
+    /// Fails unless every private scope gets a receipt. Members who are online began when we did, so they get a little time.
+    async fn await_receipts(&self, view: &View, going: &[Server]) -> Result<()> {
+        let (mut fewest, mut since) = (usize::MAX, Instant::now());
+        if !self.community.0.blossom.may_have_files(going).await {
+            return Ok(());
+        }
+        loop {
+            let owed = self.report(view.file_move()).await?;
+            if owed.is_empty() {
+                return Ok(());
+            } else if owed.len() < fewest {
+                (fewest, since) = (owed.len(), Instant::now());
+            } else if since.elapsed() >= FILE_RECEIPTS_WAIT {
+                return Err(FileError::NotCopied(files_owed(view, &owed)).into());
+            }
+            sleep(FILE_RECEIPTS_AGAIN).await;
+        }
+    }
 }
 
 impl Community {
@@ -73,40 +81,110 @@ impl Community {
         Ok(names(&Server::listed(&self.view().await?)))
     }
 
+    /// Those that must keep running, since an unfinished change has yet to copy all their files.
+    pub async fn former_file_servers(&self) -> Result<Vec<String>> {
+        Ok(names(&Server::former(&self.view().await?)))
+    }
+
     /// Changes the list of Blossom servers, which only the owner may do. With none, the relays are used.
     ///
-    /// Every file that the owner can read is copied first. Without `anyway`, nothing changes unless that succeeds. Those of
-    /// other private channels are copied by their authors' clients, or by [`Self::copy_files`] from any of their members.
+    /// Every file that the owner can read is copied first, and nothing changes unless that succeeds. The old servers are then
+    /// former ones, which are still read, until a member of each other private channel has copied its files. Only after `Ok` may
+    /// they be switched off. Until then this can be called again. With `anyway`, whatever cannot be copied is given up.
     pub async fn set_file_servers(&self, urls: Vec<String>, anyway: bool) -> Result<Copied> {
+        let urls = parse_urls(Field::FileServers, &urls.join("\n"))?;
         let text = urls.join("\n");
-        let urls = parse_urls(Field::FileServers, &text)?;
         self.until(|status| status.caught_up).await?;
         let view = self.latest_view().await?;
         if view.authority().owner() != Some(self.me()) {
             return Err(Refusal::NotPermitted.into());
         }
-        let route = Route::new(&view, Server::chosen(&view, &urls));
+        let to = Server::chosen(&view, &urls);
         if !anyway {
-            self.0.blossom.try_out(&route.to, &self.signer().await?).await?;
+            self.0.blossom.try_out(&to, &self.signer().await?).await?;
         }
-        let mut seen = BTreeMap::new();
-        let first = self.copy_all(&route, &mut seen).await;
-        if !anyway {
-            first?;
-        }
+        let leaves_some = Server::read(&view).iter().any(|server| !to.contains(server));
+        let mut sweep = Sweep::new(self, &view, to, &[]);
+        excuse(anyway, sweep.run(|_| true).await.and_then(check_public_keys))?;
         if view.file_servers() != urls {
-            self.staff(StaffCommand::Edit(vec![(Field::FileServers, Setting::Text(text))])).await?;
+            self.list_file_servers(&view, format!("{text}{}", if leaves_some { "\n" } else { "" }))
+                .await?;
         }
         // Members went on uploading to the old servers meanwhile.
-        match self.copy_all(&route, &mut seen).await {
-            Err(error) if !anyway => Err(error),
-            _ => Ok(tally(&seen)),
+        let view = self.latest_view().await?;
+        excuse(anyway, sweep.run(|_| true).await.and_then(check_public_keys))?;
+        if !view.former_file_servers().is_empty() {
+            if !anyway {
+                sweep.await_receipts(&view, &Server::former(&view)).await?;
+            }
+            self.list_file_servers(&view, text).await?;
         }
+        Ok(sweep.copying.tally())
+    }
+
+    async fn list_file_servers(&self, before: &View, text: String) -> Result<()> {
+        let edit = |view: &View| view.authority().edition(Field::FileServers).map(|it| it.1);
+        if edit(&self.latest_view().await?) != edit(before) {
+            return Err(Error::invalid("another change of the servers has overtaken this one"));
+        }
+        let edit = (Field::FileServers, Setting::Text(text));
+        self.staff(StaffCommand::Edit(vec![edit])).await.map(drop)
     }
 
     /// Fetches all the history that this member can read, and gives each file in it to any servers that should have it.
+    ///
+    /// It ends in [`FileError::Stranded`] while a retired server that is out of reach may have a file that the owner could not copy.
     pub async fn copy_files(&self) -> Result<Copied> {
-        self.copy_files_beside(Vec::new()).await
+        self.copy_readable_files(false).await
+    }
+
+    /// The same, but it gives such files up, and this home stops looking for them.
+    pub async fn copy_files_anyway(&self) -> Result<Copied> {
+        self.copy_readable_files(true).await
+    }
+
+    async fn copy_readable_files(&self, anyway: bool) -> Result<Copied> {
+        self.until(|status| status.caught_up).await?;
+        let view = self.latest_view().await?;
+        let mut sweep = Sweep::new(self, &view, Server::listed(&view), &[]);
+        let listing = sweep.run(|_| true).await;
+        sweep.report(view.file_move()).await?;
+        let (blobs, now_s) = (listing?.blobs, self.signer().await?.now_s);
+        for posted in blobs.iter().filter(|posted| !anyway && posted.channel.is_private()) {
+            sweep.copying.check_not_stranded(&posted.blob, posted.age_s(now_s))?;
+        }
+        self.carry_files(&view, &mut sweep.copying, anyway).await?;
+        Ok(sweep.copying.tally())
+    }
+
+    /// Copies the files of this member's private channels that a change is waiting for. A client that stays online does it unasked.
+    pub async fn copy_owed_files(&self) -> Result<()> {
+        let view = self.latest_view().await?;
+        self.copy_files_of(&view, &self.files_owed(&view).await?).await
+    }
+
+    pub(super) async fn copy_files_of(&self, view: &View, scopes: &[Scope]) -> Result<()> {
+        let mut sweep = Sweep::new(self, view, Server::listed(view), &[]);
+        let listing = sweep.run(|scope| scopes.contains(&scope)).await;
+        sweep.report(view.file_move().filter(|_| !scopes.is_empty())).await?;
+        listing.map(drop)
+    }
+
+    pub(super) async fn files_owed(&self, view: &View) -> Result<Vec<Scope>> {
+        let may_have_files = self.0.blossom.may_have_files(&Server::former(view)).await;
+        self.file_receipts(view.file_move().filter(|_| may_have_files), Vec::new()).await
+    }
+
+    async fn file_receipts(
+        &self,
+        change: Option<EventId>,
+        copied: Vec<Scope>,
+    ) -> Result<Vec<Scope>> {
+        let Some(change) = change else { return Ok(Vec::new()) };
+        match self.task(Command::FileReceipts { change, copied }).await? {
+            Outcome::FilesOwed(owed) => Ok(owed),
+            other => unreachable!("an exchange of receipts ended in {other:?}"),
+        }
     }
 
     /// Whether files are being copied, or history fetched to find them. The client's status shows neither as `busy`.
@@ -114,161 +192,51 @@ impl Community {
         Arc::strong_count(&self.0.copying_files) > 1
     }
 
-    async fn copy_files_beside(&self, drained: Vec<String>) -> Result<Copied> {
-        self.until(|status| status.caught_up).await?;
-        let (view, mut seen) = (self.latest_view().await?, BTreeMap::new());
-        self.copy_all(&Route { drained, ..Route::new(&view, Server::listed(&view)) }, &mut seen)
-            .await?;
-        Ok(tally(&seen))
-    }
-
-    /// Does that before relays are retired, if they are also the servers of files.
+    /// Fails while any file may be on these former relays alone.
     pub(super) async fn copy_files_off_relays(&self, going: &[String], anyway: bool) -> Result<()> {
-        if !self.latest_view().await?.file_servers().is_empty() {
-            return Ok(());
+        let (view, servers) = (self.latest_view().await?, Server::all(going));
+        if !view.file_servers().is_empty() {
+            return excuse(anyway, check_not_servers(&view, servers));
         }
-        match self.copy_files_beside(going.to_vec()).await {
-            Err(Error::Files(_)) if anyway => Ok(()),
-            copied => copied.map(drop),
-        }
-    }
-
-    async fn copy_all(&self, route: &Route, seen: &mut BTreeMap<[u8; 32], Fate>) -> Result<()> {
-        let _copying = Arc::clone(&self.0.copying_files);
-        let left = self.fetch_unsearched(None, pending::<()>()).await?;
-        let all = self.read_stored(|reader| reader.blobs(false)).await?;
-        self.copy_posted(all, route, seen).await?;
-        route.check_read(&left)
-    }
-
-    /// Remembers whose files it has copied, so as to delete the copies when their posts are.
-    pub(super) async fn copy_posted(
-        &self,
-        all: Vec<PostedBlob>,
-        route: &Route,
-        seen: &mut BTreeMap<[u8; 32], Fate>,
-    ) -> Result<()> {
-        let mut outcome = Ok(());
-        for some in all.chunks(COPIES_PER_NOTE) {
-            let blobs = some.iter().map(|posted| posted.blob.clone()).collect();
-            outcome = outcome.and(self.copy(blobs, route, seen).await);
-            for PostedBlob { blob, post, .. } in some {
-                // One that failed may have reached some server.
-                if matches!(seen.get(&blob.id()), None | Some(Fate::Copied)) {
-                    self.0.dispatch.store.message_writer.send(Job::FilesCopied(*post));
-                }
-            }
-        }
-        outcome
-    }
-
-    /// One file's failure does not stop the others.
-    async fn copy(
-        &self,
-        mut blobs: Vec<Blob>,
-        route: &Route,
-        seen: &mut BTreeMap<[u8; 32], Fate>,
-    ) -> Result<()> {
-        let mut listed = BTreeSet::new();
-        blobs.retain(|blob| !seen.contains_key(&blob.id()) && listed.insert(blob.id()));
-        let each =
-            blobs.into_iter().map(|blob| async { (blob.id(), self.copy_one(blob, route).await) });
-        let (mut fates, mut outcome) =
-            (stream::iter(Vec::from_iter(each)).buffer_unordered(COPIES_AT_ONCE), Ok(()));
-        while let Some((id, fate)) = fates.next().await {
-            match fate {
-                Ok(fate) => _ = seen.insert(id, fate),
-                Err(Error::Files(error)) => {
-                    outcome = Err(FileError::NotCopied(error.to_string()).into())
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        outcome
-    }
-
-    async fn copy_one(&self, blob: Blob, route: &Route) -> Result<Fate> {
-        let blossom = &self.0.blossom;
-        let answers =
-            join_all(Vec::from_iter(route.to.iter().map(|server| blossom.holds(server, &blob))))
-                .await;
-        let serving = answers.iter().flatten().count();
-        let holders = route.to.iter().zip(answers).filter(|(_, holds)| *holds == Some(true));
-        let holders = Vec::from_iter(holders.map(|(server, _)| server));
-        if holders.len() >= serving.clamp(1, COPIES) {
-            return Ok(Fate::InPlace);
-        }
-        let sealed = match blossom.get(&blob, &route.from, Keep::Ciphertext, |_| ()).await {
-            Err(Error::Files(FileError::Unavailable(mut faults))) => {
-                let is_present = |name: &str| route.present.iter().any(|one| one.name() == name);
-                faults.0.retain(|(name, fault)| !fault.is_final() && is_present(name));
-                return if faults.0.is_empty() {
-                    Ok(Fate::Lost)
-                } else {
-                    Err(FileError::Unavailable(faults).into())
-                };
-            }
-            sealed => sealed?,
-        };
-        blossom.put(&(blob, sealed), &self.signer().await?, &route.to, &holders, |_| ()).await?;
-        Ok(Fate::Copied)
-    }
-
-    /// Copies this member's own files if the servers have changed since this home last did.
-    async fn follow_servers(&self, view: &View) -> Result<()> {
-        let (to, path) = (Server::listed(view), self.0.folder.join(TENDED_SERVERS));
-        let (list, file) = (names(&to).join("\n").into_bytes(), path.clone());
-        if blocking(move || Ok(read_file(file).unwrap_or_default())).await? != list {
-            let mut own = Vec::from(lock(&self.0.blossom.uploaded).clone());
-            own.extend(self.queued_blobs().await?);
-            let posted = self.read_stored(|reader| reader.blobs(true)).await?;
-            own.extend(posted.into_iter().map(|posted| posted.blob));
-            self.copy(own, &Route::new(view, to), &mut BTreeMap::new()).await?;
-            blocking(move || write_file(&path, &list, true).map_err(Error::at(path))).await?;
-        }
-        Ok(())
+        let mut sweep = Sweep::new(self, &view, Server::listed(&view), going);
+        excuse(anyway, sweep.run(|_| true).await.map(drop))?;
+        if anyway { Ok(()) } else { sweep.await_receipts(&view, &servers).await }
     }
 }
 
-/// Looks after the member's own files until the community is closed.
-pub(super) async fn tend(community: Weak<Inner>) -> Option<()> {
-    let (mut followed, mut pause) = (Vec::new(), TENDING_INTERVAL);
-    loop {
-        sleep(pause).await;
-        let community = Community(community.upgrade()?);
-        let work = async {
-            let look =
-                community.0.handle.call(|client, _| (client.status().caught_up, client.view()));
-            let (true, view) = look.await? else { return Ok(true) };
-            // This runs in every idle client, so it writes nothing unless there is work.
-            let is_done = community.read(Reader::own_deleted_files).await?.is_empty()
-                || community.discard_deleted_files().await?;
-            if followed != Server::listed(&view) {
-                community.follow_servers(&view).await?;
-                followed = Server::listed(&view);
-            }
-            Ok::<_, Error>(is_done)
-        };
-        let mut closed = community.0.closed.clone();
-        let outcome = tokio::select! {
-            outcome = work => outcome.inspect_err(|error| tracing::debug!("cannot tend files: {error}")),
-            _ = closed.wait_for(Option::is_some) => return None,
-        };
-        pause = if matches!(outcome, Ok(true)) {
-            TENDING_INTERVAL
-        } else {
-            TENDING_RETRY.min(2 * pause)
-        };
+/// Nobody gives a receipt for the public channels. In a change of relays, their messages are owed for the same reason.
+fn check_public_keys(listing: Listing) -> Result<()> {
+    let why = "a key of the public channels has not arrived, so some posts could not be read";
+    match listing.scopes.get(&Scope::Community) {
+        Some(Extent::Whole) => Ok(()),
+        _ => Err(FileError::NotCopied(why.into()).into()),
     }
 }
 
-fn names(servers: &[Server]) -> Vec<String> {
+fn check_not_servers(view: &View, mut relays: Vec<Server>) -> Result<()> {
+    let in_use = Server::read(view);
+    relays.retain(|relay| in_use.contains(relay));
+    if relays.is_empty() {
+        return Ok(());
+    }
+    Err(FileError::NotCopied(format!(
+        "these relays are also servers of files: {}. Finish `moot servers set` without them, and then give \
+         `moot relays retire`. If they are to go on as servers, give that with --anyway",
+        names(&relays).join(", ")
+    ))
+    .into())
+}
+
+fn excuse(anyway: bool, outcome: Result<()>) -> Result<()> {
+    match outcome {
+        Err(Error::Files(error)) if anyway => {
+            tracing::warn!("giving up what could not be copied: {error}");
+            Ok(())
+        }
+        outcome => outcome,
+    }
+}
+
+pub(super) fn names(servers: &[Server]) -> Vec<String> {
     servers.iter().map(|server| server.name().into()).collect()
-}
-
-fn tally(seen: &BTreeMap<[u8; 32], Fate>) -> Copied {
-    let count = |is: fn(&&Fate) -> bool| seen.values().filter(is).count();
-    let (copied, lost) =
-        (count(|fate| matches!(fate, Fate::Copied)), count(|fate| matches!(fate, Fate::Lost)));
-    Copied { checked: seen.len(), copied, lost }
 }

@@ -3,12 +3,12 @@
 use folkmoot_client::{Membership, Refusal};
 use folkmoot_protocol::file::{Attachment, Blob};
 use folkmoot_protocol::limits::MAX_THUMBNAIL_BYTES;
-use futures_util::future::{join_all, try_join};
+use futures_util::future::{join, join_all, try_join, try_join_all};
 
 use super::Community;
 use crate::files::{
-    FileError, Format, Keep, NewFile, Prepared, REMEMBERED_UPLOADS, Server, Signer, Spool,
-    SpoolWriter, TIDYING_PATIENCE, Watcher, prepare, sniff,
+    Deletion, FileError, Format, Keep, NewFile, Prepared, REMEMBERED_UPLOADS, Server, Signer,
+    Spool, SpoolWriter, TIDYING_PATIENCE, Watcher, prepare, sniff,
 };
 use crate::host::{Instant, UNIX_EPOCH, timeout};
 use crate::store::{Job, Reader};
@@ -80,40 +80,56 @@ impl Community {
     }
 
     async fn fetch(&self, blob: &Blob, watch: impl Watcher) -> Result<Spool> {
-        let servers = Server::read(&self.latest_view().await?);
-        self.0.blossom.get(blob, &servers, Keep::Plaintext, watch).await
+        let view = self.latest_view().await?;
+        let (listed, former) = (Server::listed(&view), Server::former(&view));
+        self.0.blossom.get(blob, &[&listed, &former], Keep::Plaintext, watch).await
     }
 
-    /// Has the servers delete what this member uploaded and will not send, unless a post has it. Says whether all answered.
+    /// Has the servers delete what this member uploaded and will not send, unless a post has it. Says whether all did.
     pub async fn discard(&self, file: &Attachment) -> Result<bool> {
+        Ok(self.delete(file).await? == Deletion::Gone)
+    }
+
+    async fn delete(&self, file: &Attachment) -> Result<Deletion> {
         let hash = file.blob.hash;
         if self.queued_blobs().await?.iter().any(|blob| blob.hash == hash)
             || self.read_stored(move |reader| reader.has_own_file(hash)).await?
         {
-            return Ok(true);
+            return Ok(Deletion::Gone);
         }
         lock(&self.0.blossom.uploaded).retain(|blob| file.blobs().all(|gone| gone != blob));
-        let (signer, servers) = (self.signer().await?, Server::read(&self.latest_view().await?));
+        let view = self.latest_view().await?;
+        // The relays have the files from before any server was listed.
+        let relays = Server::all([view.relays(), view.former_relays()].concat());
+        let (mut in_use, retired): (Vec<_>, Vec<_>) =
+            Server::earlier(&view).into_iter().partition(|server| relays.contains(server));
+        in_use.extend(Server::read(&view));
+        let signer = self.signer().await?;
+        let anonymous = Signer { write_key: None, member: signer.member.clone(), ..signer };
+        // Most of the retired ones have been switched off, so they are only told.
+        let told = timeout(TIDYING_PATIENCE, self.delete_from(&retired, file, &anonymous));
+        Ok(join(self.delete_from(&in_use, file, &signer), told).await.0)
+    }
+
+    async fn delete_from(&self, servers: &[Server], file: &Attachment, by: &Signer) -> Deletion {
         let all = servers.iter().flat_map(|server| file.blobs().map(move |blob| (server, blob)));
-        let all = all.map(|(server, blob)| self.0.blossom.delete(server, blob, &signer));
-        Ok(join_all(Vec::from_iter(all)).await.into_iter().all(|answered| answered))
+        let all = all.map(|(server, blob)| self.0.blossom.delete(server, blob, by));
+        join_all(Vec::from_iter(all)).await.into_iter().max().unwrap_or(Deletion::Gone)
     }
 
     /// The same for what this member uploaded or copied for posts that are now deleted. A client that stays online does it unasked.
+    ///
+    /// A server that has not answered is asked again by the next call. One that has refused is not.
     pub async fn discard_deleted_files(&self) -> Result<bool> {
         let mut is_done = true;
-        for (post, files) in self.read_stored(Reader::own_deleted_files).await? {
-            let answers =
-                join_all(Vec::from_iter(files.iter().map(|file| self.discard(file)))).await;
-            match answers
-                .into_iter()
-                .try_fold(true, |all, answered| answered.map(|one| all && one))?
-            {
-                true => {
-                    self.0.dispatch.store.message_writer.store(Job::FilesDiscarded(post)).await?
-                }
-                false => is_done = false,
+        for (post, is_own, files) in self.read_stored(Reader::own_deleted_files).await? {
+            let each = Vec::from_iter(files.iter().map(|file| self.delete(file)));
+            let worst = try_join_all(each).await?.into_iter().max().unwrap_or(Deletion::Gone);
+            if worst != Deletion::Unanswered {
+                self.0.dispatch.store.message_writer.store(Job::FilesDiscarded(post)).await?;
             }
+            // Whoever has only made a copy cannot delete the author's.
+            is_done &= worst <= if is_own { Deletion::Gone } else { Deletion::Forbidden };
         }
         Ok(is_done)
     }

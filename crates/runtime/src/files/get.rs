@@ -3,13 +3,16 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::mem::take;
+use std::time::Duration;
 
 use folkmoot_protocol::file::{BadFile, Blob, Opener, sealed_size};
 
-use super::limits::{BLOCK_BYTES, BRISK_DOWNLOAD};
+use super::limits::{BLOCK_BYTES, BRISK_DOWNLOAD, READ_BACK_BYTES_PER_S, SERVER_PATIENCE};
+use super::lists::in_order;
 use super::race::{Meter, Outcome, Race, Runner};
-use super::servers::{in_order, unreachable};
+use super::servers::unreachable;
 use super::{Blossom, Fault, Faults, FileError, Server, Spool, SpoolWriter, Transferred, Watcher};
+use crate::host::timeout;
 use crate::{Result, blocking};
 
 /// What to keep of a file. It is checked in full either way.
@@ -19,15 +22,52 @@ pub(crate) enum Keep {
     Ciphertext,
 }
 
+/// What a server must give to count as having a file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Proof {
+    Word,
+    FirstChunk,
+    Whole,
+}
+
 impl Blossom {
+    /// Checks as much of one server's copy as `proof` asks for, and keeps none of it.
+    pub(super) async fn read_back(
+        &self,
+        server: &Server,
+        blob: &Blob,
+        proof: Proof,
+    ) -> Result<(), Fault> {
+        let bytes = match proof {
+            Proof::Word => return Ok(()),
+            Proof::FirstChunk => 0,
+            Proof::Whole => blob.size,
+        };
+        let read = async {
+            let (mut reply, mut opener) = (self.open(server, blob).await?, Opener::new(blob));
+            while let Some(chunk) = reply.chunk().await.map_err(unreachable)? {
+                let mut opened = Vec::new();
+                opener.push(&chunk, &mut opened).map_err(|_| Fault::Altered)?;
+                if proof == Proof::FirstChunk && !opened.is_empty() {
+                    return Ok(());
+                }
+            }
+            opener.finish().map_err(|_| Fault::Altered)
+        };
+        let patience = SERVER_PATIENCE + Duration::from_secs(bytes / READ_BACK_BYTES_PER_S);
+        timeout(patience, read).await.map_err(|_| Fault::Slow)?
+    }
+
+    /// The servers of each group are tried before those of the next.
     pub async fn get(
         &self,
         blob: &Blob,
-        servers: &[Server],
+        groups: &[&[Server]],
         keep: Keep,
         watch: impl Watcher,
     ) -> Result<Spool> {
-        let (mut untried, mut set_aside) = (in_order(blob, servers), VecDeque::new());
+        let servers = Vec::from_iter(groups.iter().flat_map(|group| in_order(blob, group)));
+        let (mut untried, mut set_aside) = (servers.into_iter(), VecDeque::new());
         let (mut race, mut faults) = (Race::new(BRISK_DOWNLOAD), Faults::default());
         loop {
             if race.runners.iter().all(Runner::lags) {

@@ -70,6 +70,8 @@ pub const COPIES_AT_ONCE: usize = 4;
 /// How often a client that stays online looks for files to delete or to copy, and how long it leaves that after a failure.
 pub const TENDING_INTERVAL: Duration = Duration::from_secs(3);
 pub const TENDING_RETRY: Duration = Duration::from_secs(600);
+/// A command that runs for longer, such as a follower, does that too.
+pub const SHORT_COMMAND: Duration = Duration::from_secs(20);
 
 /// Files that are copied between two notes of whose they were. After a crash, the copies of so many may outlive their posts.
 pub const COPIES_PER_NOTE: usize = 64;
@@ -85,3 +87,26 @@ pub const MEMBER_SAMPLES_EVERY: Duration = Duration::from_secs(4 * 3_600);
 pub const SAMPLE_FETCH_TIME: Duration = Duration::from_secs(2);
 /// After a refill a client rests so many times as long as it took, since a lying server can ask for one after another.
 pub const REFILL_REST: u32 = 4;
+
+/// Each sample reads one file back. A larger one is read in full only so often that this is the mean.
+pub const SPOT_CHECK_BYTES: u64 = 256 << 10;
+/// How long a server that has failed that must show each file that it says it has.
+pub const DISTRUST: Duration = Duration::from_secs(3_600);
+/// A server that is slower at giving a file back counts as not having answered.
+pub const READ_BACK_BYTES_PER_S: u64 = 128 << 10;
+
+/// How far an inventory reads back into what it has listed already, for posts that were on their way or are by a slow clock.
+pub const INVENTORY_OVERLAP_S: u64 = 3_600;
+
+/// How long after a change a member begins on the files of private channels. Former relays save posts for 8 s.
+pub const FILE_MOVE_DELAY: Duration = Duration::from_secs(8);
+/// A channel's members begin at random times, spread over this much for each, so that most find a receipt and need not.
+pub const FILE_MOVE_TURN: Duration = Duration::from_millis(250);
+/// They wait this much longer if the owner is one of them.
+pub const OWNERS_HEAD_START: Duration = Duration::from_secs(10);
+/// How long the owner waits for a further receipt, and how often she looks.
+pub const FILE_RECEIPTS_WAIT: Duration = Duration::from_secs(20);
+pub const FILE_RECEIPTS_AGAIN: Duration = Duration::from_secs(1);
+
+/// How many stored posts are gone through again for the member's own files, before the note of how far that has got is rewritten.
+pub const POSTS_PER_TENDING_NOTE: u64 = 1_000;

@@ -3,12 +3,14 @@
 //! | Stage | What it does |
 //! | --- | --- |
 //! | `prepare` | takes the `metadata` out of a file, makes its thumbnail, and encrypts both into [`Spool`]s |
-//! | `servers` | says where the community's files go, and makes each of Blossom's requests |
+//! | `lists` | says where the community's files go |
+//! | `servers` | makes each of Blossom's requests |
 //! | `put`, `get` | run a `race` among those servers, passing over any that fail or lag |
 //! | `platform` | disk space, HTTP and scaling pictures, natively or in a browser |
 
 mod get;
 mod limits;
+mod lists;
 mod metadata;
 mod picture;
 #[cfg_attr(target_family = "wasm", path = "platform/browser.rs")]
@@ -23,14 +25,15 @@ use std::fmt;
 
 use folkmoot_protocol::limits::MAX_FILE_BYTES;
 
-pub(crate) use self::get::Keep;
+pub(crate) use self::get::{Keep, Proof};
 pub(crate) use self::limits::*;
+pub(crate) use self::lists::Server;
 pub(crate) use self::picture::{Format, sniff};
 #[cfg(target_family = "wasm")]
 pub(crate) use self::platform::clear_scratch;
 pub use self::platform::{Spool, SpoolWriter};
 pub(crate) use self::prepare::{Prepared, prepare};
-pub(crate) use self::servers::{Blossom, Server, Signer, Silence};
+pub(crate) use self::servers::{Blossom, Deletion, Signer, Silence};
 
 /// A file to upload.
 #[derive(Debug, Clone)]
@@ -61,7 +64,7 @@ impl<F: Fn(Transferred) + Send + Sync> Watcher for F {}
 pub struct Copied {
     pub checked: usize,
     pub copied: usize,
-    /// No server has them any more.
+    /// No server in use has them, and no earlier one gave them.
     pub lost: usize,
 }
 
@@ -97,6 +100,10 @@ pub enum Fault {
     Altered,
     #[error("is not a file server")]
     NotAServer,
+    #[error("took it, but when asked for it {0}")]
+    Unreadable(String),
+    #[error("took it, but did not delete it, so files would outlast their posts")]
+    Undeletable,
 }
 
 impl Fault {
@@ -117,7 +124,7 @@ pub enum FileError {
     NoServers,
     #[error("the file needs {needed} of the servers, and {stored} took it: {faults}")]
     NotStored { stored: usize, needed: usize, faults: Faults },
-    #[error("a test file was not taken: {0}")]
+    #[error("a test file failed: {0}")]
     Unfit(Faults),
     #[error("no server gave the file: {0}")]
     Unavailable(Faults),
@@ -125,4 +132,6 @@ pub enum FileError {
     NotAPicture,
     #[error("the old servers must keep running, since not every file is copied yet: {0}")]
     NotCopied(String),
+    #[error("some files are on no listed server, and an earlier one may still have them: {0}")]
+    Stranded(Faults),
 }

@@ -5,23 +5,25 @@ use futures_util::TryFutureExt;
 use futures_util::future::join_all;
 
 use super::limits::{BRISK_UPLOAD, COPIES, LEAST_HEAD_START, LEAST_PACE};
+use super::lists::in_order;
 use super::prepare::seal;
 use super::race::{Meter, Race, Runner};
-use super::servers::in_order;
-use super::{Blossom, Fault, Faults, FileError, Server, Signer, Spool, Transferred, Watcher};
+use super::{
+    Blossom, Deletion, Fault, Faults, FileError, Proof, Server, Signer, Spool, Transferred, Watcher,
+};
 use crate::Result;
 use crate::host::{Instant, timeout};
 
 impl Blossom {
-    /// Fails unless each of `servers` takes a small file, apart from relays that say that they take none.
+    /// Fails unless each of `servers` takes a small file, gives it back and deletes it, apart from relays that say that they take none.
     pub async fn try_out(&self, servers: &[Server], signer: &Signer) -> Result<()> {
         let (blob, sealed) = &seal(std::iter::empty(), 0, &self.folder).await?;
         let trials = servers.iter().map(|server| async move {
-            let outcome = self.upload_to(server, blob, sealed, signer, Meter::default()).await;
-            if outcome.is_ok() {
-                self.delete(server, blob, signer).await;
-            }
-            outcome
+            self.upload_to(server, blob, sealed, signer, Meter::default()).await?;
+            let read = self.read_back(server, blob, Proof::Whole).await;
+            let deletion = self.delete(server, blob, signer).await;
+            read.map_err(|fault| Fault::Unreadable(fault.to_string()))?;
+            (deletion == Deletion::Gone).then_some(()).ok_or(Fault::Undeletable)
         });
         let trials = trials
             .map(|trial| timeout(LEAST_PACE.grace, trial).unwrap_or_else(|_| Err(Fault::Slow)));

@@ -1,128 +1,30 @@
-//! Which servers a community has, and Blossom's requests to one of them.
+//! Blossom's requests to one server.
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
 use foldhash::HashMap;
-use folkmoot_client::View;
-use folkmoot_protocol::control::{Action, Field, Value};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::file::{Blob, Verb, authorization};
+use futures_util::future::join_all;
 use http::Method;
 
 use super::limits::{
-    ASK_FIRST_BYTES, COPIES, DRAFT_LIFETIME_S, HUNG_SERVER_REST, MAX_DESCRIPTOR_BYTES,
+    ASK_FIRST_BYTES, COPIES, DISTRUST, DRAFT_LIFETIME_S, HUNG_SERVER_REST, MAX_DESCRIPTOR_BYTES,
     RELAY_OFFER_LIFETIME, SERVER_PATIENCE,
 };
+use super::lists::{Server, in_order};
 use super::platform::{Reply, exchange};
 use super::race::Meter;
-use super::{Fault, Spool};
+use super::{Fault, Proof, Spool};
 use crate::driver::WebSockets;
 use crate::host::{Instant, timeout};
 use crate::lock;
 
 pub(super) type HttpError = Box<dyn std::error::Error + Send + Sync>;
 
-const SCHEMES: [&str; 4] = ["http", "https", "ws", "wss"];
 const OPAQUE: &str = "application/octet-stream";
-
-#[derive(Debug, Clone)]
-pub(crate) struct Server {
-    /// With no slash at its end.
-    url: String,
-    /// A relay's address may have a token here. It is empty, or starts with `?`.
-    query: String,
-    /// Its address as one of the community's relays. It then counts only if it says that it takes files.
-    relay: Option<String>,
-}
-
-impl PartialEq for Server {
-    fn eq(&self, other: &Self) -> bool {
-        self.url == other.url
-    }
-}
-
-impl Server {
-    /// Takes a server's address or a relay's. One with a login is no use, since a token needs the same header.
-    pub fn new(address: &str) -> Option<Self> {
-        let (scheme, rest) =
-            address.split_once("://").filter(|(scheme, _)| SCHEMES.contains(scheme))?;
-        let (rest, query) = rest.split_at(rest.find('?').unwrap_or(rest.len()));
-        let url = format!("{}://{}", scheme.replace("ws", "http"), rest.trim_end_matches('/'));
-        let has_login = url.parse::<http::Uri>().ok()?.authority()?.as_str().contains('@');
-        (!has_login).then(|| Self {
-            url,
-            query: query.into(),
-            relay: scheme.starts_with("ws").then(|| address.into()),
-        })
-    }
-
-    pub fn all(addresses: impl IntoIterator<Item = impl AsRef<str>>) -> Vec<Self> {
-        let mut all = Vec::new();
-        for server in addresses.into_iter().filter_map(|address| Self::new(address.as_ref())) {
-            if !all.contains(&server) {
-                all.push(server);
-            }
-        }
-        all
-    }
-
-    /// Where files go: the servers that the owner lists, or else the relays.
-    pub fn listed(view: &View) -> Vec<Self> {
-        Self::chosen(view, &view.file_servers())
-    }
-
-    /// The same, if the owner were to list `urls`.
-    pub fn chosen(view: &View, urls: &[String]) -> Vec<Self> {
-        let relays = Self::all(view.relays());
-        let as_relay =
-            |server| relays.iter().find(|relay| **relay == server).cloned().unwrap_or(server);
-        if urls.is_empty() { relays } else { Self::all(urls).into_iter().map(as_relay).collect() }
-    }
-
-    /// Where files are read: those, and any relays that are being left.
-    pub fn read(view: &View) -> Vec<Self> {
-        let listed = view.file_servers();
-        Self::all(if listed.is_empty() {
-            [view.relays(), view.former_relays()].concat()
-        } else {
-            listed
-        })
-    }
-
-    /// Every server and relay that an owner has ever listed. Only a copying asks those that are no longer.
-    pub fn ever_listed(view: &View) -> Vec<Self> {
-        let (log, mut addresses) = (view.authority(), view.relays());
-        for event in
-            log.events().filter(|event| log.verdict(event.id()).is_some_and(|it| it.counts()))
-        {
-            let Action::Edit { edits } = event.action() else { continue };
-            for edit in edits {
-                if let (Field::FileServers | Field::Relays, Value::Plain(text)) =
-                    (edit.field, &edit.value)
-                {
-                    addresses.extend(text.split_whitespace().map(str::to_owned));
-                }
-            }
-        }
-        Self::all(addresses)
-    }
-
-    pub fn name(&self) -> &str {
-        &self.url
-    }
-
-    fn at(&self, name: impl std::fmt::Display) -> String {
-        format!("{}/{name}{}", self.url, self.query)
-    }
-}
-
-pub(super) fn in_order<'a>(blob: &Blob, servers: &'a [Server]) -> std::vec::IntoIter<&'a Server> {
-    let mut servers = Vec::from_iter(servers);
-    servers.sort_by_cached_key(|server| blob.place_of(&server.url));
-    servers.into_iter()
-}
 
 /// Signs a member's tokens.
 pub(crate) struct Signer {
@@ -158,6 +60,17 @@ pub(crate) enum Silence {
     IsLoss,
 }
 
+/// How a deletion ended. Of several, the greatest counts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Deletion {
+    Gone,
+    /// The server's copy is another member's, or it lets nobody delete.
+    Forbidden,
+    /// Asking again would change nothing.
+    Refused,
+    Unanswered,
+}
+
 /// What a server's NIP-11 document says of files, and when it said so.
 #[derive(Debug, Clone, Copy)]
 struct Offer {
@@ -181,14 +94,16 @@ pub(crate) struct Blossom {
     offers: Mutex<HashMap<String, Offer>>,
     /// When each server last failed to say in time whether it has a file.
     hung: Mutex<HashMap<String, Instant>>,
+    /// When each last said that it has a file and did not give it, and what it takes to see that.
+    caught: Mutex<HashMap<String, (Instant, Proof)>>,
     /// What this process has uploaded lately. A post may yet name it, so a change of servers must copy it.
     pub uploaded: Mutex<VecDeque<Blob>>,
 }
 
 impl Blossom {
     pub fn new(sockets: WebSockets, folder: PathBuf) -> Self {
-        let (offers, hung, uploaded) = Default::default();
-        Self { sockets, folder, offers, hung, uploaded }
+        let (offers, hung, caught, uploaded) = Default::default();
+        Self { sockets, folder, offers, hung, caught, uploaded }
     }
 
     async fn ask(
@@ -218,12 +133,14 @@ impl Blossom {
         if let Some(offer) = known.filter(|offer| offer.at.elapsed() < RELAY_OFFER_LIFETIME) {
             return Ok(offer);
         }
-        let (url, accept) = (format!("{}{}", server.url, server.query), "application/nostr+json");
-        let reply = self.ask(Method::GET, url, &[("accept", accept.into())]).await?;
-        if reply.status >= 500 || reply.status == 429 {
-            return Err(refusal(&reply));
+        let mut document = self.document(server).await?;
+        // While a relay is down, a proxy before it may answer anything.
+        if let (false, Some(relay)) = (document.is_object(), &server.relay) {
+            let url = relay.parse().map_err(|_| Fault::NotAServer)?;
+            let socket = timeout(SERVER_PATIENCE, self.sockets.net.handshake(&url)).await;
+            socket.map_err(|_| Fault::Slow)?.map_err(unreachable)?;
+            document = self.document(server).await?;
         }
-        let document = json(reply).await?;
         let extensions = document["supported_extensions"].as_array();
         let offer = Offer {
             takes_files: extensions.is_some_and(|all| all.contains(&"blossom".into())),
@@ -232,6 +149,35 @@ impl Blossom {
         };
         lock(&self.offers).insert(server.url.clone(), offer);
         Ok(offer)
+    }
+
+    /// Null if something answers, and gives none.
+    async fn document(&self, server: &Server) -> Result<serde_json::Value, Fault> {
+        let accept = [("accept", "application/nostr+json".into())];
+        match self.ask(Method::GET, server.document(), &accept).await? {
+            reply @ Reply { status: 200, .. } => json(reply).await,
+            reply @ Reply { status: 429 | 500.., .. } => Err(refusal(&reply)),
+            _ => Ok(serde_json::Value::Null),
+        }
+    }
+
+    /// Whether any of them takes files, or has not said.
+    pub async fn may_have_files(&self, servers: &[Server]) -> bool {
+        let offers = join_all(Vec::from_iter(servers.iter().map(|one| self.check_offer(one))));
+        offers.await.iter().any(|offer| *offer != Err(Fault::NotAServer))
+    }
+
+    /// Fails if a 404 may have come from a proxy, which says that to everything while the server behind it is down.
+    pub async fn confirm_missing(&self, server: &Server) -> Result<(), Fault> {
+        self.check_offer(server).await?;
+        for method in [Method::HEAD, Method::OPTIONS] {
+            match self.ask(method, server.at("upload"), &[]).await? {
+                Reply { status: 404 | 410, .. } => {}
+                reply @ Reply { status: 502..=504, .. } => return Err(refusal(&reply)),
+                _ => return Ok(()),
+            }
+        }
+        Err(Fault::Unreachable("it answers 404 to everything".into()))
     }
 
     /// Those that have not said that they delete a file of this age.
@@ -273,7 +219,9 @@ impl Blossom {
         let answer = async {
             self.check_offer(server).await?;
             match self.ask(Method::HEAD, server.at(blob.hash), &[]).await? {
-                Reply { status: 200, .. } => return Ok(()),
+                Reply { status: 200, .. } => {
+                    return self.prove(server, blob, self.proof_owed_by(server)).await;
+                }
                 Reply { status: 404 | 410, .. } => {}
                 reply => return Err(refusal(&reply)),
             }
@@ -333,26 +281,73 @@ impl Blossom {
         self.check_offer(server).await.and(Err(fault))
     }
 
-    /// By the server's own word. Nothing for a relay that takes no files.
-    pub async fn holds(&self, server: &Server, blob: &Blob) -> Option<bool> {
-        match self.check_offer(server).await {
-            Err(fault) => (fault != Fault::NotAServer).then_some(false),
-            Ok(()) => {
-                let reply = self.ask(Method::HEAD, server.at(blob.hash), &[]).await;
-                Some(reply.is_ok_and(|reply| reply.status == 200))
+    /// Nothing for a relay that takes no files.
+    pub async fn holds(&self, server: &Server, blob: &Blob, proof: Proof) -> Option<bool> {
+        if let Err(fault) = self.check_offer(server).await {
+            return (fault != Fault::NotAServer).then_some(false);
+        }
+        let reply = self.ask(Method::HEAD, server.at(blob.hash), &[]).await;
+        let proof = proof.max(self.proof_owed_by(server));
+        let says_so = reply.is_ok_and(|reply| reply.status == 200);
+        Some(says_so && self.prove(server, blob, proof).await.is_ok())
+    }
+
+    fn proof_owed_by(&self, server: &Server) -> Proof {
+        let caught = lock(&self.caught).get(&server.url).copied();
+        caught.filter(|(at, _)| at.elapsed() < DISTRUST).map_or(Proof::Word, |(_, proof)| proof)
+    }
+
+    fn catch(&self, server: &Server, proof: Proof) {
+        let proof = proof.max(self.proof_owed_by(server));
+        lock(&self.caught).insert(server.url.clone(), (Instant::now(), proof));
+    }
+
+    /// Holds a server to its word that it has a file.
+    async fn prove(&self, server: &Server, blob: &Blob, proof: Proof) -> Result<(), Fault> {
+        match self.read_back(server, blob, proof).await {
+            // The author may have given a false key, which is no fault of the server's.
+            Err(Fault::Altered) => Err(Fault::Missing),
+            Err(Fault::Missing) => {
+                self.catch(server, Proof::FirstChunk);
+                Err(Fault::Missing)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Reads a file back from each server that says that it has it. One that fails is not taken at its word for a while.
+    pub async fn spot_check(&self, blob: &Blob, servers: &[Server], proof: Proof) {
+        let check = |server| async move {
+            self.ask_after(server, blob, 0).await.ok()?;
+            Some(self.read_back(server, blob, proof).await)
+        };
+        let outcomes = join_all(Vec::from_iter(servers.iter().map(check))).await;
+        let is_sound = outcomes.contains(&Some(Ok(())));
+        for (server, outcome) in servers.iter().zip(outcomes) {
+            match outcome {
+                Some(Err(Fault::Missing)) => self.catch(server, Proof::FirstChunk),
+                Some(Err(Fault::Altered)) if is_sound => self.catch(server, proof),
+                _ => {}
             }
         }
     }
 
-    /// Says whether the server has answered, so that asking again would change nothing.
-    pub async fn delete(&self, server: &Server, blob: &Blob, signer: &Signer) -> bool {
+    pub async fn delete(&self, server: &Server, blob: &Blob, signer: &Signer) -> Deletion {
         let token = [signer.token(Verb::Delete, blob, server)];
-        match self.check_offer(server).await {
-            Err(fault) => fault.is_final(),
-            Ok(()) => {
-                let reply = self.ask(Method::DELETE, server.at(blob.hash), &token).await;
-                reply.is_ok_and(|reply| reply.status < 500 && !matches!(reply.status, 401 | 429))
+        let deletion = async {
+            self.check_offer(server).await?;
+            let status = self.ask(Method::DELETE, server.at(blob.hash), &token).await?.status;
+            match status {
+                200..300 => Ok(Deletion::Gone),
+                404 | 410 => self.confirm_missing(server).await.map(|()| Deletion::Gone),
+                403 => Ok(Deletion::Forbidden),
+                401 | 408 | 429 | 500 | 502.. => Ok(Deletion::Unanswered),
+                _ => Ok(Deletion::Refused),
             }
+        };
+        match deletion.await {
+            Err(Fault::NotAServer) => Deletion::Gone,
+            deletion => deletion.unwrap_or(Deletion::Unanswered),
         }
     }
 }

@@ -4,8 +4,8 @@
 
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::file::{Attachment, Blob, FileHash};
-use folkmoot_protocol::ids::{ChannelId, MessageId, PublicKey};
-use rusqlite::params;
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, PublicKey};
+use rusqlite::{Params, params};
 
 use super::{Archive, Reader};
 use crate::Result;
@@ -19,10 +19,19 @@ pub(super) const UPGRADE: &str = "
 pub(super) const COPIED: &str = "CREATE TABLE copied (id BLOB PRIMARY KEY) WITHOUT ROWID";
 
 /// A file or a thumbnail, with the post that has it.
+#[derive(Clone)]
 pub(crate) struct PostedBlob {
     pub blob: Blob,
     pub post: MessageId,
+    pub channel: ChannelId,
+    pub author: MemberKey,
     pub at_ms: u64,
+}
+
+impl PostedBlob {
+    pub fn age_s(&self, now_s: u64) -> u64 {
+        now_s.saturating_sub(self.at_ms / 1000)
+    }
 }
 
 impl Archive {
@@ -40,9 +49,25 @@ impl Archive {
 }
 
 impl Reader {
-    /// The files and thumbnails of all posts that are shown, or only of the member's own.
+    /// The files and thumbnails of all posts that their authors have not deleted, or only of the member's own. An undo can bring back
+    /// any that is not shown.
     pub fn blobs(&self, only_own: bool) -> Result<Vec<PostedBlob>> {
         self.blobs_of(only_own, "")
+    }
+
+    /// The same for the posts that were stored after this one.
+    pub fn blobs_after(&self, serial: u64) -> Result<Vec<PostedBlob>> {
+        match serial {
+            0 => self.blobs(false),
+            _ => self.blobs_where("serial > ? AND +files NOT NULL AND +deleted != 1", [serial]),
+        }
+    }
+
+    pub fn is_deleted(&self, posted: &PostedBlob) -> Result<bool> {
+        let sql =
+            "SELECT 1 FROM amendments WHERE (target, channel, author, kind) = (?, ?, ?, 'delete')";
+        let values = params![posted.post.0, posted.channel.0, posted.author.0];
+        Ok(self.archive.database.prepare_cached(sql)?.exists(values)?)
     }
 
     /// Some of those: from the newest posts, which a server that is put back to a backup lacks, and from any at random.
@@ -58,20 +83,22 @@ impl Reader {
     }
 
     fn blobs_of(&self, only_own: bool, choice: &str) -> Result<Vec<PostedBlob>> {
-        let sql = format!(
-            "SELECT channel, author, id, at_ms, files FROM posts WHERE serial IN (
+        let test = format!(
+            "serial IN (
                 SELECT serial FROM posts INDEXED BY with_files
                 WHERE files NOT NULL AND deleted = 0 AND (NOT ? OR author = ?) {choice}
             )"
         );
-        let rows = self.rows(&sql, params![only_own, self.archive.me.0], |row| row.try_into())?;
+        self.blobs_where(&test, params![only_own, self.archive.me.0])
+    }
+
+    fn blobs_where(&self, test: &str, values: impl Params) -> Result<Vec<PostedBlob>> {
+        let sql = format!("SELECT channel, author, id, at_ms, files FROM posts WHERE {test}");
         let mut blobs = Vec::new();
-        for (channel, author, id, at_ms, files) in rows {
-            let post = MessageId(id);
-            if self.shows(ChannelId(channel), PublicKey(author), post, at_ms) {
-                let posted = |blob: &Blob| PostedBlob { blob: blob.clone(), post, at_ms };
-                blobs.extend(decode(files)?.iter().flat_map(Attachment::blobs).map(posted));
-            }
+        for (channel, author, id, at_ms, files) in self.rows(&sql, values, |row| row.try_into())? {
+            let (post, channel, author) = (MessageId(id), ChannelId(channel), PublicKey(author));
+            let posted = |blob| PostedBlob { blob, post, channel, author, at_ms };
+            blobs.extend(decode(files)?.iter().flat_map(Attachment::blobs).cloned().map(posted));
         }
         Ok(blobs)
     }
@@ -87,10 +114,11 @@ impl Reader {
         Ok(self.archive.database.prepare_cached(sql)?.exists(params![self.archive.me.0, hash.0])?)
     }
 
-    pub fn own_deleted_files(&self) -> Result<Vec<(MessageId, Vec<Attachment>)>> {
-        let sql = "SELECT id, files FROM posts WHERE files NOT NULL AND deleted = 1";
-        let rows = self.rows(sql, [], |row| row.try_into())?;
-        rows.into_iter().map(|(id, files)| Ok((MessageId(id), decode(files)?))).collect()
+    /// With whether the post itself is the member's.
+    pub fn own_deleted_files(&self) -> Result<Vec<(MessageId, bool, Vec<Attachment>)>> {
+        let sql = "SELECT id, author = ?, files FROM posts WHERE files NOT NULL AND deleted = 1";
+        let rows = self.rows(sql, [self.archive.me.0], |row| row.try_into())?.into_iter();
+        rows.map(|(id, is_own, files)| Ok((MessageId(id), is_own, decode(files)?))).collect()
     }
 }
 

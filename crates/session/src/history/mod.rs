@@ -144,7 +144,7 @@ impl fmt::Display for Doubt {
             Self::Lost => {
                 write!(
                     f,
-                    "the community lost most of its relays, and earlier messages that only those held are gone"
+                    "the community lost most of its relays or gave them up, and earlier messages that only those held are gone"
                 )
             }
             Self::Uncarried => {

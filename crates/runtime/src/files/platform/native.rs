@@ -61,15 +61,21 @@ impl Spool {
     }
 
     /// Writes all of it to `path` or nothing. Without `replace`, fails if there is a file there.
+    ///
+    /// With it, a link is followed, and a pipe or a device is written to.
     pub async fn save(&self, path: impl AsRef<Path>, replace: bool) -> Result<()> {
         let (spool, path) = (self.clone(), path.as_ref().to_owned());
         let save = move |path: &Path| {
+            let mut bytes = BufReader::with_capacity(BLOCK_BYTES, picture::Cursor::new(&spool));
+            if replace && path.metadata().is_ok_and(|there| !there.is_file()) {
+                return io::copy(&mut bytes, &mut File::options().write(true).open(path)?)
+                    .map(drop);
+            }
+            let target = path.canonicalize().ok().filter(|_| replace);
+            let path = target.as_deref().unwrap_or(path);
             let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
             let mut draft = tempfile::NamedTempFile::new_in(folder.unwrap_or(Path::new(".")))?;
-            io::copy(
-                &mut BufReader::with_capacity(BLOCK_BYTES, picture::Cursor::new(&spool)),
-                &mut draft,
-            )?;
+            io::copy(&mut bytes, &mut draft)?;
             if replace { draft.persist(path) } else { draft.persist_noclobber(path) }?;
             Ok(())
         };
@@ -145,7 +151,7 @@ impl Reply {
     }
 }
 
-/// It goes through the member's proxy, as connections to relays do. A download may be sent on, but only to `https`.
+/// It goes through the member's proxy, as connections to relays do. A download may be sent on, but only within its server or to `https`.
 pub(super) async fn exchange(
     sockets: &WebSockets,
     method: Method,
@@ -182,8 +188,8 @@ pub(super) async fn exchange(
         let text = |name| head.headers.get(name)?.to_str().ok();
         let is_sent_on =
             head.status.is_redirection() && matches!(method, Method::GET | Method::HEAD);
-        match text("location").filter(|to| is_sent_on && to.starts_with("https://")) {
-            Some(to) => url = to.parse()?,
+        match text("location").filter(|_| is_sent_on).and_then(|to| redirection(&url, to)) {
+            Some(to) => url = to,
             None => {
                 let (status, reason) = (head.status.as_u16(), text("x-reason").map(str::to_owned));
                 return Ok(Reply { status, reason, body, _connection: connection });
@@ -191,6 +197,12 @@ pub(super) async fn exchange(
         }
     }
     Err("it redirects too often".into())
+}
+
+fn redirection(from: &Uri, location: &str) -> Option<Uri> {
+    let from = url::Url::parse(&from.to_string()).ok()?;
+    let to = from.join(location).ok()?;
+    (to.scheme() == "https" || to.origin() == from.origin()).then(|| to.as_str().parse().ok())?
 }
 
 /// A picture's pixels, and how to turn them.

@@ -1,0 +1,50 @@
+//! The history that an owner has given up, by retiring relays that were still owed.
+//!
+//! It is worked out from the log, so every device tells the same. A relay that is listed again is no longer abandoned.
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::ControlEvent;
+use folkmoot_protocol::ids::Scope;
+
+use crate::net::saved_acks_among;
+use crate::{RelayList, View};
+
+impl RelayList {
+    /// Whether these relays alone could save a message under this list.
+    fn is_saved_by(&self, relays: &[String]) -> bool {
+        let listed = self.listed.iter().filter(|url| relays.contains(url));
+        listed.count() >= saved_acks_among(self.listed.len())
+    }
+}
+
+impl View {
+    /// Whether these relays alone could ever save a message.
+    pub fn could_save(&self, relays: &[String]) -> bool {
+        RelayList::history(self.authority()).any(|(_, list)| list.is_saved_by(relays))
+    }
+
+    /// Whether they still could when the last of them was taken off the list.
+    pub fn could_save_to_the_last(&self, relays: &[String]) -> bool {
+        let lists = RelayList::history(self.authority()).map(|(_, list)| list);
+        let last = lists.filter(|list| list.listed.iter().any(|url| relays.contains(url))).last();
+        last.is_some_and(|list| list.is_saved_by(relays))
+    }
+}
+
+/// Each set of abandoned relays that may have the only copies of messages in `scope`, with the event until which they could save one.
+pub fn losses(authority: &Authority, scope: Scope) -> Vec<(&ControlEvent, Vec<String>)> {
+    let all = Vec::from_iter(RelayList::history(authority));
+    let loss = |at: usize| {
+        let ((earlier, later), list) = (all.split_at(at + 1), &all[at].1);
+        let is_gone = |url: &String| {
+            later.iter().all(|(_, it)| !it.listed.contains(url) && !it.former.contains(url))
+        };
+        let is_given_up = list.uncopied.is_empty() || list.uncopied.contains(&scope);
+        (is_given_up && list.abandoned.iter().any(is_gone)).then_some(())?;
+        let mut relays = [&list.abandoned[..], &list.lost].concat();
+        relays.retain(is_gone);
+        let last = earlier.windows(2).rfind(|pair| pair[0].1.is_saved_by(&relays))?;
+        Some((last[1].0, relays))
+    };
+    (0..all.len()).filter_map(loss).collect()
+}

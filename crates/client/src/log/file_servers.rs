@@ -1,0 +1,76 @@
+//! The servers that files are being copied from, and those that they once went to.
+//!
+//! A list of servers that ends in a newline is *open*: the servers that it replaces are *former* ones, which are still read. The
+//! owner retires them by giving the list again without it.
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, ControlEvent, Field, Value};
+use folkmoot_protocol::ids::EventId;
+
+use super::urls;
+use crate::{RelayList, View};
+
+impl View {
+    /// The servers or relays that an unfinished change of servers has left. Any that are listed again are among them.
+    pub fn former_file_servers(&self) -> Vec<String> {
+        let (authority, mut former) = (self.authority(), Vec::new());
+        let mut open = open_edit(authority);
+        while let Some(edit) = open {
+            let is_before =
+                |event: &ControlEvent| event.id() != edit && authority.in_past(event.id(), edit);
+            let place = |event: &ControlEvent| (authority.offset(event.id()), event.id());
+            let before = lists(authority).filter(|it| is_before(it.0)).max_by_key(|it| place(it.0));
+            let servers = before.map(|(_, text)| servers(text)).unwrap_or_default();
+            if servers.is_empty() {
+                let relays = RelayList::history(authority).filter(|it| is_before(it.0));
+                let relays = relays.max_by_key(|it| place(it.0)).into_iter();
+                former.extend(relays.flat_map(|(_, list)| [list.listed, list.former].concat()));
+            }
+            former.extend(servers);
+            open = before.filter(|(_, text)| text.ends_with('\n')).map(|(event, _)| event.id());
+        }
+        former
+    }
+
+    /// Every server and relay that an owner has listed.
+    pub fn file_servers_ever(&self) -> Vec<String> {
+        let relays = RelayList::history(self.authority()).flat_map(|(_, list)| list.listed);
+        relays.chain(lists(self.authority()).flat_map(|(_, text)| servers(text))).collect()
+    }
+
+    /// The change of servers or of relays whose files are still being copied.
+    pub fn file_move(&self) -> Option<EventId> {
+        let authority = self.authority();
+        let is_moving = self.file_servers().is_empty() && !self.former_relays().is_empty();
+        let relays = authority.edition(Field::Relays).filter(|_| is_moving).map(|(_, edit)| edit);
+        let is_later = |&edit: &EventId| relays.is_none_or(|other| authority.in_past(other, edit));
+        open_edit(authority).filter(is_later).or(relays)
+    }
+
+    /// The Unix second of the last change of servers or of relays.
+    pub fn last_file_move_at(&self) -> u64 {
+        let authority = self.authority();
+        let at = |field| Some(authority.event(authority.edition(field)?.1)?.at());
+        at(Field::Relays).max(at(Field::FileServers)).unwrap_or(0)
+    }
+}
+
+fn open_edit(authority: &Authority) -> Option<EventId> {
+    let (value, edit) = authority.edition(Field::FileServers)?;
+    matches!(value, Value::Plain(text) if text.ends_with('\n')).then_some(edit)
+}
+
+fn lists(authority: &Authority) -> impl Iterator<Item = (&ControlEvent, &str)> {
+    let edits = authority.all_edits(Field::FileServers);
+    edits.filter(|event| authority.event_rank(event.id()).is_some()).filter_map(|event| {
+        let Action::Edit { edits } = event.action() else { return None };
+        match &edits.iter().find(|edit| edit.field == Field::FileServers)?.value {
+            Value::Plain(text) => Some((event, text.as_str())),
+            _ => None,
+        }
+    })
+}
+
+fn servers(text: &str) -> Vec<String> {
+    urls::parse(Field::FileServers, text).unwrap_or_default()
+}

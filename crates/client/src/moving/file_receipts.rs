@@ -1,0 +1,149 @@
+//! A member's word that the files of a private channel are on the listed servers.
+//!
+//! The owner cannot read the posts that name those files, so she has to take it. The copying itself is the driver's work.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::crypto;
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
+use folkmoot_protocol::wire::{NostrId, Payload, Place, Received};
+
+use super::receipts::{self, Receipts};
+use super::{copyable, has_history};
+use crate::core::Core;
+use crate::keys::Keys;
+use crate::limits::CONTROL_LIFETIME;
+use crate::log::fold::Fold;
+use crate::log::rules;
+use crate::net::SearchId;
+use crate::wake::{Change, Part};
+use crate::{Event, Outcome, Task};
+
+/// A scope that the member is in.
+#[derive(Debug, Clone)]
+pub struct Readable {
+    pub scope: Scope,
+    /// With those that are deleted or void, since they can come back.
+    pub channels: Vec<ChannelId>,
+    /// None of its history has been withheld from the member.
+    pub has_all_keys: bool,
+}
+
+pub fn readable(fold: &Fold, keys: &Keys) -> Vec<Readable> {
+    let is_linked = |scope| keys.keyring.unlinked(&fold.authority, scope).is_empty();
+    let has_the_communitys = is_linked(Scope::Community);
+    let describe = |&scope| Readable {
+        scope,
+        channels: rules::channels_ever(&fold.authority, scope),
+        has_all_keys: has_the_communitys && is_linked(scope),
+    };
+    fold.scopes.iter().map(describe).collect()
+}
+
+#[derive(Debug)]
+struct Request {
+    task: Task,
+    change: EventId,
+    copied: Vec<Scope>,
+}
+
+#[derive(Debug)]
+struct Exchange {
+    unsaved: Vec<(NostrId, Scope)>,
+    searches: Vec<SearchId>,
+    until: Duration,
+}
+
+#[derive(Debug, Default)]
+pub struct FileReceipts {
+    asked: VecDeque<Request>,
+    /// For the first of those.
+    exchange: Option<Exchange>,
+    /// The change that the rest is about.
+    change: Option<EventId>,
+    signers: Receipts,
+    copied: BTreeSet<Scope>,
+}
+
+/// What stands for the edit in a receipt's key, or with a scope in its address. So these pass for no receipt of messages.
+fn name(change: EventId, scope: Option<Scope>) -> EventId {
+    EventId(crypto::hash("folkmoot/1/file-receipts", &[&change.0, &scope.to_bytes()]))
+}
+
+impl FileReceipts {
+    pub fn ask(&mut self, task: Task, change: EventId, copied: Vec<Scope>) {
+        self.asked.push_back(Request { task, change, copied });
+    }
+
+    /// Returns whether it was one of these.
+    pub fn receive(&mut self, core: &Core, fold: &Fold, event: &Received) -> bool {
+        let Some(member) = self.signers.signer(event.pubkey) else { return false };
+        if let Ok(Payload::Receipt { scope, .. }) = core.address.control.open(&event.content)
+            && (member == core.owner(fold) || fold.authority.is_member(scope, member))
+        {
+            self.copied.insert(scope);
+        }
+        true
+    }
+
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold) {
+        let Some(&Request { task, change, .. }) = self.asked.front() else { return };
+        let mut exchange = self.exchange.take().unwrap_or_else(|| self.begin(core, fold, change));
+        let Exchange { unsaved, searches, until } = &mut exchange;
+        searches.retain(|&each| !core.net.was_dropped(each) && core.net.finished(each).is_none());
+        unsaved.retain(|&(envelope, scope)| {
+            let is_saved = core.net.acks(&envelope) >= core.net.majority();
+            // The owner needs no receipt to know what she has done herself.
+            let counts = is_saved || core.is_owner(fold);
+            self.copied.extend(counts.then_some(scope));
+            let is_over = counts || core.io.due(*until);
+            if is_over {
+                core.net.release(envelope, *until);
+            }
+            !is_over
+        });
+        if !unsaved.is_empty() || !searches.is_empty() {
+            return self.exchange = Some(exchange);
+        }
+        let result = Ok(Outcome::FilesOwed(self.owed(core, fold, change)));
+        self.asked.pop_front();
+        core.io.emit(Event::Finished { task, result });
+        core.io.raise(Change::Progress(Part::Moving));
+    }
+
+    fn begin(&mut self, core: &mut Core, fold: &Fold, change: EventId) -> Exchange {
+        if self.change.replace(change) != Some(change) {
+            (self.signers, self.copied) = Default::default();
+        }
+        let copied = self.asked[0].copied.clone();
+        let (mut unsaved, mut searches) = (Vec::new(), Vec::new());
+        for scope in self.owed(core, fold, change) {
+            let (key, place) = (name(change, None), Place::Receipts(name(change, Some(scope))));
+            if copied.contains(&scope) {
+                let receipt = Payload::Receipt { scope, from: Vec::new() };
+                let envelope = receipts::publish_as_copier(core, key, &receipt, place);
+                unsaved.extend(envelope.map(|envelope| (envelope, scope)));
+            } else {
+                searches.push((core.at(place), scope));
+            }
+        }
+        let members = searches
+            .iter()
+            .flat_map(|&(_, scope)| fold.authority.members(scope).chain([core.owner(fold)]));
+        let (members, addresses) = (members.collect(), searches.iter().map(|it| it.0).collect());
+        let searches = self.signers.search_at(core, name(change, None), addresses, members);
+        Exchange { unsaved, searches, until: core.io.now + CONTROL_LIFETIME }
+    }
+
+    fn owed(&self, core: &Core, fold: &Fold, change: EventId) -> Vec<Scope> {
+        let mut scopes = copyable(core, fold);
+        scopes.retain(|&scope| {
+            scope != Scope::Community
+                && !self.copied.contains(&scope)
+                && has_history(fold, change, scope)
+        });
+        scopes
+    }
+}

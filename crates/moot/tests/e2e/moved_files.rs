@@ -1,0 +1,160 @@
+//! No file is left behind by a change of relays or of servers, and none outlasts its post.
+
+use crate::files::write;
+use crate::harness::{Kind, Member, Relay, World, until};
+
+fn post<'a>(member: &Member, command: impl IntoIterator<Item = &'a str>) -> String {
+    let file = write(member, "file", b"minutes");
+    let mut command: Vec<&str> = command.into_iter().collect();
+    command.extend(["--file", &file]);
+    member.field(command, "id")
+}
+
+fn as_server(relay: &Relay) -> String {
+    format!("http://{}", relay.address())
+}
+
+/// A community whose files go to a server of their own.
+fn on_a_server() -> (World, Relay, Relay) {
+    let world = World::on(Kind::Ours, 1);
+    let (old, new) = (world.spare_relay("old"), world.spare_relay("new"));
+    world.owner.ok(["servers", "set", &as_server(&old)]);
+    (world, old, new)
+}
+
+#[test]
+fn move_drops_a_deleted_channels_files_and_a_hidden_posts() {
+    let mut world = World::on(Kind::Ours, 1);
+    let ([ana, xan], olive) = (world.admit(["ana", "xan"]), world.owner.clone());
+    olive.ok(["channel", "create", "docs"]);
+    let posts = [(&ana, "docs"), (&ana, "general"), (&xan, "general")]
+        .map(|(author, channel)| (channel, post(author, ["send", channel])));
+    ana.ok(["delete", &post(&ana, ["send", "general"])]);
+    // The device that moves has stored none of these posts.
+    let phone = olive.second_device("phone");
+    phone.ok(["recover", &olive.field(["address"], "address")]);
+    phone.read();
+    let entries = [vec!["channel", "delete", "docs"], vec!["remove", &posts[1].1]]
+        .map(|hiding| phone.json(hiding)["events"][0].as_str().unwrap().to_owned());
+    let key = xan.key();
+    phone.ok(["ban", &key, "--purge"]);
+
+    let new = world.spare_relay("new");
+    olive.ok(["relays", "set", new.url()]);
+    world.only([]);
+    entries.iter().for_each(|entry| _ = olive.ok(["undo", "--entry", entry]));
+    olive.ok(["unban", &key]);
+    for (channel, id) in posts {
+        olive.ok(["read", channel]);
+        assert_eq!(olive.ok(["download", &id, "--to", "-"]), "minutes");
+    }
+    assert_eq!(new.files(), 3);
+}
+
+#[test]
+fn move_drops_private_files() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ada, ana], olive) = (world.admit(["ada", "ana"]), &world.owner);
+    olive.ok(["grant", "ada", "admin"]);
+    ada.ok(["channel", "create", "den", "--private"]);
+    ada.ok(["channel", "add", "den", "ana"]);
+    post(&ana, ["send", "den"]);
+    // Its author stays away, and another member is only online.
+    let (new, _follower) = (world.spare_relay("new"), ada.follow());
+    until("the move is finished", || olive.start(["relays", "set", new.url()]).wait().success());
+    assert_eq!(new.files(), 1);
+}
+
+#[test]
+fn move_retires_relays_that_are_listed_servers() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, new) = (&world.owner, world.spare_relay("new"));
+    olive.ok(["servers", "set", &as_server(&world.relays[0])]);
+    post(olive, ["send", "general"]);
+    olive.fails(["relays", "set", new.url()], "are also servers of files");
+    olive.ok(["servers", "set", &as_server(&new)]);
+    olive.ok(["relays", "retire"]);
+    assert_eq!(new.files(), 1);
+}
+
+#[test]
+fn carried_conversation_leaves_its_files() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ana, bob], new) = (world.admit(["ana", "bob"]), world.spare_relay("new"));
+    post(&ana, ["dm", "bob"]);
+    post(&bob, ["dm", "ana"]);
+    ana.ok(["read", "--dm", "bob"]);
+    world.owner.ok(["relays", "set", new.url()]);
+    until("short commands have carried both files", || {
+        ana.start(["dms"]).wait();
+        new.files() == 2
+    });
+}
+
+#[test]
+fn queued_post_is_saved_without_its_file() {
+    let (mut world, _old, new) = on_a_server();
+    let [ana] = world.admit(["ana"]);
+    world.only([]);
+    let file = write(&ana, "file", b"minutes");
+    ana.start(["send", "general", "--file", &file, "--timeout", "1"]).exits(3);
+    world.only([0]);
+    world.owner.ok(["servers", "set", &as_server(&new)]);
+    ana.say("did you get it?");
+    assert_eq!((world.owner.read().len(), new.files()), (2, 1));
+}
+
+#[test]
+fn former_servers_restart_gives_files_up_and_servers_copy_calls_an_outage_a_loss() {
+    let (world, mut old, new) = on_a_server();
+    let [ana, bob] = world.admit(["ana", "bob"]);
+    post(&ana, ["dm", "bob"]);
+    post(&bob, ["dm", "ana"]);
+    world.owner.ok(["servers", "set", &as_server(&new)]);
+    old.kill();
+    let is_warned = |member: &Member| {
+        member.start(["channels"]).exits(0).errors().contains("not on the new ones yet")
+    };
+    assert!(is_warned(&ana) && is_warned(&bob));
+    ana.fails(["servers", "copy"], "an earlier one may still have them");
+    bob.ok(["servers", "copy", "--anyway"]);
+    assert!(is_warned(&ana) && !is_warned(&bob));
+    old.start();
+    assert!(!is_warned(&ana) && new.files() > 0);
+}
+
+#[test]
+fn deleted_file_stays_on_the_relays() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, server) = (&world.owner, world.spare_relay("server"));
+    let id = post(olive, ["send", "general"]);
+    olive.ok(["servers", "set", &as_server(&server)]);
+    assert_eq!((world.relays[0].files(), server.files()), (1, 1));
+    olive.ok(["delete", &id]);
+    assert_eq!((world.relays[0].files(), server.files()), (0, 0));
+}
+
+#[test]
+fn queued_deletion_leaves_the_file() {
+    let mut world = World::on(Kind::Ours, 1);
+    let olive = world.owner.clone();
+    let id = post(&olive, ["send", "general"]);
+    world.only([]);
+    olive.start(["delete", &id, "--timeout", "1"]).exits(3);
+    world.only([0]);
+    olive.say("hello");
+    assert_eq!(world.relays[0].files(), 0);
+}
+
+#[test]
+fn download_replaces_a_pipe() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, pipe) = (&world.owner, world.owner.home.with_file_name("pipe"));
+    let id = post(olive, ["send", "general"]);
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let path = pipe.clone();
+    let reader = std::thread::spawn(move || std::fs::read(path).unwrap());
+    olive.ok(["download", &id, "--to", pipe.to_str().unwrap()]);
+    assert!(!pipe.is_file());
+    assert_eq!(reader.join().unwrap(), b"minutes");
+}

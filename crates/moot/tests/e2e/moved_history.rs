@@ -1,0 +1,33 @@
+//! History leaves with a relay only if the owner gives it up, and readers are then told.
+
+use crate::harness::{Kind, World};
+
+#[test]
+fn given_up_history_reads_as_whole() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ada], olive, new) = (world.admit(["ada"]), &world.owner, world.spare_relay("new"));
+    olive.ok(["grant", "ada", "admin"]);
+    ada.ok(["channel", "create", "board", "--private"]);
+    let phone = ada.second_device("phone");
+    ada.ok(["send", "board", "the minutes"]);
+    ada.say("in public");
+    olive.ok(["relays", "set", "--anyway", new.url()]);
+    phone.ok(["recover", &olive.field(["address"], "address")]);
+    assert!(phone.list_partly(["read", "board"], "text").is_empty());
+    assert_eq!(phone.read(), ["in public"]);
+    phone.ok(["channel", "create", "later", "--private"]);
+    phone.ok(["read", "later"]);
+}
+
+#[test]
+fn dropping_a_dead_relay_whose_history_the_others_have_marks_nothing() {
+    let mut world = World::on(Kind::Ours, 1);
+    let (olive, added) = (world.owner.clone(), ["a", "b"].map(|name| world.spare_relay(name)));
+    olive.say("on the first");
+    olive.ok(["relays", "add", added[0].url(), added[1].url()]);
+    world.only([]);
+    olive.ok(["relays", "remove", "--anyway", world.relays[0].url()]);
+    let phone = olive.second_device("phone");
+    phone.ok(["recover", &olive.field(["address"], "address")]);
+    assert_eq!(phone.read(), ["on the first"]);
+}

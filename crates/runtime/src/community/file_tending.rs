@@ -1,0 +1,176 @@
+//! What each member owes the servers unasked: deleting their own files, and taking along those that the owner cannot find.
+
+use std::sync::Weak;
+use std::time::Duration;
+
+use folkmoot_client::{ConversationState, View};
+use folkmoot_protocol::ids::Scope;
+use rand::Rng;
+
+use super::file_copies::Copying;
+use super::file_servers::names;
+use super::{Community, Duty, Inner};
+use crate::files::{
+    DRAFT_LIFETIME_S, FILE_MOVE_DELAY, FILE_MOVE_TURN, OWNERS_HEAD_START, POSTS_PER_TENDING_NOTE,
+    Proof, SHORT_COMMAND, Server, TENDING_INTERVAL, TENDING_RETRY,
+};
+use crate::host::sleep;
+use crate::store::{PostedBlob, Reader, read_file, write_file};
+use crate::{Error, Result, blocking, lock};
+
+/// The file that lists the servers to which this home has last carried files, and then the serial of the last post that it went through.
+const TENDED_SERVERS: &str = "file-servers";
+
+impl Community {
+    /// Copies the member's own files and those of their conversations, unless this home has since the servers last changed.
+    ///
+    /// A client that stays online does it unasked. Any other should call this before it closes. It stays owed until it succeeds.
+    pub async fn follow_file_servers(&self) -> Result<()> {
+        let view = self.latest_view().await?;
+        let mut copying = Copying::new(self, &view, Server::listed(&view), Proof::Word);
+        self.carry_files(&view, &mut copying, false).await
+    }
+
+    pub(super) async fn carry_files(
+        &self,
+        view: &View,
+        copying: &mut Copying<'_>,
+        gives_up: bool,
+    ) -> Result<()> {
+        let (list, path) =
+            (names(&Server::listed(view)).join("\n"), self.0.folder.join(TENDED_SERVERS));
+        let file = path.clone();
+        let note = blocking(move || Ok(read_file(file).unwrap_or_default())).await?;
+        let note = String::from_utf8(note).unwrap_or_default();
+        let done = note.rsplit_once('\n').filter(|(servers, _)| *servers == list);
+        let done: Option<u64> = done.and_then(|(_, serial)| serial.parse().ok());
+        if done.is_some() && Server::former(view).is_empty() && Server::earlier(view).is_empty() {
+            return Ok(());
+        }
+        let mut unsent = Vec::new();
+        if done.is_none() {
+            unsent.extend(lock(&self.0.blossom.uploaded).clone());
+            unsent.extend(self.queued_blobs().await?);
+        }
+        self.flush_messages().await?;
+        let last = self.last_serial().await?;
+        // The archive may have been deleted since, and begun again.
+        let first = done.filter(|&done| done <= last).unwrap_or(0);
+        let mut posted = self.read(move |reader| reader.blobs_after(first)).await?;
+        posted.retain(|posted| is_ours_to_carry(view, posted));
+        if done == Some(first) && posted.is_empty() && last - first < POSTS_PER_TENDING_NOTE {
+            return Ok(());
+        }
+        copying.copy(unsent.clone()).await.and(copying.copy_posted(&posted).await)?;
+        if !gives_up {
+            let now_s = self.signer().await?.now_s;
+            let posted = posted.iter().map(|posted| (&posted.blob, posted.age_s(now_s)));
+            let mut all = unsent.iter().map(|blob| (blob, 0)).chain(posted);
+            all.try_for_each(|(blob, age_s)| copying.check_not_stranded(blob, age_s))?;
+        }
+        let note = format!("{list}\n{last}");
+        blocking(move || write_file(&path, note.as_bytes(), true).map_err(Error::at(path))).await
+    }
+
+    async fn view_if_caught_up(&self) -> Result<Option<View>> {
+        let look = self.0.handle.call(|client, _| client.status().caught_up.then(|| client.view()));
+        Ok(look.await?)
+    }
+}
+
+/// A later post's file went to the present servers.
+fn is_ours_to_carry(view: &View, posted: &PostedBlob) -> bool {
+    let conversation = view.conversation(posted.channel);
+    posted.at_ms / 1000 <= view.last_file_move_at().saturating_add(DRAFT_LIFETIME_S)
+        && (posted.author == view.me()
+            || conversation.is_some_and(|it| it.state == ConversationState::Open))
+}
+
+/// Does `work`, unless the community is closed first. A failure gives the default.
+async fn attempt<T: Default>(
+    community: &Community,
+    work: impl Future<Output = Result<T>>,
+) -> Option<T> {
+    let mut closed = community.0.closed.clone();
+    let outcome = tokio::select! {
+        outcome = work => outcome,
+        _ = closed.wait_for(Option::is_some) => return None,
+    };
+    Some(
+        outcome
+            .inspect_err(|error| tracing::debug!("cannot tend files: {error}"))
+            .unwrap_or_default(),
+    )
+}
+
+fn next_pause(pause: Duration, is_done: bool) -> Duration {
+    if is_done { TENDING_INTERVAL } else { TENDING_RETRY.min(2 * pause) }
+}
+
+/// Looks after the member's own files until the community is closed.
+pub(super) async fn tend(community: Weak<Inner>, duty: Duty) -> Option<()> {
+    let mut pause = if duty == Duty::StandIn { SHORT_COMMAND } else { TENDING_INTERVAL };
+    let mut followed = None;
+    loop {
+        sleep(pause).await;
+        let community = Community(community.upgrade()?);
+        let work = async {
+            let Some(view) = community.view_if_caught_up().await? else { return Ok(true) };
+            // This runs in every idle client, so it writes nothing unless there is work.
+            let is_done = community.read(Reader::own_deleted_files).await?.is_empty()
+                || community.discard_deleted_files().await?;
+            let present = Some((Server::listed(&view), community.last_serial().await?));
+            if followed != present {
+                community.follow_file_servers().await?;
+                followed = present;
+            }
+            Ok(is_done)
+        };
+        pause = next_pause(pause, attempt(&community, work).await?);
+    }
+}
+
+/// Copies the files of the member's private channels after each change, unless somebody else does first.
+pub(super) async fn help_moves(weak: Weak<Inner>) -> Option<()> {
+    let (mut helped, mut pause) = (None, TENDING_INTERVAL);
+    loop {
+        sleep(pause).await;
+        let view = Community(weak.upgrade()?).latest_view().await.ok()?;
+        let change = view.file_move().filter(|_| view.authority().owner() != Some(view.me()));
+        if change.is_none() || change == helped {
+            pause = TENDING_INTERVAL;
+            continue;
+        }
+        let (authority, me) = (view.authority(), view.me());
+        let scopes = authority.private_channels().map(|channel| channel.scope());
+        let ours = scopes.filter(|&scope| authority.is_member(scope, me));
+        let mut turns = Vec::from_iter(ours.map(|scope| (turn(&view, scope), scope)));
+        turns.sort();
+        let (mut waited, mut is_done) = (Duration::ZERO, true);
+        for (turn, scope) in turns {
+            sleep(turn - std::mem::replace(&mut waited, turn)).await;
+            let community = Community(weak.upgrade()?);
+            let work = async {
+                let view = community.view_if_caught_up().await?;
+                let Some(view) = view.filter(|view| view.file_move() == change) else {
+                    return Ok(false);
+                };
+                if community.files_owed(&view).await?.contains(&scope) {
+                    community.copy_files_of(&view, &[scope]).await?;
+                }
+                Ok(true)
+            };
+            is_done &= attempt(&community, work).await?;
+        }
+        (helped, pause) = (change.filter(|_| is_done), next_pause(pause, is_done));
+    }
+}
+
+fn turn(view: &View, scope: Scope) -> Duration {
+    let authority = view.authority();
+    let rivals = authority.member_count(scope).saturating_sub(1) as u32;
+    let has_owner = authority.owner().is_some_and(|owner| authority.is_member(scope, owner));
+    FILE_MOVE_DELAY
+        + OWNERS_HEAD_START * u32::from(has_owner)
+        + TENDING_RETRY.min(FILE_MOVE_TURN * rivals).mul_f32(rand::rng().random())
+}

@@ -1,0 +1,13 @@
+# A change succeeded without the files of private channels
+
+**How it showed.** Found by a model that read the documents and the code. `servers set` and `relays set` exited with 0 and printed a note.
+
+**Cause.** Nothing told the owner whether a member had copied those files.
+
+**Fix.** Members copy them unasked and publish a receipt. The old servers stay former ones, and are read, until each private channel has one.
+
+**Tests.** `e2e::moved_files::move_drops_private_files`, `e2e::files::files_follow_a_change_of_relays_or_of_servers`.
+
+**Cost.** Such a change exits with 1 until a member of each channel has been online with this version. A change of servers takes two entries in the log.
+
+**What is left.** The owner cannot check a member's receipt.
