@@ -4,15 +4,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_feeds::limits::CLOSES_AFTER;
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::message::{EpochRef, Message, epoch_ref};
 use folkmoot_protocol::roles::Call;
-use folkmoot_protocol::wire::NostrId;
+use folkmoot_protocol::wire::{Envelope, NostrId};
 
 use super::direct::DirectFlight;
 use super::intent::{Exposure, Intent, Stage, Stored};
+use super::resending::{Sealed, reaches_others};
 use super::{Outbox, current_key};
 use crate::chat::restrictions::turn_of;
 use crate::core::Core;
@@ -36,6 +38,8 @@ pub struct Flight {
     pub attested: Vec<EventId>,
     pub call: Option<Box<Call>>,
     pub direct: Option<DirectFlight>,
+    /// It is the envelope of an earlier sealing, which has been out already. Neither its age nor a rotation stops it.
+    pub is_repeat: bool,
     pub sealed: Duration,
     pub expires: Duration,
     /// How many relays acknowledged it while its date still said when it arrived, and before its write key can have closed.
@@ -49,9 +53,33 @@ pub struct SavedLately {
     at: Duration,
     message: Arc<Message>,
     mentioned: Vec<MemberKey>,
+    sealed: Option<Arc<Sealed>>,
 }
 
 impl Flight {
+    pub fn begin(
+        core: &mut Core,
+        intent: Intent,
+        message: Arc<Message>,
+        envelope: Envelope,
+    ) -> Self {
+        core.io.wake_at(core.io.now + CHAT_LIFETIME);
+        Self {
+            // Relays that are slow because they are overloaded must not be sent ever more.
+            expires: core.io.now + CHAT_LIFETIME * (1 << intent.timeouts.min(3)),
+            intent,
+            message,
+            envelope: core.net.publish(Priority::Chat, envelope),
+            attested: Vec::new(),
+            call: None,
+            direct: None,
+            is_repeat: false,
+            sealed: core.io.now,
+            prompt_acks: 0,
+            acknowledged: None,
+        }
+    }
+
     /// Whether relays have turned this envelope down, so that waiting for it is no use. That is no sign of overload, and they
     /// may well take the next message.
     pub fn is_refused(&self, core: &Core) -> bool {
@@ -75,15 +103,19 @@ impl Flight {
         }
     }
 
+    fn is_replaced(&self, fold: &Fold) -> bool {
+        current_key(fold, fold.scope_of(self.intent.content.channel)) != Some(self.message.key)
+    }
+
     /// A relay can have had the next rotation since the sync that we sealed on, and readers may not take late writes.
     fn count_prompt_acks(&mut self, core: &Core, fold: &Fold) {
-        let scope = fold.scope_of(self.intent.content.channel);
-        let is_replaced = || current_key(fold, scope) != Some(self.message.key);
         let age = core.io.now - self.sealed;
         let dated = self.intent.date.map_or(self.sealed, |date| date.given);
-        if core.io.now - dated <= CHAT_LIFETIME * 2
-            && (age <= CLOSES_AFTER - FRESH || !is_replaced())
-        {
+        let is_prompt = || {
+            core.io.now - dated <= CHAT_LIFETIME * 2
+                && (age <= CLOSES_AFTER - FRESH || !self.is_replaced(fold))
+        };
+        if self.is_repeat || is_prompt() {
             self.prompt_acks = core.net.acks(&self.envelope);
         }
     }
@@ -92,7 +124,8 @@ impl Flight {
     fn is_stale(&self, fold: &Fold, keys: &Keys, epochs: &Epochs) -> bool {
         let scope = fold.scope_of(self.intent.content.channel);
         fold.news.in_fold()
-            && (current_key(fold, scope) != Some(self.message.key)
+            && !self.is_repeat
+            && (self.is_replaced(fold)
                 || [Scope::Community, scope]
                     .iter()
                     .any(|&scope| epochs.hold(fold, keys, scope).is_some()))
@@ -145,13 +178,17 @@ impl Outbox {
                     || is_void(fold.scope_of(message.content.channel), message.key.channel)
             });
         self.saved = sound;
-        for SavedLately { message, mentioned, .. } in void.into_iter().rev() {
+        for SavedLately { message, mentioned, sealed, .. } in void.into_iter().rev() {
             let told = Some(Progress::Saved { acks: core.saved_acks(), relays: core.net.count() });
-            let intent = Intent {
+            let mut intent = Intent {
                 told,
+                sealed,
                 ..Intent::new(message.content.clone(), mentioned, Exposure::Sealed)
             };
-            self.queued.push_front(intent);
+            intent.note_place(false);
+            if !reaches_others(fold, &intent) {
+                self.queued.push_front(intent);
+            }
         }
     }
 
@@ -167,6 +204,7 @@ impl Outbox {
             let attested = self.attester.acks(core, &flight.attested).unwrap_or(usize::MAX);
             let noted = flight.direct.as_ref().and_then(|direct| direct.note_acks(core));
             let attested = attested.min(noted.unwrap_or(usize::MAX));
+            flight.count_prompt_acks(core, fold);
             if core.net.confirm_acks(&flight.envelope, saving).min(attested) >= core.saved_acks() {
                 self.note_saved(core, fold, &mut flight);
             }
@@ -176,7 +214,6 @@ impl Outbox {
                 self.window = Some(1);
             }
             let stale = flight.is_stale(fold, keys, epochs);
-            flight.count_prompt_acks(core, fold);
             if stale || core.io.due(flight.sealed + CHAT_LIFETIME) {
                 core.net.halt(&flight.envelope);
             }
@@ -197,6 +234,11 @@ impl Outbox {
             if saved && (holders >= reach || flight.intent.reseals >= RESEALS_AFTER_SAVED) {
                 self.let_go(core, fold, keys, epochs, flight, stale);
             } else {
+                // Those relays have it as a late write, which offering it again cannot mend.
+                if core.net.acks(&flight.envelope) > flight.prompt_acks && flight.is_replaced(fold)
+                {
+                    flight.intent.note_place(false);
+                }
                 core.net.withdraw(&flight.envelope);
                 // Relays that ask us to slow down have not turned it down, and liars are too few to feign that.
                 let had_its_chance = core.net.read_since(flight.sealed).len() >= reach
@@ -228,6 +270,7 @@ impl Outbox {
             {
                 return;
             }
+            flight.intent.note_place(flight.prompt_acks >= core.saved_acks());
             let stage = Stage::Saved { acks: acks as u32, relays: relays as u32 };
             let stored = Stored::new(core, fold, &flight.intent, stage);
             core.io.put(Key::Outbox(flight.intent.id), &stored);
@@ -269,7 +312,7 @@ impl Outbox {
         fold: &Fold,
         keys: &Keys,
         epochs: &Epochs,
-        flight: Flight,
+        mut flight: Flight,
         stale: bool,
     ) {
         if flight.intent.is_at_risk {
@@ -283,6 +326,7 @@ impl Outbox {
             at: core.io.now,
             message: flight.message.clone(),
             mentioned: flight.intent.mentioned.clone(),
+            sealed: flight.intent.sealed.take(),
         });
         let scope = fold.scope_of(flight.intent.content.channel);
         self.recall |= current_key(fold, scope) != Some(flight.message.key)

@@ -1,11 +1,14 @@
 //! One message in the outbox: what the member meant to say, what she has been told of it, and its record on the disk.
 
+use std::sync::Arc;
+
 use folkmoot_protocol::codec::{Codec, DecodeError};
 use folkmoot_protocol::ids::{MemberKey, MessageId};
 use folkmoot_protocol::message::Content;
 use folkmoot_protocol::{codec_enum, codec_struct};
 
 use super::given_up::{Entry, GivenUp};
+use super::resending::Sealed;
 use crate::chat::dates::Date;
 use crate::core::Core;
 use crate::log::fold::Fold;
@@ -23,9 +26,10 @@ pub struct Stored {
     pub stage: Stage,
     /// See [`Intent::mentioned`].
     pub mentioned: Vec<MemberKey>,
+    pub sealed: Option<Arc<Sealed>>,
 }
 
-codec_struct!(Stored { content, round, stage, mentioned });
+codec_struct!(Stored { content, round, stage, mentioned, sealed });
 
 /// How far a stored message is known to have got. It may have got further since the disk was last written.
 #[derive(Debug, Clone, Copy)]
@@ -45,7 +49,8 @@ codec_enum!(Stage { 0 => Unsaved, 1 => Saved { acks, relays }, 2 => AtRisk });
 impl Stored {
     pub fn new(core: &Core, fold: &Fold, intent: &Intent, stage: Stage) -> Self {
         let (content, mentioned) = (intent.content.clone(), intent.mentioned.clone());
-        Self { content, round: rules::round(&fold.authority, core.key()), stage, mentioned }
+        let round = rules::round(&fold.authority, core.key());
+        Self { content, round, stage, mentioned, sealed: intent.sealed.clone() }
     }
 
     pub fn into_intent(self) -> Intent {
@@ -53,6 +58,7 @@ impl Stored {
         let after_ms = self.content.written_ms.saturating_sub(1);
         Intent {
             after_ms,
+            sealed: self.sealed,
             ..Intent::new(self.content, self.mentioned, Exposure::Restored { round: self.round })
         }
     }
@@ -61,11 +67,13 @@ impl Stored {
         matches!(self.stage, Stage::Unsaved)
     }
 
-    /// Earlier versions did not store who is mentioned.
+    /// Earlier versions did not store the sealing, and the first did not store who is mentioned.
     pub fn read(record: &[u8]) -> Result<Self, DecodeError> {
-        Self::from_bytes(record).or_else(|_| {
+        let unsealed = || Self::from_bytes(&[record, &None::<Sealed>.to_bytes()].concat());
+        Self::from_bytes(record).or_else(|_| unsealed()).or_else(|_| {
             let ((content, round), stage): ((Content, _), _) = Codec::from_bytes(record)?;
-            Ok(Self { mentioned: content.body.mentions().to_vec(), content, round, stage })
+            let mentioned = content.body.mentions().to_vec();
+            Ok(Self { content, round, stage, mentioned, sealed: None })
         })
     }
 }
@@ -92,6 +100,7 @@ pub struct Intent {
     pub after_ms: u64,
     /// That of its last sealing, unless slow mode gives it its date.
     pub date: Option<Date>,
+    pub sealed: Option<Arc<Sealed>>,
     pub exposure: Exposure,
     /// What the member was last told.
     pub told: Option<Progress>,
@@ -108,6 +117,7 @@ impl Intent {
             id: content.id(),
             after_ms: 0,
             date: None,
+            sealed: None,
             content,
             mentioned,
             exposure,
@@ -121,6 +131,11 @@ impl Intent {
     /// An earlier run may have told the member that such a message was refused, so an old backup must not send it.
     pub fn predates_a_removal(&self, core: &Core, fold: &Fold) -> bool {
         matches!(self.exposure, Exposure::Restored { round } if round < rules::round(&fold.authority, core.key()))
+    }
+
+    /// See [`Sealed::has_its_place`].
+    pub fn note_place(&mut self, has_it: bool) {
+        self.sealed.iter_mut().for_each(|sealed| Arc::make_mut(sealed).has_its_place = has_it);
     }
 
     pub fn acks(&self) -> Option<usize> {

@@ -2,7 +2,7 @@
 
 use folkmoot_feeds::WriteProof;
 use folkmoot_protocol::crypto::{Secret, SecretKey};
-use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::ids::{MemberKey, PublicKey, Scope};
 use folkmoot_protocol::message::{KeyRef, Sealing, envelope_tweak};
 use folkmoot_protocol::publish::{Destination, Publisher};
 use folkmoot_protocol::roles::Call;
@@ -52,21 +52,6 @@ impl Writer {
         self.direct == direct.map(|entry| entry.address)
     }
 
-    /// What to put in the log once the message is saved, if it mentions any whom only that reaches.
-    pub fn call(
-        &self,
-        core: &Core,
-        fold: &Fold,
-        sealing: &Sealing,
-        mentioned: &[MemberKey],
-    ) -> Option<Box<Call>> {
-        let crowds =
-            Some(calls::called(core, fold, mentioned)).filter(|crowds| !crowds.is_empty())?;
-        let address = Tag::channel(&self.address_secret, sealing.content.channel).0;
-        let (envelope_key, second) = (self.envelope_key.public(), sealing.sent_ms / 1000);
-        Some(Box::new(Call { address, envelope_key, second, crowds }))
-    }
-
     pub fn envelope(
         &self,
         core: &mut Core,
@@ -104,4 +89,17 @@ impl Writer {
             (&self.address_secret, self.proof),
         )
     }
+}
+
+/// What to put in the log once the message in `envelope` is saved, if it mentions any whom only that reaches.
+pub fn call(
+    core: &Core,
+    fold: &Fold,
+    envelope: &Envelope,
+    mentioned: &[MemberKey],
+) -> Option<Box<Call>> {
+    let crowds = Some(calls::called(core, fold, mentioned)).filter(|crowds| !crowds.is_empty())?;
+    let compact = envelope.compact();
+    let (address, envelope_key) = (compact.addresses.first()?.0, PublicKey(compact.author.0));
+    Some(Box::new(Call { address, envelope_key, second: envelope.created_at, crowds }))
 }

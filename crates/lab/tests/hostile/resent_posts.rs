@@ -1,9 +1,10 @@
-//! A post that a rotation overtakes is sealed again, and must stand in one place whichever copy a reader gets.
+//! A post that is sent again must keep its audience, and stand in one place whichever copy a reader gets.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use folkmoot_client::{Command, Event, StaffCommand};
+use folkmoot_client::{Command, Event, InviteTerms, Outcome, Setting, StaffCommand};
+use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
 
@@ -53,4 +54,114 @@ fn once_one_is_too_old_for_that_the_later_ones_still_follow_it() {
         let dates = dates_of_copies(true, apart_ms);
         assert!(dates.iter().map(BTreeSet::last).is_sorted(), "{apart_ms}: {dates:?}");
     }
+}
+
+const WORDS: &str = "the door code is 4711";
+
+/// Meg posts as her connections hang, and is stopped. Either three relays save it, or all do and she hears from none.
+fn post_and_stop(moot: &mut Moot, is_told: bool) {
+    moot.command(MEG, Command::Typing);
+    moot.wait(2);
+    match is_told {
+        true => moot.swallowing = (3..8).collect(),
+        false => moot.members[MEG].lag = Duration::from_secs(60),
+    }
+    moot.command(MEG, Command::Send { channel: moot.general(), body: Body::text(WORDS) });
+    moot.wait(1);
+    assert_eq!(moot.shown(MEG).contains(&WORDS), is_told);
+    (moot.members[MEG].running, moot.members[MEG].lag) = (false, Duration::ZERO);
+    moot.swallowing.clear();
+    moot.wait(30);
+    assert!(moot.shown(YUL).contains(&WORDS));
+}
+
+fn come_back(moot: &mut Moot) {
+    moot.restart_with_records(MEG);
+    moot.wait(20);
+    let client = &moot.members[MEG].client;
+    assert!(client.outbox().is_empty() && client.status().at_risk == 0);
+}
+
+/// The dates of the copies of Meg's post that a member has been sent, or finds in the channel's history.
+fn dates_read_by(moot: &mut Moot, member: usize) -> BTreeSet<u64> {
+    moot.command(member, Command::History { channel: moot.general(), until: None, count: 100 });
+    moot.wait(20);
+    let copies = moot.members[member].events.iter().filter_map(|event| match event {
+        Event::Message(copy) if copy.message.content.body == Body::text(WORDS) => Some(copy.at_ms),
+        _ => None,
+    });
+    copies.collect()
+}
+
+const CASES: [(bool, bool); 4] = [(true, true), (true, false), (false, true), (false, false)];
+
+#[test]
+fn a_resent_post_does_not_reach_a_newcomer_without_history() {
+    for (feeds, is_told) in CASES {
+        let mut moot = Moot::on(8, feeds);
+        post_and_stop(&mut moot, is_told);
+        let terms = InviteTerms { withholds_history: true, ..InviteTerms::default() };
+        let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else {
+            panic!("no invite")
+        };
+        let nia = moot.arrive(&invite);
+        moot.wait(60);
+        assert!(moot.fold(nia).is_member(Scope::Community, moot.key(nia)));
+        come_back(&mut moot);
+        assert_eq!(dates_read_by(&mut moot, nia), [].into(), "{feeds} {is_told}");
+    }
+}
+
+#[test]
+fn a_resent_post_does_not_reach_a_readmitted_member() {
+    for (feeds, is_told) in CASES {
+        let mut moot = Moot::on(8, feeds);
+        moot.ban(OWNER, moot.key(XAN));
+        moot.wait(45);
+        post_and_stop(&mut moot, is_told);
+        moot.order(OWNER, StaffCommand::Unban(vec![moot.key(XAN)]));
+        let invite = moot.invite();
+        moot.wait(5);
+        moot.command(XAN, Command::Join(Box::new(invite)));
+        moot.wait(60);
+        assert!(moot.fold(XAN).is_member(Scope::Community, moot.key(XAN)));
+        come_back(&mut moot);
+        assert_eq!(dates_read_by(&mut moot, XAN), [].into(), "{feeds} {is_told}");
+    }
+}
+
+#[test]
+fn a_saved_post_reaches_the_other_relays_with_its_first_date() {
+    for (feeds, rotates) in CASES {
+        let mut moot = Moot::on(8, feeds);
+        post_and_stop(&mut moot, true);
+        let first = dates_read_by(&mut moot, YUL);
+        if rotates {
+            moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+            moot.wait(60);
+        }
+        come_back(&mut moot);
+        (0..3).for_each(|relay| _ = moot.stop_relay(relay));
+        let device = moot.second_device(YUL);
+        moot.wait(10);
+        assert_eq!(dates_read_by(&mut moot, device), first, "{feeds} {rotates}");
+    }
+}
+
+#[test]
+fn a_post_that_never_left_goes_out_under_the_new_key_alone() {
+    let mut moot = Moot::on(8, true);
+    moot.swallowing = (0..8).collect();
+    moot.command(MEG, Command::Send { channel: moot.general(), body: Body::text(WORDS) });
+    moot.wait(3);
+    assert_eq!(sealed_under(&moot, MEG), [moot.epoch()]);
+    moot.members[MEG].running = false;
+    moot.swallowing.clear();
+    moot.ban(OWNER, moot.key(XAN));
+    moot.set(OWNER, Field::WithholdHistory, Setting::Flag(true));
+    let invite = moot.invite();
+    moot.arrive(&invite);
+    moot.wait(60);
+    come_back(&mut moot);
+    assert_eq!([YUL, XAN].map(|member| moot.shown(member).contains(&WORDS)), [true, false]);
 }

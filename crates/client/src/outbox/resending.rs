@@ -1,0 +1,165 @@
+//! Whether a message that has been sealed before may be sealed afresh.
+//!
+//! A new copy has today's key and today's date. So it could reach members who may not read the earlier one, and stand
+//! after the answers to it. Where that would be wrong, the earlier envelope is offered again as it is.
+
+use std::collections::BTreeMap;
+
+use folkmoot_protocol::authority::{Audience, Authority};
+use folkmoot_protocol::codec_struct;
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::ids::{EventId, MemberKey, MessageId, Scope};
+use folkmoot_protocol::keys::may_deliver;
+use folkmoot_protocol::message::{Content, KeyRef, Sealing, epoch_ref};
+use folkmoot_protocol::wire::{Envelope, Received};
+
+use super::intent::Intent;
+use crate::chat::dates::Date;
+use crate::core::Core;
+use crate::limits::OUTBOX;
+use crate::log::fold::Fold;
+use crate::log::rules;
+use crate::net::{Purpose, Search, SearchId};
+
+/// The last sealing of a message.
+#[derive(Debug, Clone)]
+pub struct Sealed {
+    /// That of the channel's scope, and then the community's if that is another.
+    pub epochs: Vec<EventId>,
+    pub sent_ms: u64,
+    pub head: EventId,
+    pub json: String,
+    /// Relays saved it while its date was fresh, so readers find it at that date.
+    pub has_its_place: bool,
+}
+
+codec_struct!(Sealed { epochs, sent_ms, head, json, has_its_place });
+
+/// A [`Sealed`], ready to go out again.
+#[derive(Debug)]
+pub struct Earlier {
+    pub envelope: Envelope,
+    pub sealing: Sealing,
+    pub key: KeyRef,
+}
+
+impl Earlier {
+    fn new(sealed: &Sealed, content: &Content, envelope: &Received) -> Option<Box<Self>> {
+        let (&community, private) = sealed.epochs.split_last()?;
+        let channel = private.first().copied().map(epoch_ref);
+        Some(Box::new(Self {
+            envelope: envelope.authenticate().ok()?,
+            sealing: Sealing {
+                content: content.clone(),
+                sent_ms: sealed.sent_ms,
+                head: sealed.head,
+            },
+            key: KeyRef { community: epoch_ref(community), channel },
+        }))
+    }
+}
+
+#[derive(Debug)]
+pub enum Way {
+    Afresh,
+    AsItWas(Box<Earlier>),
+    /// The relays are being asked whether they have the earlier envelope.
+    Unknown,
+}
+
+/// The searches for earlier envelopes.
+#[derive(Debug, Default)]
+pub struct Resending(BTreeMap<MessageId, SearchId>);
+
+impl Resending {
+    /// How to send a message, if a new copy would get `date`. For one that `waits` behind another, it only begins to ask.
+    pub fn way(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        intent: &Intent,
+        date: Date,
+        waits: bool,
+    ) -> Way {
+        let afresh = if waits { Way::Unknown } else { Way::Afresh };
+        let Some(sealed) = &intent.sealed else { return afresh };
+        let (is_saved, moves) = (intent.acks().is_some(), date.ms != sealed.sent_ms);
+        // Within the seconds that it keeps its date, an unsaved message is as new as any member who has just come.
+        let widens = (is_saved || moves) && reaches_others(fold, intent);
+        let earlier = (widens || (moves && sealed.has_its_place))
+            .then(|| Received::parse(&sealed.json).ok())
+            .flatten();
+        let Some(earlier) = earlier else { return afresh };
+
+        self.0.retain(|_, &mut search| !core.net.was_dropped(search));
+        let search = *self.0.entry(intent.id).or_insert_with(|| {
+            let search = Search::new(Purpose::Presence, earlier.addresses[..1].to_vec())
+                .by(vec![earlier.pubkey])
+                .since(earlier.created_at)
+                .until(Some(earlier.created_at))
+                .among(vec![earlier.id.short().into()]);
+            core.net.search(search.sample(OUTBOX as u32).enough(core.net.quorum()), &core.io)
+        });
+        let found = (!waits).then(|| core.net.finished(search));
+        let Some(found) = found.flatten() else { return Way::Unknown };
+        self.0.remove(&intent.id);
+        let unheard = core.net.count().saturating_sub(found.answered.len());
+        let stays =
+            !found.holders.is_empty() || (is_saved && (widens || unheard >= core.saved_acks()));
+        let earlier = stays.then(|| Earlier::new(sealed, &intent.content, &earlier));
+        earlier.flatten().map_or(Way::Afresh, Way::AsItWas)
+    }
+
+    /// For when no message waits.
+    pub fn clear(&mut self, core: &mut Core) {
+        std::mem::take(&mut self.0).into_values().for_each(|search| core.net.cancel(search));
+    }
+}
+
+/// The scopes whose epochs make the key of a channel in `scope`, in the order of [`Sealed::epochs`].
+fn keyed_by(scope: Scope) -> impl Iterator<Item = Scope> {
+    [scope].into_iter().chain((scope != Scope::Community).then_some(Scope::Community))
+}
+
+pub fn current_epochs(authority: &Authority, scope: Scope) -> Vec<EventId> {
+    keyed_by(scope).filter_map(|scope| authority.epoch(scope)).collect()
+}
+
+/// Whether today's key would open a message to someone who may not read its earlier copy.
+pub fn reaches_others(fold: &Fold, intent: &Intent) -> bool {
+    let (authority, content) = (&*fold.authority, &intent.content);
+    let scope = fold.scope_of(content.channel);
+    // Earlier versions did not store the sealing.
+    let when_written = |scope| {
+        let mut rotations = authority.rotations(scope).rev();
+        let rotation = rotations.find(|each| each.event.at() < content.written_ms / 1000);
+        rotation.map(|each| each.event).or(authority.genesis()).map(|event| event.id())
+    };
+    let before = match &intent.sealed {
+        Some(sealed) => sealed.epochs.clone(),
+        None => keyed_by(scope).filter_map(when_written).collect(),
+    };
+    let now = current_epochs(authority, scope);
+    if before == now || fold.conversations.contains(content.channel) {
+        return false;
+    }
+    let audiences =
+        |epochs: &[EventId]| Vec::from_iter(epochs.iter().map(|&id| authority.audience(id)));
+    let may_read = |audiences: &[Option<Audience<'_>>], member: MemberKey| {
+        audiences.iter().all(|audience| {
+            audience.as_ref().is_some_and(|audience| {
+                may_deliver(authority, audience, member, rules::gets_history(authority, member))
+                    || audience.contains(member)
+            })
+        })
+    };
+    let (of_before, of_now) = (audiences(&before), audiences(&now));
+    let gains = |member| may_read(&of_now, member) && !may_read(&of_before, member);
+    let is_later = |id| before.iter().any(|&epoch| !authority.in_past(id, epoch));
+    authority.events().any(|event| match event.action() {
+        Action::Admit { members, .. } => {
+            is_later(event.id()) && members.iter().any(|new| gains(new.member))
+        }
+        _ => event.appointee().is_some_and(|to| is_later(event.id()) && gains(to)),
+    })
+}
