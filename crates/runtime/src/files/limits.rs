@@ -58,8 +58,10 @@ pub const SMALL_PICTURE_BYTES: u64 = 64 << 10;
 pub const MAX_PREVIEW_PIXELS: u64 = 2 << 20;
 pub const MAX_PICTURE_PIXELS: u64 = 64 << 20;
 
-/// Places in one file that hold metadata. A camera writes a few dozen.
-pub const MAX_METADATA_EDITS: usize = 10_000;
+/// Places in one file that hold metadata. A photo has a few dozen, and a video may have one for each frame.
+pub const MAX_METADATA_EDITS: usize = 100_000;
+/// What looking through a file may cost, in bytes read. Tables that point at each other could take for ever.
+pub const MAX_METADATA_WORK: u64 = 1 << 30;
 
 /// Files and thumbnails that are remembered after their upload: those of ten drafts.
 pub const REMEMBERED_UPLOADS: usize = 200;

@@ -118,7 +118,10 @@ impl Fault {
 pub enum FileError {
     #[error("a file may have at most {} MB", MAX_FILE_BYTES >> 20)]
     TooLarge,
-    #[error("the file is damaged, so its camera metadata cannot be removed")]
+    #[error(
+        "this picture or video may say where it was taken, and its metadata cannot be removed: \
+         convert it to JPEG or MP4, or choose to keep the metadata (--keep-metadata)"
+    )]
     Tangled,
     #[error("none of the community's relays takes files; its owner can list servers that do")]
     NoServers,

@@ -2,9 +2,7 @@
 
 use std::ops::Range;
 
-use super::{Scan, exif};
-
-const XMP: &[u8] = b"\xbe\x7a\xcf\xcb\x97\xa9\x42\xe8\x9c\x71\x99\x94\x91\xe3\xaf\xac";
+use super::{Scan, exif, tracks};
 
 struct Part {
     name: [u8; 4],
@@ -14,7 +12,7 @@ struct Part {
 
 /// Music and audiobooks keep their titles.
 pub fn begins(start: &[u8; 12]) -> bool {
-    matches!(&start[4..8], b"ftyp" | b"moov" | b"wide" | b"mdat")
+    matches!(&start[4..8], b"ftyp" | b"moov" | b"wide" | b"mdat" | b"free" | b"skip")
         && !start[8..].starts_with(b"M4A")
         && !start[8..].starts_with(b"M4B")
         && start[0] < 8
@@ -32,7 +30,7 @@ fn next(scan: &mut Scan<'_>, rest: &mut Range<u64>) -> Option<Part> {
     (start + header <= rest.start).then_some(Part { name, start, body: start + header..rest.start })
 }
 
-fn find(scan: &mut Scan<'_>, mut within: Range<u64>, name: &[u8; 4]) -> Option<Range<u64>> {
+pub fn find(scan: &mut Scan<'_>, mut within: Range<u64>, name: &[u8; 4]) -> Option<Range<u64>> {
     std::iter::from_fn(|| next(scan, &mut within))
         .find(|part| part.name == *name)
         .map(|part| part.body)
@@ -43,35 +41,86 @@ fn free(scan: &mut Scan<'_>, part: Part) {
     scan.blank(part.body, &[]);
 }
 
-pub fn file(scan: &mut Scan<'_>) -> Option<()> {
-    let mut rest = 0..scan.size();
-    loop {
-        let part = next(scan, &mut rest)?;
-        match &part.name {
-            b"moov" => _ = movie(scan, part.body, 0),
-            b"meta" => _ = items(scan, part.body.start + 4..part.body.end),
-            b"uuid" if scan.has(part.body.start, XMP) => free(scan, part),
-            // The last two are a phone's trailer, and the video of a picture that moves.
-            b"udta" | b"sefd" | b"mpvd" => free(scan, part),
-            _ => {}
-        }
-    }
+/// What the boxes of a file have said of its data.
+#[derive(Default)]
+struct Contents {
+    /// Where each chunk of each track starts, and for those that stay, where it ends if that is known.
+    chunks: Vec<(u64, Option<u64>)>,
+    has_movie: bool,
+    has_items: bool,
+    /// Its samples are listed piece by piece, and not in the movie's tables.
+    is_fragmented: bool,
+    loses_a_track: bool,
 }
 
-fn movie(scan: &mut Scan<'_>, mut rest: Range<u64>, depth: u8) -> Option<()> {
-    loop {
+pub fn file(scan: &mut Scan<'_>) -> Option<()> {
+    let (mut rest, mut contents) = (0..scan.size(), Contents::default());
+    // All but the samples' boxes.
+    let mut structure = Vec::new();
+    while let Some(part) = next(scan, &mut rest) {
+        let is_data = &part.name == b"mdat";
+        structure.push(part.start..if is_data { part.body.start } else { part.body.end });
+        match &part.name {
+            b"ftyp" | b"styp" | b"sidx" | b"ssix" | b"mdat" | b"mfra" => {}
+            b"moov" | b"moof" => movie(scan, part.body, 0, &mut contents)?,
+            b"meta" if scan.has(part.body.start + 20, b"pict") => {
+                contents.has_items = true;
+                items(scan, part.body.start + 4..part.body.end)?
+            }
+            _ => free(scan, part),
+        }
+    }
+    let Contents { mut chunks, has_movie, has_items, is_fragmented, loses_a_track } = contents;
+    chunks.sort_unstable();
+    for (place, &(start, end)) in chunks.iter().enumerate() {
+        let next_box = structure.get(structure.partition_point(|bytes| bytes.start <= start));
+        let bounds = [chunks.get(place + 1).map(|next| next.0), next_box.map(|bytes| bytes.start)];
+        let end = end.or(bounds.into_iter().flatten().min()).unwrap_or(scan.size());
+        scan.need(start..end)?;
+    }
+    if has_items || is_fragmented {
+        scan.blank(rest, &[]);
+        return (!loses_a_track).then_some(());
+    }
+    scan.blank_unneeded(0..scan.size(), structure);
+    has_movie.then_some(())
+}
+
+/// Only what playing needs stays.
+fn movie(
+    scan: &mut Scan<'_>,
+    mut rest: Range<u64>,
+    depth: u8,
+    contents: &mut Contents,
+) -> Option<()> {
+    // QuickTime may end a list with four zeros.
+    while rest.start + 8 <= rest.end {
         let part = next(scan, &mut rest)?;
         match &part.name {
-            b"trak" | b"mdia" if depth < 2 => _ = movie(scan, part.body, depth + 1),
-            b"udta" | b"meta" => free(scan, part),
+            b"trak" if depth == 0 => {
+                let track = tracks::read(scan, part.body.clone())?;
+                let end = |(start, end)| (start, if track.stays { end } else { Some(start) });
+                contents.chunks.extend(track.chunks.iter().copied().map(end));
+                contents.has_movie |= track.stays;
+                contents.loses_a_track |= !track.stays;
+                match track.stays {
+                    true => movie(scan, part.body, 1, contents)?,
+                    false => free(scan, part),
+                }
+            }
+            b"mdia" if depth == 1 => movie(scan, part.body, 2, contents)?,
             b"mvhd" | b"tkhd" | b"mdhd" => {
                 let dates = part.body.start + 4;
                 let length = if scan.number(part.body.start, 1)? == 1 { 16 } else { 8 };
                 scan.blank(dates..part.body.end.min(dates + length), &[]);
             }
-            _ => {}
+            b"mvex" | b"mfhd" | b"traf" => contents.is_fragmented = true,
+            b"iods" | b"pssh" | b"edts" | b"tref" | b"trgr" | b"tapt" | b"hdlr" | b"elng"
+            | b"minf" => {}
+            _ => free(scan, part),
         }
     }
+    Some(())
 }
 
 /// A picture's Exif and XMP are items, which one box names and another places.
@@ -84,9 +133,20 @@ fn items(scan: &mut Scan<'_>, meta: Range<u64>) -> Option<()> {
         let with = match &scan.array(body.start + 6 + id_bytes)? {
             b"Exif" => [&[0; 4], exif::EMPTY].concat(),
             b"mime" => b"<x:xmpmeta xmlns:x='adobe:ns:meta/'/>".to_vec(),
+            b"uri " => Vec::new(),
+            b"jpeg" => return None,
             _ => continue,
         };
         wanted.insert(scan.number(body.start + 4, id_bytes)?, with);
+    }
+
+    let properties = find(scan, meta.clone(), b"iprp").and_then(|all| find(scan, all, b"ipco"));
+    let mut properties = properties.unwrap_or_default();
+    while let Some(Part { name, body, .. }) = next(scan, &mut properties) {
+        // When it was made and changed, and its description.
+        if matches!(&name, b"crtt" | b"mdft" | b"udes") {
+            scan.blank(body, &[]);
+        }
     }
 
     let inline = find(scan, meta.clone(), b"idat").unwrap_or_default().start;
@@ -109,8 +169,9 @@ fn items(scan: &mut Scan<'_>, meta: Range<u64>) -> Option<()> {
             take(scan, index_bytes * has_method)?;
             let start = base.saturating_add(take(scan, offset_bytes)?);
             let end = start.saturating_add(take(scan, length_bytes)?);
-            if let Some(with) = &mut with {
-                scan.blank(start..end, &std::mem::take(with));
+            match &mut with {
+                Some(with) => scan.blank(start..end, &std::mem::take(with)),
+                None => scan.need(start..end)?,
             }
         }
     }

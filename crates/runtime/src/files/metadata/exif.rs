@@ -1,43 +1,47 @@
-//! TIFF, which is the layout of Exif and of most cameras' raw files.
+//! The folders of entries that Exif and TIFF are made of.
 
 use std::ops::Range;
 
 use super::Scan;
 
 const ORIENTATION: u64 = 0x0112;
-const EXIF_FOLDER: u64 = 0x8769;
-const GPS_FOLDER: u64 = 0x8825;
-/// The dates, the artist, XMP, IPTC, Photoshop's data, the owner and the serial numbers.
-const PERSONAL: [u64; 11] =
-    [0x0132, 0x013b, 0x02bc, 0x83bb, 0x8649, 0x9003, 0x9004, 0xa430, 0xa431, 0xa435, 0xc62f];
-const ENTRY_BYTES: u64 = 12;
+pub const ENTRY_BYTES: u64 = 12;
 
 #[derive(Clone, Copy)]
-struct Tiff {
+pub struct Tiff {
     start: u64,
-    is_little_endian: bool,
+    pub is_little_endian: bool,
 }
 
 impl Tiff {
     /// With the place of its first folder.
-    fn at(scan: &mut Scan<'_>, start: u64) -> Option<(Self, u64)> {
+    pub fn at(scan: &mut Scan<'_>, start: u64) -> Option<(Self, u64)> {
         let tiff = Self { start, is_little_endian: scan.has(start, b"II") };
         Some((tiff, start + tiff.number(scan, start + 4, 4)?))
     }
 
-    fn number(self, scan: &mut Scan<'_>, at: u64, length: u64) -> Option<u64> {
+    pub fn number(self, scan: &mut Scan<'_>, at: u64, length: u64) -> Option<u64> {
         let number = scan.number(at, length)?;
         Some(if self.is_little_endian { number.swap_bytes() >> (64 - 8 * length) } else { number })
     }
 
     /// The tag and the place of each entry.
-    fn entries(self, scan: &mut Scan<'_>, folder: u64) -> Vec<(u64, u64)> {
+    pub fn entries(self, scan: &mut Scan<'_>, folder: u64) -> Vec<(u64, u64)> {
         let places =
             (0..self.number(scan, folder, 2).unwrap_or(0)).map(|n| folder + 2 + n * ENTRY_BYTES);
         places.map_while(|entry| Some((self.number(scan, entry, 2)?, entry))).collect()
     }
 
-    fn value(self, scan: &mut Scan<'_>, entry: u64) -> Option<Range<u64>> {
+    /// The value of an entry of 16-bit or 32-bit numbers.
+    pub fn numbers(self, scan: &mut Scan<'_>, entry: u64) -> Option<Vec<u64>> {
+        let each = if self.number(scan, entry + 2, 2)? == 3 { 2 } else { 4 };
+        self.value(scan, entry)?
+            .step_by(each as usize)
+            .map(|at| self.number(scan, at, each))
+            .collect()
+    }
+
+    pub fn value(self, scan: &mut Scan<'_>, entry: u64) -> Option<Range<u64>> {
         let each = match self.number(scan, entry + 2, 2)? {
             3 | 8 => 2,
             4 | 9 | 11 | 13 => 4,
@@ -63,26 +67,3 @@ pub fn orientation_only(scan: &mut Scan<'_>, start: u64) -> Option<Vec<u8>> {
 
 /// Exif that says nothing.
 pub const EMPTY: &[u8] = b"MM\0*\0\0\0\x08\0\0\0\0\0\0";
-
-/// The camera's model and its maker's notes stay, since a raw file cannot be developed without them.
-pub fn tiff(scan: &mut Scan<'_>) -> Option<()> {
-    let (tiff, first) = Tiff::at(scan, 0)?;
-    let mut entries = tiff.entries(scan, first);
-    let folder_of = |scan: &mut Scan<'_>, wanted| {
-        let (_, entry) = entries.iter().find(|(tag, _)| *tag == wanted)?;
-        tiff.number(scan, entry + 8, 4)
-    };
-    let (gps, exif) = (folder_of(scan, GPS_FOLDER), folder_of(scan, EXIF_FOLDER));
-    entries.extend(exif.iter().flat_map(|&folder| tiff.entries(scan, folder)));
-    entries.retain(|(tag, _)| PERSONAL.contains(tag));
-    if let Some(folder) = gps {
-        let places = tiff.entries(scan, folder);
-        scan.blank(folder..folder + 2 + places.len() as u64 * ENTRY_BYTES, &[]);
-        entries.extend(places);
-    }
-    for (_, entry) in entries {
-        let value = tiff.value(scan, entry).unwrap_or_default();
-        scan.blank(value, &[]);
-    }
-    Some(())
-}

@@ -1,21 +1,28 @@
 //! Takes out of a file what a camera wrote into it: the place, the time and the device. No pixel is decoded or changed.
 //!
-//! Each format's module lists edits, which are applied as the file is read. Whatever cannot be parsed is left as it is.
+//! Each format's module lists edits, which are applied as the file is read. A picture or video that is not understood in full is refused.
 
 mod boxes;
 mod exif;
+mod matroska;
 mod pictures;
 #[cfg(test)]
 mod tests;
+mod tiff;
+mod tracks;
 
 use std::ops::Range;
 
-use super::limits::{BLOCK_BYTES, MAX_METADATA_EDITS};
+use file_format::{FileFormat, Kind};
+
+use super::limits::{BLOCK_BYTES, MAX_METADATA_EDITS, MAX_METADATA_WORK};
 use super::{FileError, Spool};
 use crate::{Error, Result};
 
 /// Small reads come from a window of this size.
-const WINDOW_BYTES: u64 = 256 << 10;
+const WINDOW_BYTES: u64 = 64 << 10;
+/// What each of them counts for against [`MAX_METADATA_WORK`].
+const READ_COST: u64 = 128;
 
 /// Puts `with` in place of `bytes`, and then `zeros` zeros.
 #[derive(Debug)]
@@ -30,6 +37,9 @@ struct Scan<'a> {
     spool: &'a Spool,
     window: (u64, Vec<u8>),
     edits: Vec<Edit>,
+    /// The picture or sound itself, which no edit may touch.
+    needed: Vec<Range<u64>>,
+    work: u64,
     failure: Option<Error>,
 }
 
@@ -40,9 +50,14 @@ impl Scan<'_> {
 
     /// At least `least` bytes, and whatever else is at hand.
     fn from(&mut self, at: u64, least: u64) -> Option<&[u8]> {
+        self.work += READ_COST;
+        if self.work > MAX_METADATA_WORK {
+            self.failure.get_or_insert(FileError::Tangled.into());
+        }
         let end =
             at.checked_add(least).filter(|&end| end <= self.size() && self.failure.is_none())?;
         if at < self.window.0 || end > self.window.0 + self.window.1.len() as u64 {
+            self.work += WINDOW_BYTES;
             let read = self.spool.read(at..self.size().min(at + least.max(WINDOW_BYTES)));
             self.window = (at, read.map_err(|error| self.failure = Some(error)).ok()?);
         }
@@ -85,6 +100,75 @@ impl Scan<'_> {
         let with = if with.len() as u64 <= length { with.to_vec() } else { Vec::new() };
         self.edit(Edit { bytes, zeros: length - with.len() as u64, with });
     }
+
+    fn need(&mut self, bytes: Range<u64>) -> Option<()> {
+        (bytes.end <= self.size()).then(|| self.needed.push(bytes))
+    }
+
+    /// Blanks what lies `within`, but for what is needed and for `also`.
+    fn blank_unneeded(&mut self, within: Range<u64>, mut also: Vec<Range<u64>>) {
+        also.extend(self.needed.iter().cloned());
+        also.sort_by_key(|bytes| bytes.start);
+        let mut at = within.start;
+        for bytes in also {
+            self.blank(at..bytes.start.min(within.end), &[]);
+            at = at.max(bytes.end);
+        }
+        self.blank(at..within.end, &[]);
+    }
+
+    fn spares_the_needed(&self) -> bool {
+        let needed = self.needed.iter().map(|bytes| (bytes, 0));
+        let mut all = Vec::from_iter(needed.chain(self.edits.iter().map(|edit| (&edit.bytes, 1))));
+        all.retain(|(bytes, _)| !bytes.is_empty());
+        all.sort_by_key(|(bytes, _)| bytes.start);
+        let mut ends = [0; 2];
+        all.into_iter().all(|(bytes, kind)| {
+            ends[kind] = bytes.end.max(ends[kind]);
+            ends[1 - kind] <= bytes.start
+        })
+    }
+}
+
+/// Whether a file in none of the formats that we clean, which begins so, is one that a camera or an editor of photos makes.
+fn may_have_metadata(start: &[u8]) -> bool {
+    use FileFormat::*;
+    let has_packets =
+        |first: usize, bytes: usize| (0..4).all(|n| start.get(first + n * bytes) == Some(&b'G'));
+    match FileFormat::from_bytes(start) {
+        // Two letters tell these, which a text can have.
+        Mpeg2TransportStream => has_packets(0, 188),
+        BdavMpeg2TransportStream => has_packets(4, 192),
+        // One word tells this. A real one is made of boxes.
+        AppleQuicktime => false,
+        AdvancedSystemsFormat => true,
+        // Pixels alone.
+        WindowsBitmap
+        | WindowsIcon
+        | WindowsCursor
+        | WindowsAnimatedCursor
+        | AppleIconImage
+        | PortableBitmap
+        | PortableGraymap
+        | PortablePixmap
+        | PortableArbitraryMap
+        | PortableFloatmap
+        | QuiteOkImage
+        | Farbfeld
+        | XPixmap
+        | PictureExchange
+        | MicrosoftDirectdrawSurface
+        | SiliconGraphicsImage => false,
+        // Drawings, which are documents.
+        ScalableVectorGraphics
+        | EncapsulatedPostscript
+        | EnhancedMetafile
+        | WindowsMetafile
+        | OpendocumentGraphics
+        | OpendocumentGraphicsTemplate
+        | FigmaDesign => false,
+        format => matches!(format.kind(), Kind::Image | Kind::Video),
+    }
 }
 
 /// The blocks of a file without its metadata. Making it and reading from it both block.
@@ -103,18 +187,26 @@ impl Cleaned {
     }
 
     pub fn new(spool: Spool) -> Result<Self> {
-        let mut scan =
-            Scan { spool: &spool, window: (0, Vec::new()), edits: Vec::new(), failure: None };
-        match &scan.array::<12>(0).unwrap_or_default() {
+        let (window, edits, needed) = Default::default();
+        let mut scan = Scan { spool: &spool, window, edits, needed, work: 0, failure: None };
+        let understood = match &scan.array::<12>(0).unwrap_or_default() {
             [0xff, 0xd8, 0xff, ..] => pictures::jpeg(&mut scan),
             [0x89, b'P', b'N', b'G', ..] => pictures::png(&mut scan),
             [b'R', b'I', b'F', b'F', .., b'W', b'E', b'B', b'P'] => pictures::webp(&mut scan),
             [b'G', b'I', b'F', b'8', ..] => pictures::gif(&mut scan),
-            [b'I', b'I', 42, 0, ..] | [b'M', b'M', 0, 42, ..] => exif::tiff(&mut scan),
+            [b'I', b'I', 42, 0, ..] | [b'M', b'M', 0, 42, ..] => tiff::file(&mut scan),
             start if boxes::begins(start) => boxes::file(&mut scan),
-            _ => None,
+            start if start.starts_with(matroska::MAGIC) => matroska::file(&mut scan),
+            // The raw files of Minolta and Sigma.
+            [0, b'M', b'R', b'M', ..] | [b'F', b'O', b'V', b'b', ..] => None,
+            _ => scan
+                .from(0, spool.size().min(WINDOW_BYTES))
+                .filter(|start| !may_have_metadata(start))
+                .map(drop),
         };
+        let is_clean = understood.is_some() && scan.spares_the_needed();
         let Scan { mut edits, failure, .. } = scan;
+        let failure = failure.or_else(|| (!is_clean).then(|| FileError::Tangled.into()));
         edits.sort_by_key(|edit| std::cmp::Reverse(edit.bytes.start));
         failure.map_or(Ok(Self { edits, ..Self::untouched(spool) }), Err)
     }

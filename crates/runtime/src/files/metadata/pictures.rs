@@ -7,7 +7,8 @@ pub fn jpeg(scan: &mut Scan<'_>) -> Option<()> {
     const END: u8 = 0xd9;
     let mut at = 2;
     loop {
-        let window = scan.from(at, 2)?;
+        // All of a picture that is cut short has been seen.
+        let Some(window) = scan.from(at, 2) else { return (at <= scan.size()).then_some(()) };
         // Within the picture's data, ff is followed by 00 or a restart marker. A marker may be preceded by any number of ff.
         let is_marker =
             |pair: &[u8]| pair[0] == 0xff && !matches!(pair[1], 0 | 1 | 0xd0..=0xd8 | 0xff);
@@ -46,7 +47,10 @@ pub fn png(scan: &mut Scan<'_>) -> Option<()> {
     loop {
         let end = at + 12 + scan.number(at, 4)?;
         match &scan.array(at + 4)? {
-            b"tEXt" | b"zTXt" | b"iTXt" | b"tIME" | b"caBX" => scan.replace(at..end, Vec::new()),
+            b"IHDR" | b"PLTE" | b"IDAT" | b"CgBI" | b"acTL" | b"fcTL" | b"fdAT" | b"tRNS"
+            | b"bKGD" => {}
+            b"cHRM" | b"gAMA" | b"iCCP" | b"sBIT" | b"sRGB" | b"cICP" | b"mDCV" | b"cLLI"
+            | b"pHYs" => {}
             b"eXIf" => {
                 let chunk = |kept: Vec<u8>| {
                     let (length, named) = (kept.len() as u32, [&b"eXIf"[..], &kept].concat());
@@ -60,7 +64,9 @@ pub fn png(scan: &mut Scan<'_>) -> Option<()> {
                 scan.replace(end..scan.size(), Vec::new());
                 return Some(());
             }
-            _ => {}
+            // A capital says that the picture cannot be shown without it.
+            [b'a'..=b'z', ..] => scan.replace(at..end, Vec::new()),
+            _ => return None,
         }
         at = end;
     }
@@ -68,8 +74,9 @@ pub fn png(scan: &mut Scan<'_>) -> Option<()> {
 
 pub fn webp(scan: &mut Scan<'_>) -> Option<()> {
     const HAS_XMP: u8 = 0x04;
-    let mut at = 12;
-    loop {
+    let (mut at, end) = (12, 8 + u64::from(u32::from_le_bytes(scan.array(4)?)));
+    scan.replace(end..scan.size(), Vec::new());
+    while at < end {
         let length = u64::from(u32::from_le_bytes(scan.array(at + 4)?));
         let body = at + 8..at + 8 + length;
         match &scan.array(at)? {
@@ -81,24 +88,28 @@ pub fn webp(scan: &mut Scan<'_>) -> Option<()> {
                 let kept = exif::orientation_only(scan, body.start);
                 scan.blank(body.clone(), kept.as_deref().unwrap_or(exif::EMPTY));
             }
-            b"XMP " | b"C2PA" => {
+            b"VP8 " | b"VP8L" | b"ALPH" | b"ANIM" | b"ANMF" | b"ICCP" => scan.need(body.clone())?,
+            _ => {
                 scan.blank(at..at + 4, b"JUNK");
                 scan.blank(body.clone(), &[]);
             }
-            _ => {}
         }
         at = body.end + length % 2;
     }
+    scan.needed.first().map(drop)
 }
 
 pub fn gif(scan: &mut Scan<'_>) -> Option<()> {
     let palette_bytes = |flags: u64| (flags >> 7) * (6 << (flags & 7));
     let mut at = 13 + palette_bytes(scan.number(10, 1)?);
-    loop {
+    // Looping and the colour profile.
+    const APPLICATIONS: [&[u8]; 3] = [b"NETSCAPE", b"ANIMEXTS", b"ICCRGBG1"];
+    while at != scan.size() && !scan.has(at, b";") {
         let (mut end, goes) = match scan.array(at)? {
             [b',', _] => (at + 11 + palette_bytes(scan.number(at + 9, 1)?), false),
-            [b'!', kind] => (at + 2, kind == 0xfe || scan.has(at + 3, b"XMP DataXMP")),
-            _ => return Some(()),
+            [b'!', 0xff] => (at + 2, !APPLICATIONS.iter().any(|name| scan.has(at + 3, name))),
+            [b'!', kind] => (at + 2, !matches!(kind, 0x01 | 0xf9)),
+            _ => return None,
         };
         while let length @ 1.. = scan.number(end, 1)? {
             end += 1 + length;
@@ -108,4 +119,6 @@ pub fn gif(scan: &mut Scan<'_>) -> Option<()> {
         }
         at = end + 1;
     }
+    scan.replace(at + 1..scan.size(), Vec::new());
+    Some(())
 }

@@ -17,6 +17,10 @@ fn cleaned(bytes: &[u8]) -> Result<Vec<u8>> {
     Ok(Cleaned::new(NewFile::open(&file)?.contents)?.collect::<Result<Vec<_>>>()?.concat())
 }
 
+fn is_refused(bytes: &[u8]) -> bool {
+    matches!(cleaned(bytes), Err(Error::Files(FileError::Tangled)))
+}
+
 fn secrets(bytes: &[u8]) -> usize {
     bytes.windows(SECRET.len()).filter(|found| *found == SECRET).count()
 }
@@ -36,12 +40,24 @@ fn decoded(bytes: &[u8]) -> (Orientation, DynamicImage) {
     (decoder.orientation().unwrap(), DynamicImage::from_decoder(decoder).unwrap())
 }
 
+fn entry(tag: u16, kind: u16, count: u32, value: u32) -> Vec<u8> {
+    [&tag.to_le_bytes()[..], &kind.to_le_bytes(), &count.to_le_bytes(), &value.to_le_bytes()]
+        .concat()
+}
+
+/// A page for each of `entries`, which also has that entry. The pixels are at 8, and a secret is at 14.
+fn tiff(entries: &[Vec<u8>]) -> Vec<u8> {
+    let mut file = [b"II*\0\x20\0\0\0frames", SECRET, &[0]].concat();
+    for (page, extra) in entries.iter().enumerate() {
+        let next = if page + 1 < entries.len() { file.len() as u32 + 54 } else { 0 };
+        let pixels = [entry(262, 3, 1, 1), entry(273, 4, 1, 8), entry(279, 4, 1, 6)].concat();
+        file.extend([&[4, 0], &pixels[..], extra, &next.to_le_bytes()].concat());
+    }
+    file
+}
+
 /// Little-endian, turned a quarter, and with a folder of GPS data.
 fn exif() -> Vec<u8> {
-    let entry = |tag: u16, kind: u16, count: u32, value: u32| {
-        [&tag.to_le_bytes()[..], &kind.to_le_bytes(), &count.to_le_bytes(), &value.to_le_bytes()]
-            .concat()
-    };
     let first = [&[2, 0][..], &entry(0x112, 3, 1, 6), &entry(0x8825, 4, 1, 38), &[0; 4]].concat();
     let gps = [&[1, 0][..], &entry(0x1c, 7, SECRET.len() as u32, 56), &[0; 4]].concat();
     [b"II*\0\x08\0\0\0", &first[..], &gps, SECRET].concat()
@@ -71,7 +87,8 @@ fn png() -> Vec<u8> {
     let plain = encoded(ImageFormat::Png);
     let (data, end) = plain[33..].split_at(plain.len() - 45);
     let text = chunk(b"tEXt", &[b"Place\0", SECRET].concat());
-    [&plain[..33], &chunk(b"eXIf", &exif()), data, &text, end, SECRET].concat()
+    [&plain[..33], &chunk(b"eXIf", &exif()), data, &text, &chunk(b"prVt", SECRET), end, SECRET]
+        .concat()
 }
 
 fn webp() -> Vec<u8> {
@@ -79,8 +96,12 @@ fn webp() -> Vec<u8> {
         [name, &(body.len() as u32).to_le_bytes(), body, &[0][..body.len() % 2]].concat()
     };
     let header = chunk(b"VP8X", &[0x0c, 0, 0, 0, 0x83, 3, 0, 0xbb, 2, 0]);
-    let rest =
-        [&encoded(ImageFormat::WebP)[12..], &chunk(b"EXIF", &exif()), &chunk(b"XMP ", SECRET)];
+    let rest = [
+        &encoded(ImageFormat::WebP)[12..],
+        &chunk(b"EXIF", &exif()),
+        &chunk(b"XMP ", SECRET),
+        &chunk(b"XMP\0", SECRET),
+    ];
     chunk(b"RIFF", &[b"WEBP", &header[..], &rest.concat()].concat())
 }
 
@@ -88,18 +109,63 @@ fn gif() -> Vec<u8> {
     let mut plain = Cursor::new(Vec::new());
     RgbImage::new(9, 7).write_to(&mut plain, ImageFormat::Gif).unwrap();
     let (plain, block) = (plain.into_inner(), [&[SECRET.len() as u8], SECRET, &[0]].concat());
-    [&plain[..plain.len() - 1], b"!\xfe", &block, b"!\xff\x0bXMP DataXMP", &block, b";"].concat()
+    [
+        &plain[..plain.len() - 1],
+        b"!\xfe",
+        &block,
+        b"!\xff\x0bXMP DataXMP",
+        &block,
+        b"!\xff\x0bMGKIPTC0000",
+        &block,
+        b";",
+        SECRET,
+    ]
+    .concat()
 }
 
 fn boxed(name: &[u8], parts: &[&[u8]]) -> Vec<u8> {
     [&(parts.concat().len() as u32 + 8).to_be_bytes()[..], name, &parts.concat()].concat()
 }
 
+/// It has one sample.
+fn track(kind: &[u8], coding: &[u8], start: u8, length: u8) -> Vec<u8> {
+    let table = |name: &[u8], numbers: &[u8]| {
+        boxed(name, &[&[0; 4], &Vec::from_iter(numbers.iter().flat_map(|&n| [0, 0, 0, n]))])
+    };
+    let tables = [
+        boxed(b"stsd", &[&[0, 0, 0, 0, 0, 0, 0, 1], &boxed(coding, &[])]),
+        table(b"stsc", &[1, 1, 1, 1]),
+        table(b"stsz", &[0, 1, length]),
+        table(b"stco", &[1, start]),
+    ];
+    let information = boxed(b"minf", &[&boxed(b"stbl", &[&tables.concat()])]);
+    let media = boxed(b"mdia", &[&boxed(b"hdlr", &[&[0; 8], kind]), &information]);
+    boxed(b"trak", &[&boxed(b"tkhd", &[b"\0\0\0\0DATEDATE"]), &boxed(b"meta", &[SECRET]), &media])
+}
+
+/// Its data begins at 20, with the frames and then a secret.
+fn video_with(brand: &[u8], coding: &[u8], more: &[u8]) -> Vec<u8> {
+    let place = boxed(b"udta", &[&boxed(b"\xa9xyz", &[SECRET])]);
+    let movie = boxed(b"moov", &[&track(b"vide", coding, 20, 6), &place, more]);
+    [boxed(b"ftyp", &[brand]), boxed(b"mdat", &[b"frames", SECRET]), movie].concat()
+}
+
 fn video(brand: &[u8]) -> Vec<u8> {
-    let track =
-        boxed(b"trak", &[&boxed(b"tkhd", &[b"\0\0\0\0DATEDATE"]), &boxed(b"meta", &[SECRET])]);
-    let movie = boxed(b"moov", &[&track, &boxed(b"udta", &[&boxed(b"\xa9xyz", &[SECRET])])]);
-    [boxed(b"ftyp", &[brand]), boxed(b"mdat", &[b"frames"]), movie].concat()
+    video_with(brand, b"avc1", &[])
+}
+
+/// As a browser records it, with no length for the whole.
+fn webm(coding: &[u8]) -> Vec<u8> {
+    let element = |id: &[u8], body: &[u8]| [id, &[0x80 | body.len() as u8], body].concat();
+    [
+        element(matroska::MAGIC, &element(b"\x42\x82", b"webm")),
+        b"\x18\x53\x80\x67\xff".to_vec(),
+        element(b"\x15\x49\xa9\x66", &element(b"\x44\x61", b"DATEDATE")),
+        element(b"\x16\x54\xae\x6b", &element(b"\xae", &element(b"\x86", coding))),
+        element(b"\x1f\x43\xb6\x75", &element(b"\xa3", b"frames")),
+        element(b"\x12\x54\xc3\x67", SECRET),
+    ]
+    .concat()
 }
 
 /// Its data begins at 20, with the picture and then the Exif.
@@ -109,13 +175,13 @@ fn heic() -> Vec<u8> {
     let place = |id, start, length| [0, id, 0, 0, 0, 0, 0, 1, 0, 0, 0, start, 0, 0, 0, length];
     let (first, second) = (place(1, 20, 6), place(2, 26, exif().len() as u8));
     let places = boxed(b"iloc", &[&[1, 0, 0, 0, 0x44, 0, 0, 2], &first, &second]);
-    let meta = boxed(b"meta", &[&[0; 4], &names, &places]);
+    let meta = boxed(b"meta", &[&[0; 4], &boxed(b"hdlr", &[&[0; 8], b"pict"]), &names, &places]);
     [boxed(b"ftyp", &[b"heic"]), boxed(b"mdat", &[b"frames", &exif()]), meta].concat()
 }
 
 #[test]
 fn a_picture_loses_its_metadata_and_keeps_its_pixels_and_which_way_is_up() {
-    for (file, count) in [(jpeg(), 5), (png(), 3), (webp(), 2)] {
+    for (file, count) in [(jpeg(), 5), (png(), 4), (webp(), 3)] {
         let clean = cleaned(&file).unwrap();
         assert_eq!((secrets(&file), secrets(&clean)), (count, 0));
         assert_eq!(decoded(&clean).0, Orientation::Rotate90);
@@ -128,7 +194,7 @@ fn a_picture_loses_its_metadata_and_keeps_its_pixels_and_which_way_is_up() {
 
 #[test]
 fn a_format_with_offsets_loses_its_metadata_and_nothing_in_it_moves() {
-    for file in [video(b"qt  "), heic(), [&exif()[..], b"frames"].concat()] {
+    for file in [video(b"qt  "), heic(), tiff(&[entry(0x8825, 4, 1, 14)]), webm(b"V_VP9")] {
         let clean = cleaned(&file).unwrap();
         let place = |bytes: &[u8], of: &[u8]| bytes.windows(of.len()).position(|found| found == of);
         assert!(secrets(&file) > 0 && secrets(&clean) == 0 && place(&clean, b"DATE").is_none());
@@ -139,7 +205,13 @@ fn a_format_with_offsets_loses_its_metadata_and_nothing_in_it_moves() {
 #[test]
 fn any_other_file_is_left_exactly_as_it_is() {
     let plain = [ImageFormat::Jpeg, ImageFormat::Png, ImageFormat::WebP].map(encoded);
-    let others = [vec![], SECRET.repeat(200_000), b"the wide world".to_vec(), video(b"M4A ")];
+    let others = [
+        vec![],
+        SECRET.repeat(200_000),
+        b"the wide world".to_vec(),
+        b"BMW drivers, please move your cars".to_vec(),
+        video(b"M4A "),
+    ];
     for file in plain.into_iter().chain(others) {
         assert!(cleaned(&file).unwrap() == file);
     }
@@ -148,16 +220,79 @@ fn any_other_file_is_left_exactly_as_it_is() {
 #[test]
 fn a_damaged_file_never_grows_or_panics() {
     let mut rng = rand::rngs::StdRng::seed_from_u64(2);
-    for file in [jpeg(), png(), webp(), gif(), video(b"isom"), heic(), exif()] {
+    for file in [
+        jpeg(),
+        png(),
+        webp(),
+        gif(),
+        video(b"isom"),
+        heic(),
+        exif(),
+        webm(b"V_VP9"),
+        tiff(&[entry(0x8825, 4, 1, 14)]),
+    ] {
         for _ in 0..1_500 {
-            let mut damaged = file[..rng.random_range(1..=file.len().min(300))].to_vec();
+            let mut damaged = file[..rng.random_range(1..=file.len().min(600))].to_vec();
             for _ in 0..3 {
                 let at = rng.random_range(0..damaged.len());
                 damaged[at] = [0, 1, 0xff, rng.random()][rng.random_range(0..4)];
             }
-            assert!(cleaned(&damaged).unwrap().len() <= damaged.len());
+            assert!(is_refused(&damaged) || cleaned(&damaged).unwrap().len() <= damaged.len());
         }
     }
     let comments = [&[0xff, 0xd8][..], &[0xff, 0xfe, 0, 2].repeat(MAX_METADATA_EDITS + 1)].concat();
-    assert!(matches!(cleaned(&comments), Err(Error::Files(FileError::Tangled))));
+    assert!(is_refused(&comments));
+}
+
+fn assert_cleaned(file: &[u8]) {
+    let clean = cleaned(file).unwrap();
+    assert!(secrets(&clean) == 0 && clean.windows(6).any(|found| found == b"frames"));
+    assert!(cleaned(&clean).unwrap() == clean);
+}
+
+#[test]
+fn a_tiff_whose_gps_pointer_leads_into_its_pixels_keeps_them() {
+    assert_cleaned(&tiff(&[entry(0x8825, 13, 1, 8)]));
+}
+
+#[test]
+fn a_picture_that_ends_with_its_data_is_cleaned() {
+    let file = [heic(), boxed(b"mdat", &[b"more frames"])].concat();
+    assert_cleaned(&file);
+    assert!(cleaned(&file).unwrap().ends_with(b"more frames"));
+}
+
+#[test]
+fn every_page_of_a_tiff_is_cleaned() {
+    assert_cleaned(&tiff(&[entry(296, 3, 1, 2), entry(700, 1, SECRET.len() as u32, 14)]));
+}
+
+#[test]
+fn a_video_loses_its_gps_track_and_its_makers_boxes() {
+    let gps = track(b"meta", b"gpmd", 26, SECRET.len() as u8);
+    for more in [gps, boxed(b"uuid", &[&[7; 16], &boxed(b"CNTH", &[SECRET])])] {
+        assert_cleaned(&video_with(b"isom", b"avc1", &more));
+    }
+}
+
+#[test]
+fn a_picture_or_video_that_is_not_understood_is_refused() {
+    let starts: [&[u8]; 5] = [
+        b"FUJIFILMCCD-RAW 0201",
+        b"II+\0\x08\0\0\0",
+        b"RIFF\0\0\0\0AVI LIST",
+        b"\0\0\0\x0cJXL \r\n\x87\n",
+        b"8BPS\0\x01",
+    ];
+    let others = [
+        video_with(b"crx ", b"CRAW", &[]),
+        video_with(b"qt  ", b"jpeg", &[]),
+        video_with(b"isom", b"avc1", &track(b"sbtl", b"tx3g", 26, SECRET.len() as u8)),
+        webm(b"V_MJPEG"),
+        tiff(&[entry(0xc612, 1, 4, 1)]),
+        png()[..100].to_vec(),
+    ];
+    for file in starts.map(|start| [start, SECRET].concat()).into_iter().chain(others) {
+        assert!(is_refused(&file), "{}", file[..20].escape_ascii());
+    }
 }
