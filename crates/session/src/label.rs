@@ -2,13 +2,21 @@
 
 use icu_properties::CodePointSetData;
 use icu_properties::props::DefaultIgnorableCodePoint;
+use unicode_normalization::UnicodeNormalization;
 
 use crate::limits::MAX_LABEL_CHARS;
 use crate::{Error, Result};
 
-/// A name as a reader tells it from others: in lower case, and without the characters that draw nothing.
-fn as_seen(name: &str) -> String {
-    name.replace(is_invisible, "").trim().to_lowercase()
+/// A name as a reader tells it from others: in lower case, in one spelling of each letter and blank, and without the
+/// characters that draw nothing.
+pub(crate) fn as_seen(name: &str) -> String {
+    let folded = match name.is_ascii() {
+        true => name.to_ascii_lowercase(),
+        false => {
+            String::from_iter(name.chars().filter(|&c| !is_invisible(c)).nfkc()).to_lowercase()
+        }
+    };
+    Vec::from_iter(folded.trim().split(' ').filter(|word| !word.is_empty())).join(" ")
 }
 
 pub(crate) fn is_invisible(c: char) -> bool {
@@ -83,11 +91,13 @@ mod tests {
 
     #[test]
     fn case_and_invisible_characters_do_not_make_a_name_new() {
-        for name in ["Owner", "# owner", "Ow\u{200d}ner"] {
+        for name in ["Owner", "# owner", "Ow\u{200d}ner", "Ｏwner"] {
             assert!(
                 matches!(unused("role", name, ["owner"]), Err(Error::Taken { .. })),
                 "{name:?}"
             );
         }
+        let twin = unused("channel", "comit\u{e9}", ["comite\u{301}"]);
+        assert!(matches!(twin, Err(Error::Taken { .. })));
     }
 }

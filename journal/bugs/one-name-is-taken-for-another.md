@@ -1,0 +1,13 @@
+# One name was taken for another
+
+Found by a model that ran a community by the manual alone.
+
+**How it showed.** `ban @kim` banned kim and not the member called `@kim`. A public #comité could be made beside a private one whose accent was spelled otherwise, and took its words. `@dev_weekly` mentioned the role dev.
+
+**Cause.** Names were compared in lower case alone, and the `@` was stripped from only one side. A mention ended at any mark.
+
+**Fix.** `label::as_seen` is the one form in which names are compared: NFKC, lower case, single blanks and no invisible characters. A leading `@` tells no two apart, so such twins are ambiguous, and their labels work. `_` and `-` before a letter continue a word. An invisible character straight after an `@` still stops a mention, since bots rely on that.
+
+**Test.** `names::tests` and `label::tests` in `folkmoot-session`.
+
+**Cost.** Twins that exist already must be named with the start of their ids.
