@@ -1,10 +1,12 @@
 //! An undo takes away only what the undone gave, and says what it has not put back.
 
-use folkmoot_client::{Command, InviteTerms, StaffCommand};
-use folkmoot_protocol::control::{Permissions, Rank};
+use folkmoot_client::{Command, InviteTerms, Setting, StaffCommand};
+use folkmoot_protocol::control::{Action, Edit, Field, Permissions, Rank, Value};
+use folkmoot_protocol::ids::Scope;
 use folkmoot_session::audit::{self, Late, Undo};
 use folkmoot_session::{names, staff};
 
+use crate::member_roles::{give, role, view};
 use crate::moot::*;
 
 fn plan(moot: &Moot, by: usize) -> Undo {
@@ -100,4 +102,107 @@ fn undoing_a_ban_says_that_its_targets_invites_stay_revoked() {
     moot.order(MEG, StaffCommand::Invite(InviteTerms::default()));
     moot.ban(ANN, moot.key(MEG));
     assert!(plan(&moot, ANN).remains[0].contains("in place of the invites"));
+}
+
+fn undo_all(moot: &mut Moot, by: usize) -> Undo {
+    let undo = plan(moot, by);
+    carry_out(moot, undo.clone());
+    undo
+}
+
+#[test]
+fn an_undo_leaves_a_role_that_was_held_before() {
+    let mut moot = Moot::on(3, true);
+    let council = role(&mut moot, "Council", false);
+    give(&mut moot, OWNER, council, &[XAN]);
+    give(&mut moot, ANN, council, &[XAN, YUL]);
+    let gift = moot.fold(OWNER).admissions(council.scope(), moot.key(YUL))[0].id();
+    let undo = audit::undo_entry(&view(&moot, OWNER), gift).unwrap();
+    carry_out(&mut moot, undo);
+    let holds = |member| view(&moot, OWNER).holds(moot.key(member), council);
+    assert_eq!([XAN, YUL].map(holds), [true, false]);
+}
+
+#[test]
+fn an_undo_takes_a_role_from_those_who_picked_it_while_a_rogue_had_it_open() {
+    let mut moot = Moot::on(3, true);
+    let council = role(&mut moot, "Council", false);
+    give(&mut moot, OWNER, council, &[YUL]);
+    moot.set(ANN, Field::RoleOpen(council), Setting::Flag(true));
+    moot.wait(2);
+    let (_, opening) = moot.fold(OWNER).edition(Field::RoleOpen(council)).unwrap();
+    moot.command(XAN, Command::PickRole { role: council, on: true });
+    moot.wait(10);
+    let holders = |moot: &Moot| [XAN, YUL].map(|it| view(moot, OWNER).holds(moot.key(it), council));
+    assert_eq!(holders(&moot), [true, true]);
+    let undo = audit::undo_entry(&view(&moot, OWNER), opening).unwrap();
+    carry_out(&mut moot, undo);
+    assert_eq!(holders(&moot), [false, true]);
+}
+
+#[test]
+fn an_undo_says_that_a_grant_brought_a_kicked_account_back() {
+    let mut moot = Moot::on(3, true);
+    let (scope, targets) = (Scope::Community, vec![moot.key(XAN)]);
+    moot.order(OWNER, StaffCommand::Kick { scope, targets, reason: String::new() });
+    moot.wait(2);
+    moot.order(ANN, grant(&moot, XAN, Rank::MODERATOR));
+    moot.wait(2);
+    let remains = undo_all(&mut moot, ANN).remains;
+    assert!(remains.concat().starts_with("Let in by them, and still in"), "{remains:?}");
+}
+
+#[test]
+fn an_undo_lists_the_places_in_what_it_restores() {
+    let mut moot = Moot::on(3, true);
+    let council = role(&mut moot, "Council", false);
+    give(&mut moot, OWNER, council, &[XAN]);
+    let (channel, commands) =
+        staff::create_channel(&view(&moot, OWNER), "den", true, &mut moot.rng, |_| Vec::new())
+            .unwrap();
+    let add = StaffCommand::AddToChannel { channel, members: vec![moot.key(XAN)] };
+    commands.into_iter().chain([add]).for_each(|command| _ = moot.order(OWNER, command));
+    moot.wait(5);
+    let since = moot.unix_s();
+    moot.ban(ANN, moot.key(XAN));
+    moot.set(ANN, Field::RoleDeleted(council), Setting::Flag(true));
+    moot.set(ANN, Field::ChannelDeleted(channel), Setting::Flag(true));
+    moot.wait(2);
+    let undo = audit::undo(&view(&moot, OWNER), moot.key(ANN), since, Late::Offered);
+    assert!(undo.remains.concat().ends_with("the role Council, a place in #den."), "{undo:?}");
+}
+
+#[test]
+fn the_log_and_an_undo_give_the_name_that_was_set() {
+    let mut moot = Moot::on(3, true);
+    moot.set(ANN, Field::ChannelName(moot.general()), Setting::Text("scabs".into()));
+    moot.wait(2);
+    let steps = undo_all(&mut moot, ANN).steps;
+    assert_eq!(steps, ["Record that you gave the name #general to what is now #scabs."]);
+}
+
+#[test]
+fn an_invite_that_an_undo_restores_needs_approval() {
+    let mut moot = Moot::on(3, true);
+    let invite = moot.invite();
+    moot.wait(2);
+    moot.set(ANN, Field::InviteRevoked(invite.id()), Setting::Flag(true));
+    moot.wait(2);
+    undo_all(&mut moot, ANN);
+    let raider = moot.arrive(&invite);
+    moot.wait(30);
+    assert!(!moot.fold(OWNER).is_member(Scope::Community, moot.key(raider)));
+    moot.order(OWNER, StaffCommand::Approve(vec![moot.key(raider)]));
+}
+
+#[test]
+fn a_void_list_of_relays_or_servers_is_not_reissued_without_a_move() {
+    let mut moot = Moot::on(3, true);
+    for field in [Field::Relays, Field::FileServers] {
+        let edits = vec![Edit { field, value: Value::Plain("ws://9".into()) }];
+        let void = moot.forge(ANN, moot.draft(ANN, Action::Edit { edits }));
+        moot.wait(5);
+        let refusal = audit::reissue(&view(&moot, OWNER), void).unwrap_err().to_string();
+        assert!(refusal.contains("history has to move"), "{refusal}");
+    }
 }

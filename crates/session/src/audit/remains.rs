@@ -8,16 +8,19 @@ use folkmoot_client::{Member, Role, Setting, View};
 use folkmoot_protocol::control::{Action, ControlEvent, Field, Rank};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 
+use super::admissions::since_last_removal;
 use super::{targets, words};
 use crate::{names, staff};
 
-/// Sentences on what is still amiss once `undone` are reversed, which lifts the bans of `unbanned`, in the order of their keys.
+/// Sentences on what is still amiss once `undone` are reversed, which makes `edits` and lifts the bans of `unbanned`,
+/// in the order of their keys.
 ///
 /// They follow from the present log, so an undo that is planned again lists what is left by then.
 pub(super) fn remains(
     view: &View,
     undone: &[&ControlEvent],
     unbanned: &[MemberKey],
+    edits: &[(Field, Setting)],
 ) -> Vec<String> {
     let log = view.authority();
     let is_member = |key: &MemberKey| log.is_member(Scope::Community, *key);
@@ -31,9 +34,7 @@ pub(super) fn remains(
             }
             // A grant admits whoever is not a member yet.
             Action::Grant { .. } => admitted.extend(targets.filter(is_member).filter(|&key| {
-                log.admissions(Scope::Community, key)
-                    .first()
-                    .is_some_and(|first| first.id() == event.id())
+                since_last_removal(log, Scope::Community, key).first() == Some(&event.id())
             })),
             Action::Kick { scope: Scope::Community, left: true, .. } => {
                 let_go.extend(targets.filter(|key| !is_member(key)))
@@ -45,16 +46,23 @@ pub(super) fn remains(
         bans.keys().partition(|&&key| log.is_banned(key) && unbanned.binary_search(&key).is_err());
     let roles = staff::roles(view);
     let mut private = Vec::from_iter(view.channels().into_iter().map(|channel| channel.id));
+    let mut member_roles = Vec::from_iter(view.member_roles().into_iter().map(|role| role.id));
+    for (field, _) in edits.iter().filter(|(_, setting)| *setting == Setting::Flag(false)) {
+        match *field {
+            Field::ChannelDeleted(id) => private.push(id),
+            Field::RoleDeleted(id) => member_roles.push(id),
+            _ => {}
+        }
+    }
     private.retain(|channel| channel.is_private() && channel.role().is_none());
-    let member_roles = view.member_roles();
     let invites = view.invites();
     let describe = |Member { key, name, .. }| {
         let ban = bans[&key];
         let invite =
             was_put_out(view, Scope::Community, key, ban).then(|| "an invite to come back".into());
         let role = lost_role(view, &roles, key, ban).map(|role| format!("the role {role}"));
-        let lost = member_roles.iter().filter(|role| was_put_out(view, role.id.scope(), key, ban));
-        let role = role.into_iter().chain(lost.map(|role| format!("the role {}", role.name)));
+        let lost = member_roles.iter().filter(|role| was_put_out(view, role.scope(), key, ban));
+        let role = role.into_iter().chain(lost.map(|&role| words::role(view, role)));
         let channels = private.iter().filter(|id| was_put_out(view, id.scope(), key, ban));
         let places =
             channels.map(|&id: &ChannelId| format!("a place in {}", words::channel(view, id)));

@@ -36,11 +36,13 @@ pub(super) fn channel(view: &View, id: ChannelId) -> String {
     if let Some(own) = id.role().filter(|role| role.0 == id.0) {
         return role(view, own);
     }
-    let name = match id.is_private() {
-        true => view.channel(id).map(|channel| channel.name),
-        false => text(view, Field::ChannelName(id)),
-    };
-    name.map_or("a private or unknown channel".into(), |name| format!("#{name}"))
+    channel_name(view, id).map_or("a private or unknown channel".into(), |name| format!("#{name}"))
+}
+
+fn channel_name(view: &View, id: ChannelId) -> Option<String> {
+    let is_inside = !id.is_private() || view.authority().is_member(id.scope(), view.me());
+    let name = is_inside.then(|| text(view, Field::ChannelName(id))).flatten();
+    name.or_else(|| view.channel(id).map(|channel| channel.name))
 }
 
 pub(super) fn role(view: &View, id: RoleId) -> String {
@@ -177,7 +179,18 @@ fn change(view: &View, Edit { field, value }: &Edit) -> String {
         |yes: &str, no: &str, what: String| format!("{} {what}", if on { yes } else { no });
     let number = if let Value::Number(number) = value { *number } else { 0 };
     let member = |key: &MemberKey| describe(view, *key);
+    // The name that it gave, if that is not the present one.
+    let other_than = |present: Option<String>| match view.open(*field, value)? {
+        Setting::Text(given) => (given != present?).then_some(given),
+        _ => None,
+    };
     match field {
+        ChannelName(id) if let Some(given) = other_than(channel_name(view, *id)) => {
+            format!("gave the name #{given} to what is now {}", channel(view, *id))
+        }
+        RoleName(id) if let Some(given) = other_than(text(view, *field)) => {
+            format!("gave the name {given} to what is now {}", role(view, *id))
+        }
         Name => "named the community".into(),
         Description => "described the community".into(),
         Relays => "set the relays".into(),
