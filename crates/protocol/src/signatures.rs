@@ -166,6 +166,23 @@ mod tests {
     }
 
     #[test]
+    fn the_official_vectors_are_judged_rightly_inside_a_batch() {
+        fn bytes<const N: usize>(text: &str) -> [u8; N] {
+            hex::decode(text).unwrap().try_into().unwrap()
+        }
+        let vectors =
+            Vec::from_iter(include_str!("../../feeds/src/verify/bip340.csv").lines().skip(1));
+        assert_eq!(vectors.len(), 15);
+        for vector in vectors {
+            let [index, key, hash, signature, result] =
+                Vec::from_iter(vector.split(',')).try_into().unwrap();
+            let mut all = batch(4, 4, 64);
+            all.push((PublicKey(bytes(key)), bytes(hash), bytes(signature)));
+            assert_eq!(is_right(&all), result == "TRUE", "{index}");
+        }
+    }
+
+    #[test]
     fn two_errors_do_not_cancel() {
         let mut all = batch(2, 1, 64);
         change_s(&mut all[3].2, |s| s + Scalar::ONE);

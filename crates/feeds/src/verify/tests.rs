@@ -80,6 +80,14 @@ mod lanes {
 
     use super::*;
 
+    /// It writes past the test harness, which would hide the output of a test that passes.
+    fn say_skipped() {
+        use std::io::Write;
+        static SAID: std::sync::Once = std::sync::Once::new();
+        let line = b"SKIPPED: verify::tests::lanes needs a processor with AVX-512 IFMA\n";
+        SAID.call_once(|| std::io::stderr().write_all(line).unwrap());
+    }
+
     fn scalar(value: U256) -> Scalar {
         Scalar::from_be_bytes(value.to_be_bytes().into()).unwrap()
     }
@@ -108,7 +116,7 @@ mod lanes {
     #[test]
     fn a_nonce_with_an_odd_y_or_at_infinity_is_refused() {
         let (point, parity) = keys(1).x_only_public_key();
-        let Some(verifier) = comb::Verifier::new(&point) else { return };
+        let Some(verifier) = comb::Verifier::new(&point) else { return say_skipped() };
         let secret = keys(1).secret_key();
         let secret = if parity == Parity::Odd { secret.negate() } else { secret };
         let times_challenge = |r: [u8; 32]| {
@@ -135,7 +143,10 @@ mod lanes {
             let generator = SecretKey::from_slice(&Scalar::ONE.to_be_bytes())?.public_key(SECP256K1);
             let times = |point: PublicKey, factor| point.mul_tweak(SECP256K1, &scalar(factor)).ok();
             let (key, _) = times(generator, secret).unwrap_or(generator).x_only_public_key();
-            let Some(verifier) = comb::Verifier::new(&key) else { return Ok(()) };
+            let Some(verifier) = comb::Verifier::new(&key) else {
+                say_skipped();
+                return Ok(());
+            };
             let terms = [times(generator, s), times(key.public_key(Parity::Odd), e)];
             let sum = PublicKey::combine_keys(&Vec::from_iter(terms.iter().flatten())).ok();
             let coordinates = |bytes: [u8; 65]| [&bytes[1..33], &bytes[33..]].map(U256::from_be_slice);
@@ -151,6 +162,8 @@ mod lanes {
             if comb::is_supported() {
                 // SAFETY: the processor has the target features.
                 unsafe { field::tests::check(loose, tight) }
+            } else {
+                say_skipped();
             }
         }
     }
