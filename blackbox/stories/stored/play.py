@@ -10,7 +10,7 @@ import sqlite3
 import tarfile
 from contextlib import closing
 
-from release import HERE, INCOMPLETE, PASSPHRASE, QUEUED, release, until
+from release import FILE, HERE, INCOMPLETE, PASSPHRASE, QUEUED, release, until
 
 
 def assert_kept(then, now, where):
@@ -48,21 +48,52 @@ async def a_copied_home_keeps_the_queued_text(stage):
     assert QUEUED in json.dumps(outbox), f"the outbox of a copied home is {outbox}"
 
 
-async def the_backup_restores_everything_from_the_relays(stage, facts):
-    """No other device is online, so whatever it shows was in the relays' folders."""
-    backup, device = json.loads((stage.path / "backup.json").read_text()), stage.member("restored")
+async def restored(stage, name):
+    backup, device = json.loads((stage.path / "backup.json").read_text()), stage.member(name)
     addresses = [community["address"] for community in backup["communities"]]
     api = await device.app()
     reply = await api.call("start", name="meg", key=backup["key"], passphrase=PASSPHRASE, addresses=addresses)
     assert "error" not in reply, reply
     assert await until(lambda: "staff" in api.channels, 60), "the backup's community did not come back"
     await device.stop()
+    return device
+
+
+async def the_backup_restores_everything_from_the_relays(stage, facts):
+    """No other device is online, so whatever it shows was in the relays' folders."""
+    device = await restored(stage, "restored")
     await stage.shown(device)  # Names are learned by reading.
     then = facts["shown"]["meg"]
-    for post in then["read general"] + then["read staff"] + then["search harbour"]:
+    for post in then["read general"] + then["read staff"] + then["search harbour"] + threads(then):
         # This device sent none of them, and has fetched xan's only after his ban.
         post.update(saved=None, unverified=post["name"] == "xan")
     assert_kept(then, await stage.shown(device), "meg's backup")
+    await the_file_and_the_conversation_are_there(stage, facts, device)
+
+
+def threads(shown):
+    return [post for question, posts in shown.items() if question.startswith("thread") for post in posts]
+
+
+async def the_file_and_the_conversation_are_there(stage, facts, meg):
+    """Formats 1 and 2 had neither."""
+    if "file" in facts:
+        await meg.do("download", facts["file"], "--to", str(stage.path / "fetched"), *stage.unlock())
+        assert (stage.path / "fetched").read_text() == FILE
+        direct = await meg.do("read", "--dm", facts["ana"], *stage.unlock())
+        assert_kept(*([post["text"] for post in posts] for posts in (facts["direct"], direct)), "the conversation")
+
+
+async def the_relays_backups_have_everything(stage, facts):
+    """A new device has only the relays to read from. They are no witnesses yet, so it may doubt what it reads."""
+    await stage.start_relays("backups")
+    device = await restored(stage, "from-backups")
+    _, answer = await device.attempt("read", "general", *stage.unlock())
+    texts = [post["text"] for post in (answer["partial"] if isinstance(answer, dict) else answer)]
+    assert texts == [post["text"] for post in facts["shown"]["meg"]["read general"]], answer
+    await device.do("download", facts["file"], "--to", str(stage.path / "fetched"), *stage.unlock())
+    assert (stage.path / "fetched").read_text() == FILE
+    await stage.stop_relays()
 
 
 async def queued_work_is_done(stage, facts):
@@ -91,9 +122,12 @@ async def play(moot, number):
         facts, homes = json.loads((stage.path / "facts.json").read_text()), stage.path / "homes"
         shutil.copytree(homes / "ana", homes / "copy")
         make_original(homes)
+        stage.questions = list(facts["shown"]["meg"])
 
         await homes_open_without_the_relays(stage, facts)
         await a_copied_home_keeps_the_queued_text(stage)
+        if (stage.path / "backups").exists():
+            await the_relays_backups_have_everything(stage, facts)
         await stage.start_relays()
         await the_backup_restores_everything_from_the_relays(stage, facts)
         await queued_work_is_done(stage, facts)

@@ -17,6 +17,7 @@ __all__ = ["Person", "need", "until"]
 
 PASSPHRASE = "stored for the tests"
 QUEUED = "written while the relays were down"
+FILE = "The tides, hour by hour.\n" * 40
 RELAYS = 3
 PORT = 17447  # Below the ports that the system hands out.
 DONE, QUEUED_CODE, INCOMPLETE = 0, 3, 4
@@ -40,6 +41,7 @@ class Release(Stage):
         self.path = Path(folder)
         self.archive = HERE / f"format-{number}.tar.xz"
         self.urls = [f"ws://127.47.{number}.{relay + 1}:{PORT}" for relay in range(RELAYS)]
+        self.questions = list(QUESTIONS)
         self.relays: list[asyncio.subprocess.Process] = []
 
     def member(self, name: str) -> Person:
@@ -47,9 +49,10 @@ class Release(Stage):
         person.home = str(self.path / "homes" / name)
         return person
 
-    async def start_relays(self) -> None:
+    async def start_relays(self, folder: str = "relays") -> None:
+        self.relays = []
         for number, url in enumerate(self.urls):
-            listen, data = url.removeprefix("ws://"), self.path / "relays" / str(number)
+            listen, data = url.removeprefix("ws://"), self.path / folder / str(number)
             self.relays.append(relay := await self.spawn("relay", "--listen", listen, "--threads", "1", "--data", data))
             need(await relay.stdout.readline(), f"the relay on {data} did not start")
 
@@ -68,7 +71,7 @@ class Release(Stage):
     async def shown(self, person: Person, *options: str, code: int = DONE) -> dict[str, Any]:
         """The answer to each of the questions."""
         answers = {}
-        for question in QUESTIONS:
+        for question in self.questions:
             exited, answer = await person.attempt(*question.split(), *self.unlock(), *options)
             need(exited in (DONE, code), f"{person.name}: `moot {question}` gave {exited}: {answer}")
             answers[question] = answer["partial"] if exited == INCOMPLETE else answer

@@ -11,7 +11,7 @@ import tarfile
 from pathlib import Path
 from typing import Any
 
-from release import PASSPHRASE, QUEUED, QUEUED_CODE, Person, Release, need, release
+from release import FILE, PASSPHRASE, QUEUED, QUEUED_CODE, RELAYS, Person, Release, need, release
 
 
 async def found(stage: Release, olive: Person, *others: Person) -> str:
@@ -46,12 +46,27 @@ async def live(olive: Person, meg: Person, ana: Person, xan: Person) -> None:
     await olive.do("send", "staff", "after the ban, in private", "--timeout", "90s")
 
 
+async def share(stage: Release, meg: Person, ana: Person) -> str:
+    """A thread, a pin, direct messages and a file. Gives the id of the post that has the file."""
+    (stage.path / "tides.txt").write_text(FILE)
+    post: str = (await ana.do("send", "general", "the table", "--file", str(stage.path / "tides.txt")))["id"]
+    await meg.do("read", "general")
+    await meg.do("reply", post, "thank you", "--thread")
+    await meg.do("pin", post)
+    await ana.do("dm", meg.key, "between us")
+    await meg.do("dm", ana.key, "of course")
+    stage.questions += [f"thread {post}", "pins general"]
+    return post
+
+
 async def make(stage: Release) -> dict[str, Any]:
     (stage.path / "passphrase").write_text(PASSPHRASE)
     await stage.start_relays()
     olive, meg, ana, xan = map(stage.member, ("olive", "meg", "ana", "xan"))
     invite = await found(stage, olive, meg, ana, xan)
     await live(olive, meg, ana, xan)
+    file = await share(stage, meg, ana)
+    direct = await meg.do("read", "--dm", ana.key)
     shown = {}
     for person in olive, meg, ana:
         await stage.shown(person)  # Names are learned by reading.
@@ -64,11 +79,16 @@ async def make(stage: Release) -> dict[str, Any]:
     need("error" not in await api.call("protect", passphrase=PASSPHRASE), "meg's home was not protected")
     await meg.stop()
 
+    (stage.path / "backups").mkdir()
+    for number in range(RELAYS):
+        data, to = (str(stage.path / folder / str(number)) for folder in ("relays", "backups"))
+        backup = await stage.spawn("relay", "backup", "--data", data, "--to", to)
+        need(await backup.wait() == 0, f"{data} was not backed up")
     await stage.stop_relays()
     for person, command in (ana, ("send", "general", QUEUED)), (olive, ("grant", ana.key, "moderator")):
         code, answer = await person.attempt(*command, "--timeout", "2s")
         need(code == QUEUED_CODE, f"`moot {command[0]}` was not queued: {answer}")
-    return {"invite": invite, "ana": ana.key, "shown": shown}
+    return {"invite": invite, "ana": ana.key, "shown": shown, "file": file, "direct": direct}
 
 
 async def store(moot: str, number: int) -> None:
