@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use folkmoot_protocol::authority::{Authority, Removal};
+use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Draft, Field};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
@@ -174,10 +174,8 @@ impl Theft {
 
 /// Those whom an heir has banned, and who would be let back because she takes the community a second time.
 fn own_bans(before: &Authority, after: &Authority, heir: MemberKey) -> Vec<MemberKey> {
-    let is_hers =
-        |ban: &Removal<'_>| ban.stands && ban.event.action().is_ban() && ban.event.signer() == heir;
     let let_back = before.banned().filter(|&key| !after.is_banned(key));
-    let_back.filter(|&key| before.removals(Scope::Community, key).iter().any(is_hers)).collect()
+    let_back.filter(|&key| before.unlifted_bans(key).any(|ban| ban.signer() == heir)).collect()
 }
 
 /// The command that does again as much of a fallen kick or demotion as was still in force.

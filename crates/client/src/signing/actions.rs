@@ -69,11 +69,8 @@ fn check_alone(
         }
     };
     let pardonable = |target: &MemberKey| {
-        let bans = authority.removals(Scope::Community, *target);
-        let mut bans = bans.iter().filter(|ban| ban.stands && ban.event.action().is_ban());
-        match authority.is_banned(*target)
-            && bans.any(|ban| authority.event_rank(ban.event.id()) > Some(authority.rank(me)))
-        {
+        let rank = Some(authority.rank(me));
+        match authority.unlifted_bans(*target).any(|ban| authority.event_rank(ban.id()) > rank) {
             true => {
                 invalid("only someone who ranks as high as whoever banned them can lift that ban")
             }

@@ -9,7 +9,7 @@ use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, Admission, Permissions};
 use folkmoot_protocol::ids::{MemberKey, RoleId, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
-use folkmoot_protocol::request::Request;
+use folkmoot_protocol::request::{Ask, Request};
 
 use super::Tools;
 use super::key_delivery::KeyDelivery;
@@ -82,6 +82,15 @@ impl Picks {
             self.waiting.insert(asker, (pick, spent.saturating_sub(PICK_BURST).max(now)));
         }
         is_modest
+    }
+
+    pub fn unanswered(&self) -> impl Iterator<Item = Request> {
+        self.waiting.iter().map(|(&(role, member), &(Pick { round, at, on }, _))| Request {
+            member,
+            round,
+            at,
+            ask: Ask::Role { role, on },
+        })
     }
 
     /// Whether a request that we could answer now has yet to be looked at.

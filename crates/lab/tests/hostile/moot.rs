@@ -756,6 +756,12 @@ impl Moot {
         }
     }
 
+    /// Lets days go by in which nobody runs.
+    pub fn pass_days(&mut self, days: u64) {
+        crate::moves::stop(self, 0..self.members.len());
+        self.elapsed += Duration::from_secs(days * 24 * 3600);
+    }
+
     pub fn tick(&mut self) {
         self.elapsed += TICK;
         if self.now().unix_ms.is_multiple_of(PUSH_TICK_MS) {

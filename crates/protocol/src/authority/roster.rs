@@ -253,6 +253,12 @@ impl Authority {
         self.sorted(account.removals.iter().copied()).map(removal).collect()
     }
 
+    /// The counting bans of an account that nothing has lifted. One that has been lifted [stands](Removal::stands) until the account is back.
+    pub fn unlifted_bans(&self, key: MemberKey) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        let bans = self.view().account(Scope::Community, key).unlifted_bans;
+        self.sorted(bans).map(|slot| &self.graph[slot].event)
+    }
+
     /// The latest date of a counting kick or ban that names an account in `scope`, whether or not it was ever admitted there.
     pub fn last_put_out(&self, scope: Scope, key: MemberKey) -> Option<u64> {
         let target = self.view().target(key);

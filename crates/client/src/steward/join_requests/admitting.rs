@@ -19,10 +19,10 @@ use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::net::batching::Batches;
 use crate::signing::{Pen, Reread, seal_text};
-use crate::steward::Tools;
 use crate::steward::invite_limits::Places;
 use crate::steward::key_delivery::KeyDelivery;
 use crate::steward::presence::Presence;
+use crate::steward::{Tools, oldest_request};
 use crate::{Joining, Refusal};
 
 impl JoinRequests {
@@ -162,10 +162,7 @@ impl JoinRequests {
         }
         self.rest_until = core.io.now + REST_PER_REQUEST * self.joins.len() as u32;
         self.keep_joins(|member, join| judge(core, fold, member, join).is_some());
-        self.leaves.retain(|&member, leave| {
-            fold.authority.is_member(Scope::Community, member)
-                && leave.round >= rules::round(&fold.authority, member)
-        });
+        self.leaves.retain(|&member, leave| leave.is_open(fold, member));
         // Nothing is forgotten by looking again now and then, whoever's turn it has become.
         let mut next = core.io.now + TURN;
         let mut is_due =
@@ -276,7 +273,10 @@ impl JoinRequests {
     fn leavers(&self, core: &Core, fold: &Fold) -> Vec<MemberKey> {
         let (authority, rank) = (&fold.authority, fold.authority.rank(core.key()));
         let due = self.leaves.iter().filter(|(member, leave)| {
-            leave.round == rules::round(authority, **member) && authority.rank(**member) < rank
+            (self.has_read_retractions || leave.at >= oldest_request(core))
+                && authority.is_member(Scope::Community, **member)
+                && leave.round == rules::round(authority, **member)
+                && authority.rank(**member) < rank
         });
         due.map(|(member, _)| *member).collect()
     }

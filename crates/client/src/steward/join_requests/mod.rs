@@ -28,6 +28,8 @@ struct Join {
     /// What admissions may call that identity, under one request key or another.
     tags: Vec<IdentityTag>,
     name: String,
+    /// As it came, to be stored.
+    ask: Ask,
     round: u32,
     at: u64,
     seen: Duration,
@@ -40,6 +42,13 @@ struct Leave {
     round: u32,
     at: u64,
     seen: Duration,
+}
+
+impl Leave {
+    fn is_open(&self, fold: &Fold, member: MemberKey) -> bool {
+        fold.authority.is_member(Scope::Community, member)
+            && self.round >= rules::round(&fold.authority, member)
+    }
 }
 
 /// A request's date and hash.
@@ -73,6 +82,8 @@ pub struct JoinRequests {
     due: Option<Duration>,
     /// But not before this, since every request and every control event asks for a look at all of them.
     rest_until: Duration,
+    /// Until then, nobody is let go whose request is older than the stream.
+    pub has_read_retractions: bool,
     pub version: u64,
 }
 
@@ -101,9 +112,10 @@ impl JoinRequests {
         if self.is_retracted(member, round, at) {
             return;
         }
-        match ask {
+        match &ask {
             Ask::Join { invite, identity, name } => {
-                let (invite, identity) = (InviteId::of(invite.key), identity.key);
+                let (invite, identity, name) =
+                    (InviteId::of(invite.key), identity.key, name.clone());
                 let names = self.names.get_or_insert_with(|| Recent::new(KEPT_REQUESTS));
                 names.insert((name.clone(), member), ());
                 let repeated = self.joins.get(&member).filter(|known| known.at == at);
@@ -118,7 +130,7 @@ impl JoinRequests {
                 let in_lockdown = repeated.is_some_and(|known| known.in_lockdown)
                     || fold.is_settled() && rules::number(&fold.authority, Field::Lockdown) > 0;
                 let tags = tags(fold, identity, keys.keyring.request_keys());
-                let join = Join { invite, identity, tags, name, round, at, seen, in_lockdown };
+                let join = Join { invite, identity, tags, name, ask, round, at, seen, in_lockdown };
                 // Of two made in one second, one that can never be granted gives way.
                 let replayed = self.joins.get(&member).is_some_and(|known| {
                     (known.round, known.at, judge(core, fold, member, known).is_some())
@@ -143,10 +155,8 @@ impl JoinRequests {
                     self.version += 1;
                 }
             }
-            // The retraction of an older one is no longer read. Whoever still wants to leave asks again.
             _ if self.leaves.len() < KEPT_REQUESTS
-                && at.saturating_add(REQUESTS_KEPT.as_secs()) >= core.io.unix_s()
-                && fold.authority.is_member(Scope::Community, member) =>
+                && (!fold.is_settled() || fold.authority.is_member(Scope::Community, member)) =>
             {
                 let leave = self.leaves.entry(member).or_insert(Leave { round, at, seen });
                 (leave.round, leave.at) = (leave.round, leave.at).max((round, at));
@@ -154,6 +164,18 @@ impl JoinRequests {
             _ => {}
         }
         self.due = Some(seen);
+    }
+
+    pub fn unanswered(&self, core: &Core, fold: &Fold) -> Vec<Request> {
+        let joins =
+            self.joins.iter().filter(|(member, join)| judge(core, fold, **member, join).is_some());
+        let leaves = self.leaves.iter().filter(|(member, leave)| leave.is_open(fold, **member));
+        let joins = joins.map(|(&member, it)| (member, it.round, it.at, it.ask.clone()));
+        let leaves = leaves.map(|(&member, it)| (member, it.round, it.at, Ask::Leave));
+        joins
+            .chain(leaves)
+            .map(|(member, round, at, ask)| Request { member, round, at, ask })
+            .collect()
     }
 
     pub fn learn_keys(&mut self, fold: &Fold, keys: &[RequestKey]) {

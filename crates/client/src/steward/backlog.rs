@@ -1,0 +1,134 @@
+//! Reading the requests that the stream does not reach, so that none lapses unanswered.
+//!
+//! The stream gives the newest [`REQUESTS_BACKLOG`] of the last week. A device pages back from there to its [`Checkpoint`], which holds
+//! the requests that were unanswered when it last read them all.
+
+use std::time::Duration;
+
+use folkmoot_protocol::codec_struct;
+use folkmoot_protocol::request::Request;
+use folkmoot_protocol::wire::Place;
+use tracing::warn;
+
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::{Incoming, Purpose, Search, SearchId};
+use crate::record::Key;
+
+#[derive(Debug, Default)]
+pub struct Checkpoint {
+    /// Every request from before this Unix second has been read.
+    until: u64,
+    unanswered: Vec<Request>,
+}
+
+codec_struct!(Checkpoint { until, unanswered });
+
+#[derive(Debug, Default)]
+pub struct Backlog {
+    pub checkpoint: Checkpoint,
+    /// The stored envelopes that the stream has given since the last paging, and that are newer than the checkpoint.
+    streamed: u32,
+    /// Whether any request has come that the checkpoint does not cover.
+    has_news: bool,
+    /// The time between the checkpoint and the start of the stream has been read.
+    is_joined: bool,
+    paging: Option<Paging>,
+    stored_at: Option<Duration>,
+}
+
+#[derive(Debug, Default)]
+struct Paging {
+    /// Where the next page begins.
+    until: Option<u64>,
+    search: Option<SearchId>,
+    retry_at: Duration,
+    bytes: usize,
+    pages: u32,
+}
+
+impl Backlog {
+    pub fn take_unanswered(&mut self) -> Vec<Request> {
+        std::mem::take(&mut self.checkpoint.unanswered)
+    }
+
+    /// The Unix second from which this run reads every request.
+    pub fn since(&self, core: &Core) -> u64 {
+        self.checkpoint.until.min(super::oldest_request(core))
+    }
+
+    pub fn note(&mut self, incoming: &Incoming) {
+        let is_new = incoming.event.created_at >= self.checkpoint.until;
+        self.has_news |= is_new;
+        match (&mut self.paging, incoming.topic) {
+            (Some(paging), None) => paging.bytes += incoming.event.size(),
+            (_, Some(_)) => self.streamed += u32::from(is_new && !incoming.live),
+            (None, None) => {}
+        }
+    }
+
+    /// For once the stream has been read.
+    pub fn is_read(&self) -> bool {
+        self.is_joined && self.paging.is_none() && !self.may_be_cut()
+    }
+
+    /// Relays differ in what they hold, and some of what they send is dropped unseen.
+    fn may_be_cut(&self) -> bool {
+        self.streamed >= REQUESTS_BACKLOG / 2
+    }
+
+    /// For once the stream has been read. `founded` is the date of the genesis.
+    pub fn drive(&mut self, core: &mut Core, founded: u64) {
+        if self.paging.is_none() && !self.is_read() {
+            let streamed_since = super::oldest_request(core);
+            let until = (!self.may_be_cut()).then_some(streamed_since);
+            let has_gap = until.is_none() || self.checkpoint.until.max(founded) < streamed_since;
+            self.paging = has_gap.then(|| Paging { until, ..Paging::default() });
+            (self.is_joined, self.streamed) = (true, 0);
+        }
+        let Some(paging) = &mut self.paging else { return };
+        if paging.bytes > PAGED_REQUEST_BYTES || paging.pages > REQUEST_PAGES {
+            warn!(
+                "the relays hold too many requests to read. Any older applicant has to ask again"
+            );
+            return self.abandon(core);
+        }
+        if let Some(search) = paging.search {
+            let Some(found) = core.net.finished(search) else { return };
+            paging.search = None;
+            if found.answered.len() < core.net.quorum() {
+                paging.retry_at = core.io.now + SEARCH_AGAIN.longest;
+            } else if found.next.is_some() {
+                (paging.until, paging.pages) = (found.next, paging.pages + 1);
+            } else {
+                return self.abandon(core);
+            }
+        }
+        if core.io.due(paging.retry_at) {
+            let search = Search::new(Purpose::Requests, vec![core.at(Place::Requests)]);
+            let search = search.since(self.checkpoint.until).until(paging.until);
+            let search = search.page(REQUESTS_BACKLOG as usize).enough(core.net.quorum());
+            paging.search = Some(core.net.search(search, &core.io));
+        }
+    }
+
+    pub fn abandon(&mut self, core: &mut Core) {
+        self.paging
+            .take()
+            .and_then(|paging| paging.search)
+            .into_iter()
+            .for_each(|it| core.net.cancel(it));
+        (self.has_news, self.stored_at) = (true, None);
+    }
+
+    /// For when every request that has come has been opened.
+    pub fn store(&mut self, core: &mut Core, unanswered: impl FnOnce(&Core) -> Vec<Request>) {
+        if self.has_news && self.stored_at.is_none_or(|at| core.io.due_lazily(at + REQUESTS_STORED))
+        {
+            (self.has_news, self.stored_at) = (false, Some(core.io.now));
+            self.checkpoint.until = core.io.unix_s().saturating_sub(REQUESTS_OVERLAP.as_secs());
+            let unanswered = unanswered(core);
+            core.io.put(Key::Requests, &Checkpoint { unanswered, ..self.checkpoint });
+        }
+    }
+}

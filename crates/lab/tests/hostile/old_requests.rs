@@ -1,0 +1,78 @@
+//! A request waits for its answer, however long that takes and however many others come.
+
+use folkmoot_client::{Command, InviteTerms, Outcome, StaffCommand};
+use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::request::Ask;
+
+use crate::member_roles::{give, role, view};
+use crate::moot::*;
+use crate::moves::stop;
+use crate::traffic::BOTH_KINDS;
+
+/// She asks by an invite that needs approval and never expires, and goes offline.
+fn applicant(moot: &mut Moot) -> usize {
+    let terms = InviteTerms { needs_approval: true, valid_for_s: None, ..InviteTerms::default() };
+    let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else { panic!() };
+    let nina = moot.arrive(&invite);
+    moot.wait(5);
+    stop(moot, [nina]);
+    nina
+}
+
+fn assert_listed_and_approved(moot: &mut Moot, nina: usize) {
+    moot.restart_with_records(OWNER);
+    let device = moot.second_device(MEG);
+    moot.wait(15);
+    assert_eq!([OWNER, device].map(|staff| moot.members[staff].client.applicants().len()), [1, 1]);
+    // A device that has read that far has the request on its disk.
+    moot.pass_days(8);
+    moot.restart_with_records(device);
+    moot.order(device, StaffCommand::Approve(vec![moot.key(nina)]));
+}
+
+#[test]
+fn an_applicant_does_not_vanish_after_a_week() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let nina = applicant(&mut moot);
+        moot.pass_days(8);
+        assert_listed_and_approved(&mut moot, nina);
+    }
+}
+
+#[test]
+fn a_raid_buries_no_applicant() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let nina = applicant(&mut moot);
+        stop(&mut moot, OWNER..=YUL);
+        for _ in 0..2_100 {
+            moot.ask(XAN, Ask::Retract);
+            moot.tick();
+        }
+        assert_listed_and_approved(&mut moot, nina);
+    }
+}
+
+#[test]
+fn leaves_and_picks_outlast_a_week_and_so_does_taking_them_back() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let (role, invite) = (role(&mut moot, "Strikers", true), moot.invite());
+        give(&mut moot, OWNER, role, &[ANN]);
+        stop(&mut moot, [OWNER]);
+        moot.command(MEG, Command::PickRole { role, on: true });
+        moot.command(ANN, Command::PickRole { role, on: false });
+        [XAN, YUL].into_iter().for_each(|member| moot.command(member, Command::Leave));
+        moot.wait(5);
+        moot.command(YUL, Command::Join(invite.into()));
+        moot.wait(5);
+        moot.pass_days(8);
+        moot.restart_with_records(OWNER);
+        moot.wait(20);
+        let view = view(&moot, OWNER);
+        assert_eq!([MEG, ANN].map(|member| view.holds(moot.key(member), role)), [true, false]);
+        let is_in = |member| view.authority().is_member(Scope::Community, moot.key(member));
+        assert_eq!([XAN, YUL].map(is_in), [false, true]);
+    }
+}
