@@ -18,7 +18,7 @@ use crate::chat::dates::Date;
 use crate::core::Core;
 use crate::limits::OUTBOX;
 use crate::log::fold::Fold;
-use crate::log::rules;
+use crate::log::newcomers::gets_history;
 use crate::net::{Purpose, Search, SearchId};
 
 /// The last sealing of a message.
@@ -148,7 +148,7 @@ pub fn reaches_others(fold: &Fold, intent: &Intent) -> bool {
     let may_read = |audiences: &[Option<Audience<'_>>], member: MemberKey| {
         audiences.iter().all(|audience| {
             audience.as_ref().is_some_and(|audience| {
-                may_deliver(authority, audience, member, rules::gets_history(authority, member))
+                may_deliver(authority, audience, member, gets_history(authority, member))
                     || audience.contains(member)
             })
         })
