@@ -219,6 +219,7 @@ impl Client {
     fn drive_sync(&mut self, pass: &mut Pass) {
         let was_settled = self.fold.is_settled();
         self.prepare_review();
+        self.core.net.set_last_word(self.core.is_owner(&self.fold) || self.ownership.is_taking());
         if let Some(epoch) = self.core.awaited_epoch(&self.fold).filter(|_| was_settled) {
             self.catch_up.hear_of(&mut self.core, &self.fold, epoch);
         }

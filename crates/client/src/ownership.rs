@@ -57,6 +57,10 @@ impl Ownership {
             .has(|action| matches!(action, Action::Admit { .. } | Action::Succeed { .. }));
     }
 
+    pub fn is_taking(&self) -> bool {
+        self.pending.is_some()
+    }
+
     pub fn has_work(&self, core: &Core, fold: &Fold) -> bool {
         self.pending.is_some() || self.must_seek_guests(core, fold)
     }

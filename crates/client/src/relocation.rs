@@ -5,9 +5,11 @@ use std::time::Duration;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::ids::EventId;
 
+use crate::limits::{PROVE_AGAIN, SEARCH_AGAIN};
 use crate::log::LogState;
 use crate::log::derived;
 use crate::log::relay_list::is_on_a_void_list;
+use crate::replication::ensure::{Ensure, Turn};
 use crate::wake::Change;
 use crate::{Client, Now, RelayList};
 
@@ -43,6 +45,18 @@ impl Client {
 
     /// Moves to the relays that the owner has named, once the old ones have been told so and have told us all they know.
     pub(crate) fn follow_relay_list(&mut self) {
+        self.check_old_relays();
+        if let Some(change) = &*self.fold.list_change
+            && self.core.net.is_list_in_doubt()
+            && !self.signer.is_saved(change.edit)
+            && !self.rescue.is_signed()
+        {
+            // It is the old relays that must first store a list of our own, after a restart too.
+            if self.core.net.list_edit() != Some(change.old_edit) {
+                self.move_to(Some(change.old_edit), Some(change.old.clone()));
+            }
+            return;
+        }
         let edit = self.fold.relay_list_edit();
         let core = &mut self.core;
         if edit == core.net.list_edit() {
@@ -60,23 +74,56 @@ impl Client {
         {
             return;
         }
-        let announced =
-            edit.is_some_and(|id| self.signer.is_saved(id)) && !core.net.is_publishing();
+        let announced = edit.is_some_and(|id| self.signer.is_saved(id))
+            && !core.net.is_list_in_doubt()
+            && !core.net.is_publishing();
         let since = *self.leaving_since.get_or_insert(core.io.now);
         if announced || core.io.due(since + LONGEST_FAREWELL) {
             self.move_to_listed_relays();
         }
     }
 
+    /// Ends the doubt about a list that the owner has yet to confirm, once enough of the old relays show it. Those that lack it
+    /// are given it, since she may have gone offline.
+    fn check_old_relays(&mut self) {
+        let Self { core, fold, list_check, replication, signer, .. } = self;
+        let change = fold
+            .list_change
+            .as_ref()
+            .filter(|it| core.net.is_list_in_doubt() && !signer.log.unheard.contains(&it.edit));
+        let is_over = |(edit, _): &mut (EventId, _)| change.is_none_or(|it| it.edit != *edit);
+        list_check.take_if(is_over).into_iter().for_each(|(_, check)| check.cancel(core));
+        let Some(change) = change else { return };
+        let (_, check) = list_check.get_or_insert((change.edit, Ensure::at(core.io.now)));
+        let old = core.net.named(&change.old.listed);
+        let whom = |_: &_| (!old.is_empty()).then_some(old);
+        let Turn::Answered(found) = check.poll(core, fold, change.edit, whom) else { return };
+        // They must also have shown what they saved before it.
+        if change.is_known_by((found.holders & core.net.answered_since(Duration::ZERO)).len()) {
+            return core.net.set_list_in_doubt(false);
+        }
+        if check.tries > 0 {
+            replication.pass_on.event(core, fold, change.edit, found.answered - found.holders);
+        }
+        let wait = core.io.backoff(PROVE_AGAIN, check.tries);
+        let wait = wait + core.crowd_delay(fold, SEARCH_AGAIN.first);
+        check.ask_again_in(&mut core.io, wait);
+        check.tries += 1;
+    }
+
     fn move_to_listed_relays(&mut self) {
+        self.move_to(self.fold.relay_list_edit(), RelayList::of(&self.fold.authority));
+    }
+
+    fn move_to(&mut self, edit: Option<EventId>, list: Option<RelayList>) {
         self.leaving_since = None;
-        self.core.net.set_list_edit(self.fold.relay_list_edit());
+        self.core.net.set_list_edit(edit);
         let core = &mut self.core;
         core.io.raise(Change::Relays);
         let is_new = |list: &RelayList| {
             list.listed != core.address.relays || list.former != core.net.former_urls()
         };
-        if let Some(list) = RelayList::of(&self.fold.authority).filter(is_new) {
+        if let Some(list) = list.filter(is_new) {
             core.net.set_relays(&list.listed, &list.former, &mut core.io);
             core.address.relays = list.listed;
             derived::update_quorum(core, &mut self.fold);

@@ -265,8 +265,10 @@ impl Withdrawals {
                 let search = search(core, fold, Purpose::Withdrawals).enough(core.net.quorum());
                 self.check = Check::Asking(core.net.search(search, &core.io));
             }
+            // Until then we cannot tell whose answers count, and no work is done anyway.
+            Check::Asking(_) if !core.has_witnesses() => {}
             Check::Asking(search) => match core.net.finished(search) {
-                Some(found) if found.answered.len() >= core.net.quorum() => {
+                Some(found) if core.has_heard_enough(found.answered) => {
                     (self.check, self.failures) = (Check::Done, 0);
                     return true;
                 }

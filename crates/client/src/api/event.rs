@@ -138,7 +138,7 @@ pub enum Hold {
     #[error("offline: {reached} of the {needed} relays needed are in reach")]
     Offline { reached: usize, needed: usize },
     #[error(
-        "{emptied} of the relays have lost their data, so the others must answer before the key is known to be current"
+        "{emptied} of the relays have lost their data, so the others must answer, or the owner's app or steward must refill them, before the key is known to be current"
     )]
     RelaysEmptied { emptied: usize },
     #[error("catching up with the relays")]

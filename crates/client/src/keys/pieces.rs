@@ -89,9 +89,11 @@ impl PieceStore {
         self.needs.contains_key(name)
     }
 
-    /// Whether a majority of the relays has said that it lacks a piece. A search can also fail because of our own line.
+    /// Whether a majority of the relays has kept its disk and says that it lacks a piece. A search can also fail because of our own line.
     pub fn is_denied(&self, core: &Core, name: &PieceName) -> bool {
-        self.needs.get(name).is_some_and(|need| need.denied.len() >= core.net.majority())
+        self.needs
+            .get(name)
+            .is_some_and(|need| (need.denied & core.net.witnesses()).len() >= core.net.majority())
     }
 
     /// Asks for a piece, and says whether every relay has already been asked in vain.

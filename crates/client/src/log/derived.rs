@@ -3,6 +3,7 @@
 use folkmoot_protocol::control::{Action, Field};
 use folkmoot_protocol::ids::Scope;
 
+use super::list_change::ListChange;
 use super::{roles, rules};
 use crate::RelayList;
 use crate::core::Core;
@@ -11,6 +12,12 @@ use crate::log::fold::Fold;
 pub fn take_in_news(core: &mut Core, fold: &mut Fold) {
     if fold.news.has(|action| matches!(action, Action::Edit { .. })) {
         update_quorum(core, fold);
+    }
+    if let Some(change) = &*fold.list_change
+        && fold.news.placed.iter().any(|event| change.is_confirmed_by(&fold.authority, event))
+    {
+        *fold.list_change.edit(super::OWNER) = None;
+        core.net.set_list_in_doubt(false);
     }
     if fold.news.in_fold() {
         let (authority, me) = (&fold.authority, core.me.public());
@@ -24,6 +31,11 @@ pub fn take_in_news(core: &mut Core, fold: &mut Fold) {
 /// Never above a majority: staff need a quorum too, so with one relay down nobody could undo the setting.
 pub fn update_quorum(core: &mut Core, fold: &mut Fold) {
     let edit = fold.relay_list_edit();
+    if !fold.earlier_lists.precede(edit) {
+        let change = edit.and_then(|edit| ListChange::unconfirmed(&fold.authority, edit));
+        core.net.set_list_in_doubt(change.is_some());
+        *fold.list_change.edit(super::OWNER) = change;
+    }
     fold.earlier_lists.edit(super::OWNER).follow(&fold.authority, edit);
     let is_listed =
         RelayList::of(&fold.authority).is_some_and(|list| list.listed == core.address.relays);

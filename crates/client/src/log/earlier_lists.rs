@@ -27,6 +27,10 @@ pub struct EarlierLists {
 }
 
 impl EarlierLists {
+    pub fn precede(&self, edit: Option<EventId>) -> bool {
+        self.edit == edit
+    }
+
     pub fn follow(&mut self, authority: &Authority, edit: Option<EventId>) {
         if std::mem::replace(&mut self.edit, edit) == edit {
             return;

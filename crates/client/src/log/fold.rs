@@ -9,6 +9,7 @@ use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use super::backdated::Arrivals;
 use super::conversations::Conversations;
 use super::earlier_lists::EarlierLists;
+use super::list_change::ListChange;
 use super::work::{Alone, Work};
 use super::{LogState, OWNER, Owner};
 use crate::lent::Lent;
@@ -24,6 +25,8 @@ pub struct Fold {
     /// The scopes that we are a member of, less the roles that have no channel.
     pub scopes: Lent<Vec<Scope>, Owner>,
     pub earlier_lists: Lent<EarlierLists, Owner>,
+    /// Set while the owner has yet to confirm her newest list.
+    pub list_change: Lent<Option<ListChange>, Owner>,
     /// What has been taken in since the parts last looked.
     pub news: News,
     pub work: Box<dyn Work>,
@@ -39,6 +42,7 @@ impl Fold {
             log_state: Lent::default(),
             scopes: Lent::default(),
             earlier_lists: Lent::default(),
+            list_change: Lent::default(),
             news: News::everything(),
             work: Box::new(Alone),
         }

@@ -157,6 +157,9 @@ pub(crate) fn is_on_a_void_list(core: &Core, fold: &Fold) -> bool {
 /// Each has shown within [`FRESH`] that it holds no list which drops it. So that long after a relay has stored such a
 /// list, it holds every message that it will ever have saved, and a copy of it leaves nothing behind.
 pub(crate) fn saving_relays(core: &Core, fold: &Fold) -> RelaySet {
+    if core.net.is_on_doubted_list() {
+        return RelaySet::default();
+    }
     let authority = &fold.authority;
     let is_followed = fold.relay_list_edit() == core.net.list_edit();
     let unfollowed = if is_followed { None } else { RelayList::of(authority) };

@@ -32,6 +32,10 @@ enum Stage {
 }
 
 impl Rescue {
+    pub fn is_signed(&self) -> bool {
+        matches!(self.0, Some(Stage::Signed { .. }))
+    }
+
     pub fn begin(
         &mut self,
         core: &mut Core,

@@ -12,7 +12,6 @@ use tracing::debug;
 
 use super::{Net, Relay, RelayId, RelaySet};
 use crate::io::Io;
-use crate::limits::CLOCK_SPREAD_MS;
 use crate::record::Key;
 use crate::wake::Change;
 
@@ -37,9 +36,11 @@ pub enum Trust {
     MadeUpFor,
     /// It is the first that we have seen at its URL, and nothing says that it has replaced another.
     FirstSeen,
+    /// We founded the community on it, so it has lost nothing, though its date says otherwise.
+    Founding,
 }
 
-codec_enum!(Trust { 0 => MadeUpFor, 1 => FirstSeen });
+codec_enum!(Trust { 0 => MadeUpFor, 1 => FirstSeen, 2 => Founding });
 
 #[derive(Debug, Clone, Copy)]
 pub struct KeptStore {
@@ -83,7 +84,7 @@ impl Net {
                 (false, true) => self.keep_store(id, Store::Same, io),
                 (false, false) => self.keep_store(id, Store::Unvouched(Trust::FirstSeen), io),
                 // It started late, or its clock or ours is wrong. It has lost nothing, but others will want a voucher.
-                (true, true) => self.keep_store(id, Store::Unvouched(Trust::MadeUpFor), io),
+                (true, true) => self.keep_store(id, Store::Unvouched(Trust::Founding), io),
                 (true, false) => {
                     debug!(relay = ?id, "a relay's store is younger than its place on the list");
                     let doubt = |relay: &mut Relay| relay.store = Store::Replaced(relay.dialled);
@@ -163,11 +164,11 @@ impl Net {
 }
 
 impl Relay {
+    /// Nothing is allowed for clocks that differ: a store that only looks younger gets a voucher.
     fn has_store_younger_than(&self, unix_s: u64) -> bool {
         self.store_date.zip(self.incarnation).is_some_and(|(date, run)| {
             // The date may come from a cached document, and be that of the store before.
-            date.id != run.store()
-                || date.created_at > unix_s.saturating_add(CLOCK_SPREAD_MS / 1000)
+            date.id != run.store() || date.created_at > unix_s
         })
     }
 }

@@ -143,7 +143,7 @@ impl Signer {
         self.unsaved.len()
     }
 
-    /// Signs one merge after the restrictions that have been saved.
+    /// Signs one merge after the restrictions and the [change of relays](crate::log::list_change) that have been saved.
     pub fn confirm(&mut self, core: &mut Core, fold: &mut Fold) {
         if self.unconfirmed.is_empty()
             || self.pen().has_unsaved_restriction()
@@ -163,6 +163,10 @@ impl Signer {
             return;
         }
         self.unsaved.retain(|Unsaved { event, sent, .. }| {
+            let change = fold.list_change.as_ref().filter(|change| change.edit == event.id());
+            if change.zip(*sent).is_some_and(|(it, (id, _))| it.is_known_by(core.net.acks(&id))) {
+                core.net.set_list_in_doubt(false);
+            }
             let saved = sent.filter(|(envelope, _)| core.net.acks(envelope) >= core.net.majority());
             let Some((envelope, _)) = saved else { return true };
             if !is_beyond_any_move(core, fold, event, &envelope) {
@@ -171,7 +175,7 @@ impl Signer {
             }
             core.net.release(envelope, core.io.now + CONTROL_LIFETIME);
             self.log.unheard.remove(&event.id());
-            if confirmation::is_needed(event) {
+            if change.is_some() || confirmation::is_needed(event) {
                 self.unconfirmed.push(event.id());
             } else {
                 core.io.delete(Key::Unsaved(event.id()));

@@ -256,7 +256,8 @@ impl InviteLimits {
                 Stage::Reading { search, began_s: core.io.unix_s() }
             }),
             Stage::Reading { search, began_s } => {
-                let is_read = core.net.finished(search)?.answered.len() >= quorum;
+                let answered = core.net.finished(search)?.answered;
+                let is_read = core.has_heard_enough(answered);
                 for &invite in ours.wanted.keys() {
                     let book = self.books.entry(invite).or_default();
                     book.named.clear();

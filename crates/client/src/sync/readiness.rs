@@ -31,7 +31,8 @@ pub struct Readiness {
     pub(super) is_digging: bool,
     /// We hold a rotation of the community whose past we cannot get.
     pub(super) has_unjudged_rotation: bool,
-    /// We hold such a list of relays, and it keeps no quorum of ours. So rotations may be saved where we do not look.
+    /// We hold such a list of relays, and it keeps no quorum of ours, or the old relays may not know of the newest list.
+    /// So rotations may be saved where we do not look.
     pub(super) may_have_moved: bool,
     pub(super) is_member: bool,
     /// The owner has switched on something of a later version, which may change who is in.

@@ -160,6 +160,17 @@ impl Relay {
         }
     }
 
+    /// Starts a backup as our relay does: as a new store, dated `now`.
+    pub fn restore(&mut self, now: Duration) {
+        let events = std::mem::take(&mut self.events);
+        self.last_published = now;
+        self.wipe();
+        self.subscriptions.clear();
+        for event in events.into_values().rev() {
+            self.publish(Duration::from_secs(event.created_at).min(now), usize::MAX, event);
+        }
+    }
+
     /// What a NIP-09 request can do to all that a key published. An honest relay with feeds would ignore it.
     pub fn delete_by(&mut self, author: PublicKey) {
         self.events.retain(|_, event| event.pubkey != author);

@@ -228,7 +228,11 @@ fn a_senders_attestation_marks_the_page_and_holds_a_move_while_the_keys_are_with
         let epoch = talk_with_no_other_staff_online(&mut moot);
         let header = SignedHeader::of(moot.fold(XAN).event(epoch).unwrap()).unwrap().header;
         let top = moot.address.control.piece_address(header.top.unwrap());
-        let lies = withhold(&mut moot, move |p| p.cause.reads(top) && p.frame.offers_events());
+        let lies = withhold(&mut moot, move |p| {
+            p.cause.reads(top) && p.frame.offers_events()
+                || crate::traffic::priority(p.cause) != Some(folkmoot_feeds::Priority::Refill)
+                    && p.envelope().is_some_and(|it| it.addresses.contains(&top.into()))
+        });
         assert_eq!(read_afresh(&mut moot), (vec![], true));
         moot.restart_with_records(OWNER);
         moot.wait(60);

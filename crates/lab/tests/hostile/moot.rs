@@ -68,6 +68,8 @@ pub struct Member {
     pub slow_ms: u64,
     /// The bytes a second that its line carries, if that is limited. Each relay then keeps to a window.
     pub line: Option<u32>,
+    /// The relays that a partition parts it from. [`Moot::part`] sets them.
+    parted_from: Vec<usize>,
     on_the_way: VecDeque<(Duration, Connection, Frame)>,
 }
 
@@ -274,6 +276,7 @@ impl Moot {
             fast_ms: 0,
             slow_ms: 0,
             line: None,
+            parted_from: Vec::new(),
             on_the_way: VecDeque::new(),
         });
     }
@@ -310,6 +313,15 @@ impl Moot {
 
     /// Starts a member's client again from everything on its disk.
     pub fn restart_with_records(&mut self, member: usize) {
+        self.restart_at(member, self.address.clone());
+    }
+
+    /// The same with the address that its home keeps, which names the relays that it last knew of.
+    pub fn restart_as_stored(&mut self, member: usize) {
+        self.restart_at(member, self.members[member].client.address());
+    }
+
+    fn restart_at(&mut self, member: usize, address: Address) {
         let mut log = Authority::new(self.address.community);
         self.members[member].log.iter().for_each(|event| _ = log.restore(event.clone()));
         self.sever(member);
@@ -319,8 +331,7 @@ impl Moot {
         let saved = Saved { log: Arc::new(log), records };
         let Member { is_steward: steward, identity: whose, .. } = self.members[member];
         let setup = Setup { steward, identity: identity(whose), ..setup(member) };
-        let client =
-            Client::open(self.now_for(member), setup, self.address.clone(), saved).unwrap();
+        let client = Client::open(self.now_for(member), setup, address, saved).unwrap();
         (self.members[member].client, self.members[member].running) = (client, true);
     }
 
@@ -731,6 +742,13 @@ impl Moot {
         self.cut(vec![self.newest_link(relay, member)]);
     }
 
+    /// Parts a member from these relays, and from no others.
+    pub fn part(&mut self, member: usize, relays: impl IntoIterator<Item = usize>) {
+        let relays = Vec::from_iter(relays);
+        self.cut(self.links_where(|link| link.member == member && relays.contains(&link.relay)));
+        self.members[member].parted_from = relays;
+    }
+
     /// Takes a relay down. Put it back in `relays` to bring it up again, as a new incarnation.
     pub fn stop_relay(&mut self, relay: usize) -> Option<Relay> {
         self.relays[relay].as_mut()?.restart();
@@ -809,7 +827,8 @@ impl Moot {
     fn connect(&mut self, member: usize, connection: Connection, relay: usize) {
         let now = self.now_for(member);
         self.numbers.insert((member, connection), self.links.len());
-        let server = self.relays[relay].as_ref();
+        let is_parted = self.members[member].parted_from.contains(&relay);
+        let server = self.relays[relay].as_ref().filter(|_| !is_parted);
         self.links.push(Link {
             member,
             connection,
@@ -820,7 +839,7 @@ impl Moot {
             resolver: Resolver::default(),
         });
         let client = &mut self.members[member].client;
-        match &self.relays[relay] {
+        match server {
             Some(server) => {
                 let mut info = server.info(clocks(self.elapsed).unix_ms / 1000);
                 (self.boast)(relay, &mut info);

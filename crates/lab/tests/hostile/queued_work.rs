@@ -453,6 +453,27 @@ fn signs_a_cancelled_ban_after(meanwhile: impl FnOnce(&mut Moot)) -> bool {
     moot.fold(OWNER).is_banned(xan)
 }
 
+/// One holder of the cancellation is wiped, and the other is down for a while.
+#[test]
+fn a_wiped_relay_does_not_say_that_nothing_was_cancelled() {
+    let mut moot = Moot::on(3, true);
+    let xan = moot.key(XAN);
+    let backup = queue(&mut moot, vec![ban(xan)]);
+    crate::moves::stop(&mut moot, [OWNER, MEG, XAN, YUL]);
+    moot.swallowing = vec![2];
+    let work = moot.members[ANN].client.queued_work()[0].id;
+    moot.command(ANN, Command::CancelWork(work));
+    moot.wait(30);
+    crate::moves::stop(&mut moot, [ANN]);
+    moot.swallowing.clear();
+    let holder = moot.stop_relay(0);
+    wipe(&mut moot, 1);
+    restore(&mut moot, backup);
+    moot.relays[0] = holder;
+    moot.wait(120);
+    assert!(!moot.fold(ANN).is_banned(xan));
+}
+
 #[test]
 fn a_cancellation_outlasts_a_refill_of_every_relay() {
     let refill = |relays: usize| {

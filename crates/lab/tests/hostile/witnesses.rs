@@ -55,7 +55,7 @@ fn restart(moot: &mut Moot, relays: impl IntoIterator<Item = usize>) {
     start(moot, stopped);
 }
 
-fn wipe(moot: &mut Moot, relays: impl IntoIterator<Item = usize>) {
+pub fn wipe(moot: &mut Moot, relays: impl IntoIterator<Item = usize>) {
     let mut stopped = stop(moot, relays);
     stopped.iter_mut().for_each(|(_, server)| server.as_mut().unwrap().wipe());
     start(moot, stopped);
@@ -327,7 +327,7 @@ fn dates_of_stores_cost_a_first_start_nothing_unless_it_needs_vouchers_and_then_
         undated.boast = Box::new(|_, info| info.features.store = None);
         let (Some(before), false) = first_start(&mut undated) else { panic!("{wiped:?}, {down}") };
         let (ticks, has_asked) = first_start(&mut left_alone(wiped.clone(), down));
-        let lacks_witnesses = !wiped.is_empty() && down > 0;
+        let lacks_witnesses = wiped.len() + down > 4;
         assert_eq!(has_asked, lacks_witnesses, "{wiped:?}, {down}");
         let most = before + if lacks_witnesses { ROUND_TRIP as usize } else { 0 };
         assert!(ticks.is_some_and(|ticks| ticks <= most), "{wiped:?}, {down}: {ticks:?}");
@@ -369,8 +369,8 @@ fn relays_that_have_only_restarted_are_witnesses_without_a_steward() {
 }
 
 #[test]
-fn a_member_alone_can_send_once_every_relay_answers_or_half_have_their_disks() {
-    for (wiped, down) in [(0..8, 0..0), (0..5, 0..0), (0..4, 0..3), (0..1, 1..4)] {
+fn a_member_alone_can_send_if_half_of_the_relays_have_their_disks() {
+    for (wiped, down) in [(0..4, 0..0), (0..4, 0..3), (0..1, 1..4)] {
         for mut moot in communities() {
             stop_everyone(&mut moot);
             wipe(&mut moot, wiped.clone());
@@ -502,7 +502,7 @@ fn assert_the_owner_waits_for_the_first_relays(feeds: bool, former: usize, order
     moot.swallowing.clear();
     moot.wait(10);
     let is_saved = |event: &Event| matches!(event, Event::Finished { result: Ok(_), .. });
-    if orders_a_copy && moot.members[OWNER].events.iter().any(is_saved) {
+    if orders_a_copy {
         moot.command(OWNER, Command::Fill(urls(3..8)));
     }
     moot.wait(60);

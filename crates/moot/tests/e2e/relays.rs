@@ -224,7 +224,7 @@ fn no_answer_is_sure_until_relays_that_were_all_wiped_have_been_refilled() {
         let asked = ana.start(question.split(' ')).exits(4);
         assert!(asked.errors().contains("have lost their data"), "{}", asked.errors());
     }
-    ana.say("sending still works");
     let _steward = olive.steward();
     until("the relays have been refilled", || ana.start(["read", "notes"]).wait().success());
+    ana.say("sending works again");
 }

@@ -131,9 +131,10 @@ impl CatchUp {
             gives_way: self.gives_way,
             is_digging: self.dig.is_searching(),
             has_unjudged_rotation: self.unjudged_scopes().any(|scope| scope == Scope::Community),
-            may_have_moved: RelayList::unplaced(core, fold).any(|list| {
-                (core.net.read() & core.net.named(&list.listed)).len() < core.net.quorum()
-            }),
+            may_have_moved: core.net.is_list_in_doubt()
+                || RelayList::unplaced(core, fold).any(|list| {
+                    (core.net.read() & core.net.named(&list.listed)).len() < core.net.quorum()
+                }),
             is_member: fold.is_member(),
             is_outdated: fold.authority.is_outdated(),
             is_behind_link: core.awaited_epoch(fold).is_some(),

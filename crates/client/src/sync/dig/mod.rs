@@ -4,11 +4,13 @@
 //! the same moment, or in a partition, do not cite each other, so a ban can lie under later events that do not lead to it.
 //! Removals and rotations have addresses of their own. After each start or reconnection we [list](list) them, over the
 //! [spans](spans) of time in which one could be hidden. Messages wait until that is done, but for a [backlog].
+//! Other actions can be hidden only in the log's [last moment](last_moment).
 //!
 //! Nothing is listed again after a reconnection on which the relays' feeds have made up for the whole absence.
 
 mod backlog;
 mod bursts;
+mod last_moment;
 mod list;
 mod spans;
 
@@ -20,6 +22,7 @@ use folkmoot_protocol::ids::{EventId, MemberKey};
 
 use self::backlog::Backlog;
 use self::bursts::RotationBursts;
+use self::last_moment::LastMoment;
 use self::list::{Excess, LeftOut, List};
 use self::spans::{Marks, Span};
 use crate::core::Core;
@@ -48,6 +51,7 @@ pub struct Dig {
     left_out: LeftOut,
     pub backlog: Backlog,
     bursts: RotationBursts,
+    last_moment: LastMoment,
     /// The last dig went to its end. Since then, something can have been buried only on the `incomplete` relays.
     has_dug: bool,
     /// Those whose streams have left control events unread, and that have not answered a dig which began after that.
@@ -108,7 +112,9 @@ impl Dig {
     }
 
     pub fn is_searching(&self) -> bool {
-        self.stage == Stage::Listing || self.bursts.is_searching()
+        self.stage == Stage::Listing
+            || self.bursts.is_searching()
+            || self.last_moment.is_searching()
     }
 
     pub fn note(
@@ -126,6 +132,7 @@ impl Dig {
         if incoming.topic.is_some() {
             return self.crowding.note(core, fold, incoming, event);
         }
+        self.last_moment.note(core, fold, incoming, event);
         let lists = self.recent.lists.iter_mut().chain(&mut self.older.lists);
         for list in lists.chain(&mut self.backlog.list) {
             list.note(core, incoming, event);
@@ -147,6 +154,7 @@ impl Dig {
             _ => self.backlog.pause(core),
         }
         self.bursts.drive(core, fold, has_answers);
+        self.last_moment.drive(core);
     }
 
     /// For the first stewards. Once on a connection, it takes up what the marks would have everyone pass over.
@@ -174,6 +182,7 @@ impl Dig {
         if stage == Stage::Offline || self.stage >= Stage::Listing {
             std::mem::take(&mut self.recent).pause(core);
             self.older.pause(core);
+            self.last_moment.cancel(core);
             self.stage = Stage::Offline;
         }
         if stage > self.stage && !self.is_unbroken(core) {
@@ -206,6 +215,7 @@ impl Dig {
             }
             (self.stage, self.has_dug) = (Stage::Listing, false);
             self.incomplete_since = RelaySet::default();
+            self.last_moment.begin(core, fold);
             if !self.begin(core, fold) {
                 return self.finish(core);
             }

@@ -1,0 +1,104 @@
+//! Relays that have lost data say nothing of the key, even if every one of them answers.
+
+use std::time::Duration;
+
+use folkmoot_client::{Hold, StaffCommand};
+use folkmoot_protocol::ids::Scope;
+
+use crate::moot::*;
+use crate::moves::{self, Move, NEW, OLD};
+use crate::traffic::BOTH_KINDS;
+use crate::witnesses::{say, sealed_under, start, stop, stop_everyone, wipe};
+
+fn lock_xan_out(moot: &mut Moot) {
+    moot.ban(OWNER, moot.key(XAN));
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+}
+
+/// Ann is a steward, and knows no more than Yul.
+fn assert_ann_and_yul_wait(moot: &mut Moot, emptied: usize) {
+    moot.members[ANN].is_steward = true;
+    for member in [ANN, YUL] {
+        moot.restart_as_stored(member);
+        say(moot, member);
+        moot.wait(60);
+        assert_eq!(sealed_under(moot, member), []);
+        assert_eq!(
+            moot.members[member].client.status().hold,
+            Some(Hold::RelaysEmptied { emptied })
+        );
+    }
+}
+
+#[test]
+fn emptied_old_relays_take_no_stale_post() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(OLD.end, feeds);
+        moves::stop(&mut moot, ANN..=YUL);
+        Move::new(&mut moot).begin().list(NEW, 0..0);
+        lock_xan_out(&mut moot);
+        wipe(&mut moot, OLD);
+        assert_ann_and_yul_wait(&mut moot, 3);
+    }
+}
+
+#[test]
+fn after_a_wipe_of_most_relays_members_wait_until_the_owner_has_refilled_them() {
+    for feeds in BOTH_KINDS {
+        for wiped in [5, 8] {
+            let mut moot = Moot::on(8, feeds);
+            moves::stop(&mut moot, ANN..=YUL);
+            let behind = stop(&mut moot, wiped..8);
+            lock_xan_out(&mut moot);
+            let locked = moot.epoch();
+            stop_everyone(&mut moot);
+            start(&mut moot, behind);
+            wipe(&mut moot, 0..wiped);
+            assert_ann_and_yul_wait(&mut moot, wiped);
+            moot.restart_with_records(OWNER);
+            moot.wait(60);
+            // She may rotate again, for the keys that were lost.
+            let used = sealed_under(&moot, YUL);
+            assert!(used == [locked] || used == [moot.epoch()], "{used:?}");
+        }
+    }
+}
+
+#[test]
+fn a_restored_relay_does_not_vouch_to_a_new_device() {
+    for restored in [1..2, 0..2] {
+        let mut moot = Moot::on(3, true);
+        let mut backups = Vec::from_iter(restored.clone().map(|it| (it, moot.relays[it].clone())));
+        let behind = stop(&mut moot, [2]);
+        lock_xan_out(&mut moot);
+        stop_everyone(&mut moot);
+        stop(&mut moot, 0..2);
+        let now = Duration::from_secs(moot.unix_s());
+        backups.iter_mut().for_each(|(_, backup)| backup.as_mut().unwrap().restore(now));
+        start(&mut moot, [backups, behind].concat());
+        let device = moot.second_device(YUL);
+        moot.wait(10);
+        say(&mut moot, device);
+        moot.wait(60);
+        assert_eq!(sealed_under(&moot, device), [], "{restored:?}");
+    }
+}
+
+#[test]
+fn relays_that_an_admin_has_refilled_in_turn_need_no_owner() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        stop_everyone(&mut moot);
+        moot.members[ANN].is_steward = true;
+        moot.restart_with_records(ANN);
+        for relay in 0..3 {
+            wipe(&mut moot, [relay]);
+            moot.wait(60);
+        }
+        stop_everyone(&mut moot);
+        moot.restart_with_records(YUL);
+        say(&mut moot, YUL);
+        moot.wait(5);
+        assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+    }
+}

@@ -1,0 +1,17 @@
+# Relays that had all lost their data vouched for an old key
+
+**Found by** a model that tested removals from outside.
+
+**How it showed.** The owner moved the community and locked an account out. The retired relays came back empty. A member who had been away sent there under the old key: the banned account read it, and nobody else did.
+
+**Cause.** Every relay's answer counted as enough, though none was a witness, on the grounds that there was nobody else to ask. But what they lost may be the move, or a rotation.
+
+**Fix.** That rule holds only for the owner, and for an heir while she takes over, since someone must say what the community goes on from. All others wait until the relays have been refilled.
+
+So that an absent owner does not stop a community whose relays are replaced one by one, all staff vouch for stores that they have refilled while they had enough witnesses. Their word counts only when every relay has answered, which is when no word was needed before.
+
+**Cost.** After most relays lose their data together, nobody else can send or sign until the owner's app or steward has been online. That includes a community on one relay.
+
+**What is left.** A device of the owner's that is itself behind goes on from what it knows. No relay can tell it better.
+
+**Tests.** `hostile::lost_stores`.
