@@ -109,12 +109,12 @@ impl Note {
     }
 }
 
-/// Says that one device of `author` has put all that it wrote in a conversation on the relays that `change` moved to.
+/// Says that what `author` wrote in a conversation is on the relays that `change` moved to, as far as one device knows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Voucher {
     pub author: MemberKey,
     pub change: EventId,
-    /// The device came after changes that may have left messages behind up to this Unix second. 0 if it came after none.
+    /// It says nothing of what was left behind by this Unix second.
     pub from: u64,
 }
 
@@ -164,6 +164,9 @@ pub struct Choice {
 codec_struct!(Choice { peer, stance, at_ms });
 
 impl Choice {
+    /// Nobody's key. As `peer`, it says that the relays have all the choices that were left behind by `at_ms`.
+    pub const CARRIED: MemberKey = PublicKey([0xff; 32]);
+
     pub fn address(me: &SecretKey) -> Tag {
         Tag(me.secret().tag("folkmoot/1/address/direct-list", &[]))
     }

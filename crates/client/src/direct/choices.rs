@@ -14,7 +14,7 @@ use super::table::{Table, chosen};
 use crate::chat::following::enough_in_reach;
 use crate::core::Core;
 use crate::keys::Keys;
-use crate::limits::{CHOICE_AGAIN, CONTROL_LIFETIME, STRAGGLER_WAIT};
+use crate::limits::{CHOICE_AGAIN, CONTROL_LIFETIME, SEARCH_AGAIN, STRAGGLER_WAIT};
 use crate::log::fold::Fold;
 use crate::net::{Purpose, Search, SearchId, Topic};
 use crate::record::Key;
@@ -27,6 +27,8 @@ enum Reading {
     Straggling(Duration),
     /// The stream may have passed some over.
     Searching(SearchId),
+    /// Too few relays answered that, and it is begun again at this time.
+    Resting(Duration),
     Done,
 }
 
@@ -49,6 +51,8 @@ fn epoch_by(fold: &Fold, keys: &Keys, second: u64) -> Option<EventId> {
 #[derive(Debug, Default)]
 pub struct Choices {
     reading: Reading,
+    /// The stream has passed some envelopes over.
+    pub may_have_missed: bool,
     /// Those that no majority of the relays is known to have, each with its envelope and when that expires.
     untold: BTreeMap<MemberKey, Option<(NostrId, Duration)>>,
     /// The last one for each peer that this run has set out to tell.
@@ -128,8 +132,17 @@ impl Choices {
             self.reading = Reading::Searching(core.net.search(search(core), &core.io));
         }
         if let Reading::Searching(search) = self.reading {
-            let Some(_) = core.net.finished(search) else { return };
-            self.reading = Reading::Done;
+            let Some(found) = core.net.finished(search) else { return };
+            self.reading = match found.answered.len() < core.net.quorum() {
+                true => Reading::Resting(core.io.now + SEARCH_AGAIN.longest),
+                false => Reading::Done,
+            };
+        }
+        if let Reading::Resting(until) = self.reading {
+            if core.io.due(until) {
+                self.reading = Reading::Searching(core.net.search(search(core), &core.io));
+            }
+            return;
         }
         if self.reading != Reading::Done {
             let hearing = core.net.hearing(Topic::Mentions).len();
@@ -142,11 +155,11 @@ impl Choices {
                 return core.io.look_again();
             }
             // A filter that names write keys leaves out all but the newest.
-            let is_partial =
-                core.net.take_mentions_incomplete() || core.net.names_write_keys(Topic::Mentions);
+            let is_partial = std::mem::take(&mut self.may_have_missed)
+                || core.net.names_write_keys(Topic::Mentions);
             let search = is_partial.then(|| core.net.search(search(core), &core.io));
             self.reading = search.map_or(Reading::Done, Reading::Searching);
-        } else if core.net.take_mentions_incomplete() {
+        } else if std::mem::take(&mut self.may_have_missed) {
             core.net.search_unattended(search(core), &core.io);
         }
     }

@@ -4,11 +4,15 @@ mod choices;
 pub mod keeping;
 pub mod notes;
 mod restoring;
+pub mod salvage;
 mod table;
 mod vouching;
+mod wipes;
+
+use std::collections::BTreeSet;
 
 use folkmoot_protocol::codec::{Codec, DecodeError};
-use folkmoot_protocol::direct::{Pair, Stance};
+use folkmoot_protocol::direct::{Choice, Pair, Stance};
 use folkmoot_protocol::ids::{ChannelId, MemberKey};
 use folkmoot_protocol::message::{Body, PostParts};
 
@@ -18,13 +22,16 @@ use self::notes::Notes;
 use self::restoring::Restoring;
 use self::table::Table;
 use self::vouching::Vouching;
+use self::wipes::Wipes;
 use crate::core::Core;
 use crate::io::Said;
 use crate::keys::Keys;
+use crate::log::conversations::{Past, edit};
+use crate::log::departures::Departures;
 use crate::log::fold::Fold;
 use crate::net::{Incoming, Purpose};
 use crate::record::Key;
-use crate::{ConversationState, Refusal};
+use crate::{ConversationState, Event, Refusal};
 
 #[derive(Debug, Default)]
 pub struct Direct {
@@ -34,6 +41,13 @@ pub struct Direct {
     keeping: Keeping,
     restoring: Restoring,
     vouching: Vouching,
+    wipes: Wipes,
+    /// Worked out once the log has been read.
+    departures: Option<Departures>,
+    /// How the salvage of the member's choices has gone.
+    own_past: Past,
+    /// The conversations to fetch once the relays have what was salvaged of them.
+    unread: BTreeSet<ChannelId>,
 }
 
 impl Direct {
@@ -52,6 +66,19 @@ impl Direct {
                 Key::Choice(_) => _ = self.table.choose(core, fold, Codec::from_bytes(value)?),
                 Key::Restored(url) => self.restoring.restore(url, Codec::from_bytes(value)?),
                 Key::VouchesFrom => self.vouching.from = Some(Codec::from_bytes(value)?),
+                Key::Wipes => {
+                    self.wipes.dates = Codec::from_bytes(value)?;
+                    edit(fold).wiped = self.wipes.dates.wiped;
+                }
+                Key::DirectPast(peer) if *peer == core.key() => {
+                    self.own_past = Codec::from_bytes(value)?
+                }
+                Key::DirectPast(peer) => {
+                    let channel = fold.conversations.with(*peer).map(|entry| entry.channel);
+                    if let Some(entry) = channel.and_then(|channel| edit(fold).get_mut(channel)) {
+                        entry.past = Codec::from_bytes(value)?;
+                    }
+                }
                 Key::Vouched(peer) => {
                     _ = self.vouching.told.insert(*peer, Codec::from_bytes(value)?)
                 }
@@ -96,6 +123,12 @@ impl Direct {
         if peer == core.key() {
             return Err(Refusal::Invalid("a direct message needs someone else to go to".into()));
         }
+        let state = fold.conversations.with(peer).map(|entry| entry.state());
+        if (state, stance) == (Some(ConversationState::Blocked), Some(Stance::Closed)) {
+            let why =
+                "you have blocked that member, and closing the conversation would end the block";
+            return Err(Refusal::Invalid(why.into()));
+        }
         self.table
             .ensure(core, fold, peer)
             .ok_or(Refusal::Invalid("that is nobody's key".into()))?;
@@ -103,7 +136,11 @@ impl Direct {
         Ok(())
     }
 
+    /// Whoever decides this goes on with the choices that there are, and gives up any that were left behind.
     pub fn take_requests(&mut self, core: &mut Core, fold: &mut Fold, on: bool) {
+        if fold.conversations.lacks_choices {
+            self.call_choices_carried(core, fold);
+        }
         let stance = if on { Stance::Open } else { Stance::Blocked };
         self.choices.make(core, fold, &mut self.table, core.key(), stance);
     }
@@ -129,11 +166,30 @@ impl Direct {
         match incoming.purpose {
             Purpose::KeptDirect | Purpose::KeptChoices => self.restoring.receive(core, incoming),
             _ if self.choices.receive(core, fold, &mut self.table, event) => {}
-            Purpose::Direct if vouching::receive(core, fold, event) => {}
-            Purpose::Direct => return self.keeping.receive(core, fold, keys, event),
+            Purpose::Direct if let Some(channel) = vouching::receive(core, fold, event) => {
+                self.note_voucher(core, fold, channel)
+            }
+            Purpose::Direct
+                if event.addresses.iter().any(|it| fold.conversations.at(it).is_some()) =>
+            {
+                return self.keeping.receive(core, fold, keys, event);
+            }
+            Purpose::Direct => _ = self.notes.receive(core, fold, event),
             _ => return !self.notes.receive(core, fold, event),
         }
         false
+    }
+
+    /// What both have vouched for is fetched and kept, so that this device can speak for it after the next change.
+    fn note_voucher(&mut self, core: &mut Core, fold: &mut Fold, channel: ChannelId) {
+        let (authority, all) = (&fold.authority, &fold.conversations);
+        let Some(entry) = all.get(channel) else { return };
+        let until =
+            Departures::of(authority).uncarried(authority, core.key(), all, entry).vouched_until();
+        if let Some(until) = until.filter(|&until| until > entry.past.vouched_until) {
+            self.table.update_past(core, fold, channel, |past| past.vouched_until = until);
+            self.keeping.owe(core, fold, &mut self.table, channel, 0);
+        }
     }
 
     pub fn note_said(&mut self, core: &mut Core, fold: &mut Fold, said: Said) {
@@ -144,6 +200,7 @@ impl Direct {
             let latest = if is_own { &mut activity.written_ms } else { &mut activity.heard_ms };
             *latest = post_ms.unwrap_or(0).max(*latest);
         });
+        self.table.note_begun(core, fold, channel, said.date);
         if is_unkept {
             self.keeping.owe(core, fold, &mut self.table, channel, said.date);
         }
@@ -166,7 +223,7 @@ impl Direct {
 
     /// Whether the member's list and notes have been read, so that no conversation or block is yet to be heard of.
     pub fn knows_all(&self) -> bool {
-        self.choices.are_read()
+        self.choices.are_read() && !self.notes.is_digging()
     }
 
     /// The Unix second that the mentions' mark may not pass, since a note from then is only in memory.
@@ -180,19 +237,96 @@ impl Direct {
         is_telling || self.keeping.is_fetching() || self.restoring.is_busy(core)
     }
 
-    pub fn drive(&mut self, core: &mut Core, fold: &mut Fold, keys: &Keys) {
+    /// `has_backlog` says that the streams have yet to bring what was sent while we were away.
+    pub fn drive(&mut self, core: &mut Core, fold: &mut Fold, keys: &Keys, has_backlog: bool) {
+        if core.net.take_mentions_incomplete() {
+            self.choices.may_have_missed = true;
+            self.notes.note_buried(core, fold, keys);
+        }
         self.choices.drive(core, fold, keys);
+        if fold.is_settled() {
+            self.assess(core, fold);
+        }
         if self.choices.are_read() {
             self.notes.drive(core, fold, &mut self.table, &mut self.keeping);
             self.keeping.drive(core, fold, &mut self.table);
-            if choices::all(fold).next().is_some() {
-                let is_all_kept = !self.keeping.is_fetching() && self.choices.are_told();
+            let has_choices = choices::all(fold).next().is_some();
+            let is_all_kept = !self.keeping.is_fetching() && self.choices.are_told();
+            if has_choices {
                 self.restoring.drive(core, fold, keys, is_all_kept && fold.is_member());
             }
-            let is_restored = self.restoring.is_on_a_majority(core, fold);
-            self.vouching.drive(core, fold, keys, is_restored);
+            self.vouching.watch(core);
+            if !has_choices || self.restoring.is_on_a_majority(core, fold) {
+                let has_all = is_all_kept && !has_backlog;
+                if has_all && (!has_choices || self.restoring.is_on_all_in_reach(core)) {
+                    self.wipes.note_restored(core);
+                }
+                self.vouch(core, fold, keys);
+            }
         }
         self.table.drive(core, fold);
+    }
+
+    /// Works out what changes and wipes of the relays may have left behind.
+    fn assess(&mut self, core: &mut Core, fold: &mut Fold) {
+        self.wipes.drive(core, fold);
+        if self.departures.is_none() || fold.news.in_fold() {
+            let present = Departures::of(&fold.authority);
+            let last = present.last();
+            if self.departures.replace(present).is_some_and(|before| before.last() != last) {
+                self.vouching.abandon(core);
+            }
+        }
+        let Some(departures) = &self.departures else { return };
+        let wiped = self.wipes.dates.wiped;
+        let left_until = departures.until().max(wiped);
+        let came = *self.vouching.from.get_or_insert_with(|| {
+            let came = left_until.max(core.io.unix_s());
+            core.io.put(Key::VouchesFrom, &came);
+            came
+        });
+        let carried = fold.conversations.carried.map_or(0, |choice| choice.at_ms / 1000);
+        let lacks_choices = left_until > carried && {
+            let known = carried.max(departures.spared(&fold.authority, wiped, core.key()));
+            let moves = |after| departures.lists_since(after).count();
+            moves(known.max(self.own_past.salvaged_until)) > moves(came)
+                || (known + 1..=came).contains(&wiped)
+        };
+        let all = &fold.conversations;
+        if (all.wiped, all.left_until, all.lacks_choices) != (wiped, left_until, lacks_choices) {
+            let all = edit(fold);
+            (all.wiped, all.left_until, all.lacks_choices) = (wiped, left_until, lacks_choices);
+            core.io.emit(Event::Conversations);
+        }
+    }
+
+    /// For when a majority of the present relays has all that this device keeps.
+    fn vouch(&mut self, core: &mut Core, fold: &mut Fold, keys: &Keys) {
+        let Some(departures) = self.departures.as_ref().filter(|_| fold.is_member()) else {
+            return;
+        };
+        if fold.conversations.left_until > 0 {
+            self.vouching.tell((core, fold, keys), departures, &self.wipes);
+        }
+        if !fold.conversations.lacks_choices {
+            self.call_choices_carried(core, fold);
+        }
+        for channel in std::mem::take(&mut self.unread) {
+            self.keeping.owe(core, fold, &mut self.table, channel, 0);
+        }
+    }
+
+    fn call_choices_carried(&mut self, core: &mut Core, fold: &mut Fold) {
+        let (all, peer) = (&fold.conversations, Choice::CARRIED);
+        let at_ms = all.left_until.saturating_mul(1000);
+        let spared = |of: &Departures| of.spared(&fold.authority, all.wiped, core.key());
+        if at_ms > all.carried.map_or(0, |choice| choice.at_ms)
+            && self.departures.as_ref().is_some_and(|of| spared(of) < all.left_until)
+        {
+            let choice = Choice { peer, stance: Stance::Closed, at_ms };
+            core.io.put(Key::UntoldChoice(peer), &choice);
+            self.choices.hear_of_untold(core, fold, &mut self.table, choice);
+        }
     }
 }
 

@@ -13,9 +13,10 @@ use super::keeping::Keeping;
 use super::table::Table;
 use crate::core::Core;
 use crate::keys::Keys;
-use crate::limits::{MARK_HELD, NOTES_WAITING};
+use crate::limits::{BURIED_NOTES_APART, BURIED_NOTES_READ, MARK_HELD, NOTES_WAITING};
 use crate::log::conversations::bar_to_beginning;
 use crate::log::fold::Fold;
+use crate::net::{Found, Purpose, Search, SearchId};
 use crate::wake::{Change, Part};
 use crate::{ConversationState, Refusal};
 
@@ -49,6 +50,10 @@ struct Waiting {
 #[derive(Debug, Default)]
 pub struct Notes {
     waiting: BTreeMap<MemberKey, Waiting>,
+    /// The addresses at which the stream has passed envelopes over, each with the Unix second from which it owed them.
+    buried: BTreeMap<Tag, u64>,
+    digging: Option<(SearchId, BTreeMap<Tag, u64>)>,
+    next_dig: Duration,
 }
 
 impl Notes {
@@ -73,7 +78,44 @@ impl Notes {
     }
 
     pub fn oldest_waiting(&self) -> Option<u64> {
-        self.waiting.values().map(|waiting| waiting.date).min()
+        let digging = self.digging.iter().flat_map(|(_, places)| places.values());
+        let buried = self.buried.values().chain(digging).copied();
+        self.waiting.values().map(|waiting| waiting.date).chain(buried).min()
+    }
+
+    /// Notes share their addresses with the mentions, of which the stream brings only the newest.
+    pub fn note_buried(&mut self, core: &Core, fold: &Fold, keys: &Keys) {
+        for (_, secret) in keys.keyring.addresses(&fold.authority, Scope::Community) {
+            let address = Tag::mentions(&secret, core.key());
+            if let Some(since) = core.net.owed_since(&address) {
+                self.buried.entry(address).or_insert(since);
+            }
+        }
+    }
+
+    pub fn is_digging(&self) -> bool {
+        self.digging.is_some()
+    }
+
+    fn dig(&mut self, core: &mut Core) {
+        if let Some((search, places)) = &mut self.digging {
+            let is_dropped = core.net.was_dropped(*search);
+            let Some(found) = core.net.finished(*search).or(is_dropped.then(Found::default)) else {
+                return;
+            };
+            if found.answered.len() < core.net.quorum() {
+                self.buried.append(places);
+            }
+            self.digging = None;
+        }
+        if let Some(&since) = self.buried.values().min()
+            && core.io.due(self.next_dig)
+        {
+            let search = Search::new(Purpose::Direct, self.buried.keys().copied().collect());
+            let search = core.net.search(search.since(since).sample(BURIED_NOTES_READ), &core.io);
+            self.digging = Some((search, std::mem::take(&mut self.buried)));
+            self.next_dig = core.io.now + BURIED_NOTES_APART;
+        }
     }
 
     pub fn drive(
@@ -83,6 +125,7 @@ impl Notes {
         table: &mut Table,
         keeping: &mut Keeping,
     ) {
+        self.dig(core);
         for (from, waiting) in std::mem::take(&mut self.waiting) {
             if fold.authority.is_member(Scope::Community, from) {
                 judge(core, fold, table, keeping, from, waiting);

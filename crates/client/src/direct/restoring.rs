@@ -105,6 +105,15 @@ impl Restoring {
         self.restored.insert(url.into(), restored);
     }
 
+    /// Has every relay looked into again, for envelopes or choices that have come from elsewhere.
+    pub fn begin_again(&mut self, core: &mut Core) {
+        std::mem::take(&mut self.restored)
+            .into_keys()
+            .for_each(|url| core.io.delete(Key::Restored(url)));
+        self.abandon(core, |_, _| true);
+        (self.tries, self.shelf) = Default::default();
+    }
+
     pub fn load(&mut self, core: &mut Core, fold: &Fold, records: &[(Vec<u8>, Vec<u8>)]) {
         let read = |(key, value): &(Vec<u8>, Vec<u8>)| {
             let Ok(Key::Kept(id)) = Key::from_bytes(key) else { return None };
@@ -130,6 +139,11 @@ impl Restoring {
         let audits = core.net.all().iter().filter_map(|relay| self.audits.get(&relay));
         audits.filter(|audit| matches!(audit.stage, Stage::Whole)).count() >= core.net.majority()
             && self.list == fold.relay_list_edit()
+    }
+
+    pub fn is_on_all_in_reach(&self, core: &Core) -> bool {
+        let is_whole = |audit: &Audit| matches!(audit.stage, Stage::Whole);
+        core.net.open().iter().all(|relay| self.audits.get(&relay).is_some_and(is_whole))
     }
 
     fn lacking(&mut self, relay: RelayId) -> Option<&mut Lacking> {
@@ -286,7 +300,8 @@ impl Restoring {
             Search::new(Purpose::KeptChoices, vec![Choice::address(&core.me)]),
         ];
         let searches = searches.map(|search| core.net.search(search.on(relay.into()), &core.io));
-        let choices = choices::all(fold).map(|choice| (choice.peer, choice)).collect();
+        let choices = choices::all(fold).chain(fold.conversations.carried);
+        let choices = choices.map(|choice| (choice.peer, choice)).collect();
         Some(Stage::Listing(
             searches.into(),
             Lacking { envelopes: kept.keys().copied().collect(), choices },

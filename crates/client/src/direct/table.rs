@@ -7,7 +7,7 @@ use folkmoot_protocol::ids::{ChannelId, MemberKey};
 
 use crate::core::Core;
 use crate::limits::CONVERSATION_REQUESTS;
-use crate::log::conversations::{Activity, edit};
+use crate::log::conversations::{Activity, Past, edit};
 use crate::log::fold::Fold;
 use crate::record::Key;
 use crate::wake::{Change, Part};
@@ -21,7 +21,12 @@ pub struct Table {
 
 impl Table {
     pub fn restore(&mut self, fold: &mut Fold, (pair, activity): (Pair, Activity)) {
-        edit(fold).insert(pair, activity);
+        let channel = edit(fold).insert(pair, activity);
+        // Its record of the past, if it has one, follows.
+        let dates = [activity.heard_ms, activity.written_ms].into_iter().filter(|&ms| ms > 0);
+        if let Some(entry) = edit(fold).get_mut(channel) {
+            entry.past.began = dates.min().map(|ms| ms / 1000);
+        }
     }
 
     fn note_change(&mut self, core: &mut Core, channel: Option<ChannelId>) {
@@ -66,12 +71,40 @@ impl Table {
         }
     }
 
+    pub fn update_past(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        channel: ChannelId,
+        change: impl FnOnce(&mut Past),
+    ) {
+        let Some(before) = fold.conversations.get(channel).map(|entry| entry.past) else { return };
+        let mut after = before;
+        change(&mut after);
+        if after != before
+            && let Some(entry) = edit(fold).get_mut(channel)
+        {
+            entry.past = after;
+            core.io.put(Key::DirectPast(entry.pair.peer()), &after);
+            core.io.raise(Change::Progress(Part::Direct));
+        }
+    }
+
+    /// The conversation was there in this Unix second.
+    pub fn note_begun(&mut self, core: &mut Core, fold: &mut Fold, channel: ChannelId, by: u64) {
+        self.update_past(core, fold, channel, |past| {
+            past.began = Some(past.began.map_or(by, |known| known.min(by)))
+        });
+    }
+
     /// Returns whether it overrules what was known.
     pub fn choose(&mut self, core: &mut Core, fold: &mut Fold, choice: Choice) -> bool {
         if chosen(core, fold, choice.peer).is_some_and(|known| !choice.overrules(&known)) {
             return false;
         } else if choice.peer == core.key() {
             edit(fold).requests = Some(choice);
+        } else if choice.peer == Choice::CARRIED {
+            edit(fold).carried = Some(choice);
         } else if let Some(channel) = self.ensure(core, fold, choice.peer)
             && let Some(entry) = edit(fold).get_mut(channel)
         {
@@ -91,6 +124,7 @@ impl Table {
         let Some(channel) = fold.conversations.with(choice.peer).map(|entry| entry.channel) else {
             return true;
         };
+        self.note_begun(core, fold, channel, choice.at_ms / 1000);
         let was = |stance| before.filter(|before| before.stance == stance);
         if choice.stance == Stance::Open && was(Stance::Open).is_none() {
             self.update(core, fold, channel, |activity| activity.unkept_from = Some(0));
@@ -113,7 +147,9 @@ impl Table {
         undecided.truncate(undecided.len().saturating_sub(CONVERSATION_REQUESTS));
         for (.., channel) in undecided {
             let peer = edit(fold).remove(channel);
-            peer.into_iter().for_each(|peer| core.io.delete(Key::Conversation(peer)));
+            let records =
+                peer.into_iter().flat_map(|it| [Key::Conversation(it), Key::DirectPast(it)]);
+            records.for_each(|key| core.io.delete(key));
             self.note_change(core, None);
         }
     }
@@ -142,6 +178,8 @@ impl Table {
 pub fn chosen(core: &Core, fold: &Fold, peer: MemberKey) -> Option<Choice> {
     if peer == core.key() {
         fold.conversations.requests
+    } else if peer == Choice::CARRIED {
+        fold.conversations.carried
     } else {
         fold.conversations.with(peer)?.choice
     }

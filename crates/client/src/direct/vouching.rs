@@ -1,19 +1,23 @@
 //! Saying that what this device has written in a conversation is on the present relays. See [`crate::log::departures`].
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::direct::Voucher;
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::crypto;
+use folkmoot_protocol::direct::{Pair, Voucher};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey};
 use folkmoot_protocol::wire::{Envelope, KIND, Received};
 
 use super::keeping;
+use super::wipes::Wipes;
 use crate::ConversationState;
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::{CONTROL_LIFETIME, RESTORE_WINDOW};
-use crate::log::conversations::edit;
+use crate::log::conversations::{Entry, edit};
 use crate::log::departures::Departures;
 use crate::log::fold::Fold;
 use crate::record::Key;
@@ -21,37 +25,42 @@ use crate::record::Key;
 #[derive(Debug)]
 struct Telling {
     channel: ChannelId,
-    envelope: Envelope,
+    /// What will have been told.
+    name: EventId,
+    envelopes: Vec<Envelope>,
     expires: Duration,
 }
 
 #[derive(Debug, Default)]
 pub struct Vouching {
-    /// See [`Voucher::from`].
+    /// The Unix second in which this device came. It cannot speak for what was left behind by then.
     pub from: Option<u64>,
-    /// For each peer, the change for which a majority of the relays has our voucher.
+    /// For each peer, a name for the vouchers of ours that a majority of the relays has.
     pub told: BTreeMap<MemberKey, EventId>,
     telling: BTreeMap<MemberKey, Telling>,
-    /// The last departure, once that has been worked out.
-    change: Option<Option<EventId>>,
 }
 
-/// Returns whether it is at the address of a conversation's vouchers.
-pub fn receive(core: &Core, fold: &mut Fold, event: &Received) -> bool {
-    let entry = event.addresses.first().and_then(|address| fold.conversations.vouched_at(address));
-    let Some(entry) = entry else { return false };
-    let (channel, last) = (entry.channel, Departures::of(&fold.authority).last());
-    if let Ok(voucher) = Voucher::open(&event.content, &entry.pair)
-        && Some(voucher.change) == last
+/// Seals the vouchers of a conversation whose other end has been removed, and must not learn what they say.
+fn own_pair(core: &Core) -> Option<Pair> {
+    Pair::new(&core.me, core.key(), core.address.community).ok()
+}
+
+/// Gives the conversation, if it is at the address of one's vouchers.
+pub fn receive(core: &Core, fold: &mut Fold, event: &Received) -> Option<ChannelId> {
+    let entry = fold.conversations.vouched_at(event.addresses.first()?)?;
+    let (channel, wiped) = (entry.channel, fold.conversations.wiped);
+    let open = |pair: &Pair| Voucher::open(&event.content, pair).ok();
+    if let Some(voucher) = open(&entry.pair).or_else(|| open(&own_pair(core)?))
+        && voucher.change == Departures::of(&fold.authority).change(&fold.authority)
         && [core.key(), entry.pair.peer()].contains(&voucher.author)
         && let Some(entry) = edit(fold).get_mut(channel)
     {
-        entry.vouchers.retain(|known| known.change == voucher.change);
-        entry.vouchers.push(voucher);
-        entry.vouchers.sort_by_key(|each| (each.author, each.from));
-        entry.vouchers.dedup_by_key(|each| each.author);
+        entry.vouchers.push((voucher, event.created_at));
+        entry.vouchers.retain(|&(known, date)| known.change == voucher.change && date >= wiped);
+        entry.vouchers.sort_by_key(|&(each, date)| (each.author, each.from, Reverse(date)));
+        entry.vouchers.dedup_by_key(|(each, _)| each.author);
     }
-    true
+    Some(channel)
 }
 
 impl Vouching {
@@ -59,54 +68,91 @@ impl Vouching {
         !self.telling.is_empty()
     }
 
-    /// `is_restored` says that a majority of the present relays has all that this device keeps.
-    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, is_restored: bool) {
-        let before = self.change;
-        if self.change.is_none() || fold.news.in_fold() {
-            let departures = Departures::of(&fold.authority);
-            self.change = Some(departures.last());
-            if self.from.is_none() {
-                core.io.put(Key::VouchesFrom, self.from.insert(departures.until()));
-            }
-        }
-        self.telling.retain(|&peer, Telling { channel, envelope, expires }| {
-            if let Some(Some(change)) = before
-                && core.net.acks(&envelope.id) >= core.net.majority()
-            {
-                core.net.release(envelope.id, *expires);
-                keeping::keep(core, *channel, envelope);
-                core.io.put(Key::Vouched(peer), &change);
-                self.told.insert(peer, change);
-            } else if before != self.change || core.io.due(*expires) {
-                core.net.withdraw(&envelope.id);
+    pub fn watch(&mut self, core: &mut Core) {
+        self.telling.retain(|&peer, Telling { channel, name, envelopes, expires }| {
+            if envelopes.iter().all(|it| core.net.acks(&it.id) >= core.net.majority()) {
+                for envelope in envelopes {
+                    core.net.release(envelope.id, *expires);
+                    keeping::keep(core, *channel, envelope);
+                }
+                core.io.put(Key::Vouched(peer), name);
+                self.told.insert(peer, *name);
+            } else if core.io.due(*expires) {
+                envelopes.iter().for_each(|envelope| core.net.withdraw(&envelope.id));
             } else {
                 return true;
             }
             false
         });
-        if let (Some(Some(change)), Some(from), true) = (self.change, self.from, is_restored) {
-            self.tell(core, fold, keys, Voucher { author: core.key(), change, from });
-        }
     }
 
-    fn tell(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, voucher: Voucher) {
+    /// For when what is on its way names a change that is no longer the last.
+    pub fn abandon(&mut self, core: &mut Core) {
+        let envelopes = std::mem::take(&mut self.telling).into_values().flat_map(|it| it.envelopes);
+        envelopes.for_each(|envelope| core.net.withdraw(&envelope.id));
+    }
+
+    /// Call it only while a majority of the present relays has all that this device keeps.
+    pub fn tell(
+        &mut self,
+        (core, fold, keys): (&mut Core, &Fold, &Keys),
+        departures: &Departures,
+        wipes: &Wipes,
+    ) {
+        let (change, moved) = (departures.change(&fold.authority), departures.until());
+        let (came, wiped) = (self.from.unwrap_or(u64::MAX), wipes.dates.wiped);
         for entry in fold.conversations.iter() {
-            let (pair, peer) = (&entry.pair, entry.pair.peer());
+            let (peer, past) = (entry.pair.peer(), entry.past);
+            let is_kept = entry.state() == ConversationState::Open;
             // Whoever has only sent a request is not told that we are online, or have decided anything.
-            if (entry.state() == ConversationState::Open || entry.activity.written_ms > 0)
-                && self.told.get(&peer) != Some(&voucher.change)
-                && self.telling.len() < RESTORE_WINDOW
-                && !self.telling.contains_key(&peer)
-                && let Some(write_key) = keys.newest_write_key(fold)
+            if !is_kept && entry.activity.written_ms == 0
+                || self.telling.len() >= RESTORE_WINDOW
+                || self.telling.contains_key(&peer)
             {
-                let (key, date) = (Voucher::publisher(pair), core.io.unix_s());
-                let (at, sealed) = ([Voucher::address(pair)], voucher.seal(pair, &mut core.io.rng));
-                let envelope = Envelope::under(Some(&write_key), &key, KIND, date, &at, &sealed);
-                core.net.publish(Priority::Admission, envelope.clone());
-                let expires = core.io.now + CONTROL_LIFETIME;
-                core.io.wake_at(expires);
-                self.telling.insert(peer, Telling { channel: entry.channel, envelope, expires });
+                continue;
+            }
+            let has_until = if is_kept { past.vouched_until.max(past.salvaged_until) } else { 0 };
+            let lacks_earlier = (has_until + 1..=came).contains(&wiped)
+                || departures.lists_since(has_until).count() > departures.lists_since(came).count();
+            let own = if lacks_earlier { came } else { 0 };
+            // A device that has all of the conversation speaks for the other too, who may never be back.
+            let theirs = match is_kept && wipes.are_bridged() {
+                true if moved > 0 && past.salvaged_until >= moved => Some(0),
+                true if wiped > moved => Some(if has_until >= moved { 0 } else { moved }),
+                _ => None,
+            };
+            let name = match (wiped, theirs) {
+                (0, None) => change,
+                more => EventId(crypto::hash("folkmoot/1/vouched", &[&change.0, &more.to_bytes()])),
+            };
+            if self.told.get(&peer) != Some(&name) {
+                let froms = [(core.key(), own)].into_iter().chain(theirs.map(|from| (peer, from)));
+                let vouchers = froms.map(|(author, from)| Voucher { author, change, from });
+                self.telling
+                    .extend(publish(core, fold, keys, entry, name, vouchers).map(|it| (peer, it)));
             }
         }
     }
+}
+
+fn publish(
+    core: &mut Core,
+    fold: &Fold,
+    keys: &Keys,
+    entry: &Entry,
+    name: EventId,
+    vouchers: impl Iterator<Item = Voucher>,
+) -> Option<Telling> {
+    let (pair, write_key) = (&entry.pair, keys.newest_write_key(fold)?);
+    let readers = if entry.has_ended(&fold.authority) { own_pair(core)? } else { pair.clone() };
+    let (key, date, at) = (Voucher::publisher(pair), core.io.unix_s(), [Voucher::address(pair)]);
+    let envelopes = Vec::from_iter(vouchers.map(|voucher| {
+        let sealed = voucher.seal(&readers, &mut core.io.rng);
+        let envelope = Envelope::under(Some(&write_key), &key, KIND, date, &at, &sealed);
+        core.net.publish(Priority::Admission, envelope.clone());
+        envelope
+    }));
+    let expires = core.io.now + CONTROL_LIFETIME;
+    core.io.wake_at(expires);
+    Some(Telling { channel: entry.channel, name, envelopes, expires })
 }

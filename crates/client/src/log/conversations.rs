@@ -58,6 +58,21 @@ pub struct Activity {
 
 codec_struct!(Activity { heard_ms, written_ms, noted_ms, is_deferred, unkept_from });
 
+/// What this device knows of a conversation's past, in Unix seconds. See [`super::departures`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Past {
+    /// The earliest message or decision.
+    pub began: Option<u64>,
+    /// Both have vouched for all that was left behind by then.
+    pub vouched_until: u64,
+    /// The same is on this disk, from the relays that were left.
+    pub salvaged_until: u64,
+    /// The same for the last try, however it ended.
+    pub sought_until: u64,
+}
+
+codec_struct!(Past { began, vouched_until, salvaged_until, sought_until });
+
 #[derive(Debug, Clone)]
 pub struct Entry {
     pub pair: Pair,
@@ -66,8 +81,9 @@ pub struct Entry {
     pub address: Tag,
     pub activity: Activity,
     pub choice: Option<Choice>,
-    /// The best of each member that this run has read.
-    pub vouchers: Vec<Voucher>,
+    pub past: Past,
+    /// The best of each member that this run has read, each with its envelope's date.
+    pub vouchers: Vec<(Voucher, u64)>,
 }
 
 impl Entry {
@@ -119,10 +135,12 @@ impl Entry {
         }
     }
 
-    /// Whether the other may not be listening at the Unix millisecond `now_ms`.
-    pub fn needs_note(&self, now_ms: u64) -> bool {
+    /// Whether the other may not be listening at the Unix millisecond `now_ms`. A device that they have set up since
+    /// [`Conversations::left_until`] may not know of the conversation at all.
+    pub fn needs_note(&self, now_ms: u64, left_until: u64) -> bool {
         let Activity { heard_ms, noted_ms, .. } = self.activity;
-        [heard_ms, noted_ms].iter().all(|ms| ms.abs_diff(now_ms) >= NOTE_AGAIN_MS)
+        let is_old = |ms: &u64| ms.abs_diff(now_ms) >= NOTE_AGAIN_MS || ms / 1000 <= left_until;
+        [heard_ms, noted_ms].iter().all(is_old)
     }
 }
 
@@ -141,6 +159,14 @@ pub struct Conversations {
     by_peer: BTreeMap<MemberKey, ChannelId>,
     /// What the member has decided about requests from anyone.
     pub requests: Option<Choice>,
+    /// See [`Choice::CARRIED`].
+    pub carried: Option<Choice>,
+    /// Every relay that saved a message before this Unix second may have lost its store since. 0 if too few have.
+    pub wiped: u64,
+    /// The Unix second after which neither that nor a change of relays has left anything behind.
+    pub left_until: u64,
+    /// Whether this device may lack some of the choices from before then.
+    pub lacks_choices: bool,
     /// Those whose messages are received though they are not followed.
     pub heard: BTreeSet<ChannelId>,
 }
@@ -188,8 +214,9 @@ impl Conversations {
         self.by_address.insert(address, channel);
         self.by_peer.insert(pair.peer(), channel);
         self.by_voucher_address.insert(Voucher::address(&pair), channel);
-        let (choice, vouchers) = (None, Vec::new());
-        self.entries.insert(channel, Entry { pair, channel, address, activity, choice, vouchers });
+        let (choice, past, vouchers) = Default::default();
+        self.entries
+            .insert(channel, Entry { pair, channel, address, activity, choice, past, vouchers });
         channel
     }
 
@@ -256,6 +283,11 @@ impl View {
 
     pub fn takes_requests(&self) -> bool {
         self.conversations.takes_requests()
+    }
+
+    /// Whether conversations and blocks from before a change or a wipe of the relays may be on the member's other devices alone.
+    pub fn may_lack_conversations(&self) -> bool {
+        self.conversations.lacks_choices
     }
 
     /// Whether an account is among those who read and write in a channel or a conversation now.

@@ -2,13 +2,14 @@
 //!
 //! Whoever moves a community cannot find its conversations. So each of the two members carries what they wrote, and then leaves
 //! a [`Voucher`]. Without it, relays that were never given a conversation could not be told from relays that hold all of it.
+//! Nor can whoever refills a relay find them, so the same goes once enough relays have lost their stores.
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{ControlEvent, Field};
 use folkmoot_protocol::direct::Voucher;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
-use super::conversations::Entry;
+use super::conversations::{Conversations, Entry};
 use super::rules::ended_term;
 use crate::limits::{CARRYING_AWAITED_S, MARK_SLACK_S};
 use crate::net::saved_acks_among;
@@ -61,49 +62,117 @@ impl Departures {
         self.0.iter().map(|each| each.until).max().unwrap_or(0)
     }
 
-    /// What a page of a conversation may lack, if it is searched for from now on.
-    pub fn uncarried(self, authority: &Authority, me: MemberKey, entry: &Entry) -> Uncarried {
-        let (last, members) = (self.last(), [me, entry.pair.peer()]);
-        let vouched_from = |member| {
-            let is_theirs = |it: &&Voucher| it.author == member && Some(it.change) == last;
-            entry.vouchers.iter().filter(is_theirs).map(|it| it.from).min().unwrap_or(u64::MAX)
-        };
-        let came_later = |member, change| {
-            let admissions = authority.admissions(Scope::Community, member);
-            !admissions.is_empty() && admissions.iter().all(|it| authority.in_past(change, it.id()))
-        };
-        let mut departures = self.0;
-        departures.retain(|each| !members.iter().any(|&member| came_later(member, each.change)));
-        Uncarried { departures, vouched_from: vouched_from(me).max(vouched_from(members[1])) }
+    /// Each list that has left something behind after the Unix second `after`.
+    pub fn lists_since(&self, after: u64) -> impl Iterator<Item = &[String]> {
+        self.0.iter().filter(move |each| each.until > after).map(|each| &each.relays[..])
     }
+
+    /// What a voucher must name.
+    pub fn change(&self, authority: &Authority) -> EventId {
+        self.last().unwrap_or(authority.community().genesis())
+    }
+
+    /// The Unix second up to which nothing of `member`'s can have been left behind, since they came later.
+    pub fn spared(&self, authority: &Authority, wiped: u64, member: MemberKey) -> u64 {
+        let admissions = authority.admissions(Scope::Community, member);
+        let Some(first) = admissions.iter().map(|it| it.at()).min() else { return 0 };
+        let came_later =
+            |each: &&Departure| admissions.iter().all(|it| authority.in_past(each.change, it.id()));
+        let departures = self.0.iter().filter(came_later).map(|each| each.until);
+        departures.chain((first > wiped).then_some(wiped)).max().unwrap_or(0)
+    }
+
+    /// What a page of a conversation may lack, if it is searched for from now on.
+    pub fn uncarried(
+        self,
+        authority: &Authority,
+        me: MemberKey,
+        all: &Conversations,
+        entry: &Entry,
+    ) -> Uncarried {
+        let (change, peer) = (self.change(authority), entry.pair.peer());
+        let vouched_from = |member| {
+            let counts = |&&(it, date): &&(Voucher, u64)| {
+                it.author == member && it.change == change && date >= all.wiped
+            };
+            entry.vouchers.iter().filter(counts).map(|it| it.0.from).min().unwrap_or(u64::MAX)
+        };
+        let has_never_written = entry.choice.is_none() && !all.lacks_choices;
+        let own = if has_never_written { 0 } else { vouched_from(me) };
+        let spared = |member| self.spared(authority, all.wiped, member);
+        let (spared, mut departures) = (spared(me).max(spared(peer)), self.0);
+        // No relay makes up for a wipe by answering.
+        departures.push(Departure { change, until: all.wiped, relays: Vec::new() });
+        departures.retain(|each| each.until > spared);
+        Uncarried {
+            departures,
+            vouched_from: own.max(vouched_from(peer)),
+            vouched_until: entry.past.vouched_until,
+            began: if all.lacks_choices { 0 } else { entry.past.began.unwrap_or(u64::MAX) },
+        }
+    }
+}
+
+/// Whether those of a list's relays that have not been read were enough to save a message.
+pub fn may_hide(list: &[String], read: &[String]) -> bool {
+    let unread = list.iter().filter(|url| !read.contains(url));
+    list.is_empty() || unread.count() >= saved_acks_among(list.len())
 }
 
 #[derive(Debug, Default)]
 pub struct Uncarried {
     /// Those before which both were members.
     departures: Vec<Departure>,
-    /// The Unix second from which both have vouched for what they wrote.
+    /// The Unix second from which both have vouched for what they wrote, and one up to which they did so earlier.
     vouched_from: u64,
+    vouched_until: u64,
+    /// The conversation is not known to have been there before this second.
+    began: u64,
 }
 
 impl Uncarried {
+    fn is_vouched(&self, departure: &Departure) -> bool {
+        departure.until > self.vouched_from || departure.until <= self.vouched_until
+    }
+
+    /// One that began later can lack only a request that never came, which its sender's return would deliver like any other.
     fn awaits(&self, departure: &Departure, now: u64) -> bool {
-        departure.until <= self.vouched_from
-            && now < departure.until.saturating_add(CARRYING_AWAITED_S)
+        !self.is_vouched(departure)
+            && (self.began <= departure.until
+                || now < departure.until.saturating_add(CARRYING_AWAITED_S))
     }
 
     pub fn awaits_voucher(&self, now: u64) -> bool {
         self.departures.iter().any(|each| self.awaits(each, now))
     }
 
+    /// The second of the last departure, if both have vouched for all.
+    pub fn vouched_until(&self) -> Option<u64> {
+        let is_whole = self.departures.iter().all(|each| self.is_vouched(each));
+        self.departures.iter().map(|each| each.until).max().filter(|_| is_whole)
+    }
+
     /// For a page that the relays at `read` have answered, at the Unix second `now`.
     pub fn gap(&self, read: &[String], now: u64) -> Option<Gap> {
-        let may_hide = self.departures.iter().filter(|Departure { relays, .. }| {
-            let unread = relays.iter().filter(|url| !read.contains(url));
-            unread.count() >= saved_acks_among(relays.len())
-        });
-        let (is_awaited, until) =
-            may_hide.map(|each| (self.awaits(each, now), each.until)).max()?;
+        let hiding = self.departures.iter().filter(|each| may_hide(&each.relays, read));
+        let (is_awaited, until) = hiding.map(|each| (self.awaits(each, now), each.until)).max()?;
         Some(Gap { from: 0, until, cause: Cause::Uncarried { is_awaited } })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dm_left_behind_by_a_move() {
+        let is_firm_a_year_on = |began| {
+            let departure =
+                Departure { change: EventId([1; 32]), until: 100, relays: vec!["ws://old".into()] };
+            let (departures, vouched_from) = (vec![departure], u64::MAX);
+            let page = Uncarried { departures, vouched_from, vouched_until: 0, began };
+            page.gap(&[], 365 * 86_400).unwrap().is_firm()
+        };
+        assert!(is_firm_a_year_on(99) && !is_firm_a_year_on(101));
     }
 }

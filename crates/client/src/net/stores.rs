@@ -62,6 +62,11 @@ impl Net {
         self.relays.get(&relay)?.incarnation
     }
 
+    /// The Unix second in which a relay says that its store was made.
+    pub fn store_made_at(&self, relay: RelayId) -> Option<u64> {
+        Some(self.relays.get(&relay)?.store_date?.created_at)
+    }
+
     pub fn store(&self, relay: RelayId) -> Store {
         self.relays.get(&relay).map_or(Store::Same, |relay| relay.store)
     }

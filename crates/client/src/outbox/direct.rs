@@ -77,7 +77,8 @@ impl Outbox {
         let conversation = fold.conversations.get(content.channel)?;
         // The last note may have gone to the address of an epoch that has turned out void.
         let needs_note = content.body.is_post()
-            && (conversation.needs_note(*sent_ms) || is_sealed_again)
+            && (conversation.needs_note(*sent_ms, fold.conversations.left_until)
+                || is_sealed_again)
             && self.flight_with_note(content.channel).is_none();
         let peer = conversation.pair.peer();
         let note = needs_note.then(|| notes::seal(core, fold, keys, peer, *sent_ms)).flatten();

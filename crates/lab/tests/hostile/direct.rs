@@ -429,3 +429,14 @@ fn a_block_that_is_made_on_waking_with_an_old_key_reaches_a_device_that_has_met_
     moot.wait(8);
     assert_eq!(state(&moot, phone, XAN), Some(ConversationState::Blocked));
 }
+
+#[test]
+fn closing_lifts_a_block() {
+    let mut moot = Moot::new();
+    decide(&mut moot, YUL, XAN, Stance::Blocked);
+    let close = Command::Converse { peer: moot.key(XAN), stance: Some(Stance::Closed) };
+    let now = moot.now();
+    assert!(moot.members[YUL].client.handle_command(now, close).is_err());
+    dm(&mut moot, XAN, YUL, "abuse");
+    assert!(got(&moot, YUL).is_empty());
+}

@@ -1,7 +1,8 @@
 //! Nobody else can copy a direct conversation, so its members put it back after a change of relays or a wipe.
 
 use folkmoot_client::{Cause, ConversationState, Event, Gaps};
-use folkmoot_protocol::direct::{Pair, Stance};
+use folkmoot_protocol::direct::{Pair, Stance, Voucher};
+use folkmoot_protocol::wire::Received;
 
 use crate::direct::{decide, dm, got, history, state};
 use crate::moot::*;
@@ -184,4 +185,65 @@ fn a_conversation_with_someone_who_joined_after_the_move_lacks_nothing() {
     dm(&mut moot, newcomer, YUL, "hello");
     assert_eq!(history(&mut moot, YUL, newcomer), ["hello"]);
     assert_eq!(uncarried(&moot, YUL), None);
+}
+
+fn lacks_choices(moot: &Moot, device: usize) -> bool {
+    moot.members[device].client.view().may_lack_conversations()
+}
+
+#[test]
+fn block_is_left_behind_by_a_move() {
+    let mut moot = talked(OLD.end, true);
+    stop(&mut moot, [YUL]);
+    Move::new(&mut moot).in_full();
+    // Ann has never decided anything, and was online.
+    let [laptop, anns] = [YUL, ANN].map(|member| new_device(&mut moot, member));
+    assert!(lacks_choices(&moot, laptop) && !lacks_choices(&moot, anns));
+    visit(&mut moot, YUL);
+    assert!(!lacks_choices(&moot, laptop));
+    assert_eq!(state(&moot, laptop, MEG), Some(ConversationState::Blocked));
+}
+
+#[test]
+fn new_message_after_a_move_is_never_listed() {
+    let mut moot = talked(OLD.end, true);
+    stop(&mut moot, [XAN]);
+    Move::new(&mut moot).in_full();
+    moot.wait(60);
+    let phone = new_device(&mut moot, XAN);
+    dm(&mut moot, YUL, XAN, "4");
+    assert!(got(&moot, phone).contains(&"4"));
+}
+
+#[test]
+fn wiped_conversation_passes_for_whole() {
+    for stays_online in [false, true] {
+        let mut moot = talked(3, true);
+        stop(&mut moot, [XAN].into_iter().chain((!stays_online).then_some(YUL)));
+        for relay in 0..3 {
+            moot.relays[relay].as_mut().unwrap().wipe();
+            moot.wait(200);
+        }
+        moot.restart_with_records(YUL);
+        moot.wait(20);
+        history(&mut moot, YUL, XAN);
+        assert_eq!(uncarried(&moot, YUL), Some(!stays_online));
+        visit(&mut moot, XAN);
+        assert_eq!(history(&mut moot, YUL, XAN), ["1", "2", "3"]);
+        assert_eq!(uncarried(&moot, YUL), Some(false));
+    }
+}
+
+#[test]
+fn a_removed_member_can_open_no_voucher() {
+    let mut moot = talked(OLD.end, true);
+    moot.ban(OWNER, moot.key(XAN));
+    Move::new(&mut moot).in_full();
+    moot.wait(60);
+    let pair = Pair::new(&moot.secret_key(XAN), moot.key(YUL), moot.address.community).unwrap();
+    let events = moot.relays[NEW.start].as_ref().unwrap().events();
+    let events = events.map(|json| Received::parse(json).unwrap());
+    let vouchers = Vec::from_iter(events.filter(|it| it.addresses == [Voucher::address(&pair)]));
+    assert!(!vouchers.is_empty());
+    assert!(vouchers.iter().all(|it| Voucher::open(&it.content, &pair).is_err()));
 }

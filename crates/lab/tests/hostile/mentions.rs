@@ -103,3 +103,18 @@ fn the_last_of_sixteen_who_were_mentioned_is_told_of_a_deletion() {
     assert!(is_told_of_a_deletion(MAX_MENTIONS - 2));
     assert!(is_told_of_a_deletion(MAX_MENTIONS - 1));
 }
+
+#[test]
+fn dm_under_mentions() {
+    let mut moot = Moot::on(8, true);
+    crate::moves::stop(&mut moot, [YUL]);
+    crate::direct::dm(&mut moot, MEG, YUL, "a request");
+    for _ in 0..600 {
+        moot.tick();
+        mention_yul(&mut moot, "another");
+    }
+    moot.wait(60);
+    moot.restart_with_records(YUL);
+    moot.wait(30);
+    assert!(moot.shown(YUL).contains(&"a request"));
+}

@@ -1,6 +1,6 @@
 //! Direct conversations: finding the one with a member, listing them, and deciding on them.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use folkmoot_client::{Command as Order, ConversationState, Status};
 use folkmoot_protocol::direct::Stance;
 use folkmoot_protocol::ids::{ChannelId, MemberKey};
@@ -35,6 +35,7 @@ enum Change {
 
 impl Args {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
+        let accepts = matches!(self.change, Some(Change::Accept { .. }));
         let (who, stance, done) = match self.change {
             None => return list(session).await,
             Some(Change::Requests { switch }) => {
@@ -51,6 +52,12 @@ impl Args {
             Some(Change::Unblock { who }) => (who, Stance::Open, "Unblocked"),
         };
         let peer = account(session, &who).await?;
+        let known = session.community.latest_view().await?.conversation_with(peer);
+        let is_blocked = known.is_some_and(|it| it.state == ConversationState::Blocked);
+        ensure!(
+            !accepts || !is_blocked,
+            "you have blocked that member. `moot dms unblock` ends that"
+        );
         session.community.decide(peer, stance).await?;
         let label = session.community.describe(peer).await?;
         session.options.show(json!({ "key": peer }), format_args!("{done} {label}."));
@@ -84,6 +91,12 @@ async fn list(session: &Session<'_>) -> Result<()> {
     }
     community.flush_messages().await?;
     let (view, marks) = (community.view().await?, community.marks().await?);
+    if community.latest_view().await?.may_lack_conversations() {
+        session.doubt(
+            "the relays have changed or lost data, so earlier conversations and blocks may be missing until one of your \
+             earlier devices has been online. If there is none, block again whom you had, and give `moot dms requests on` or `off`",
+        );
+    }
     let (mut listed, mut lines) = (Vec::new(), Vec::new());
     for each in view.conversations().iter().filter(|each| each.state != ConversationState::Closed) {
         let unread =

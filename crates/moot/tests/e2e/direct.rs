@@ -78,3 +78,24 @@ fn a_conversation_outlasts_a_move_that_both_members_slept_through() {
     });
     assert_eq!(laptop.list(["read", "--dm", "ann"], "text"), ["1", "2"]);
 }
+
+#[test]
+fn a_new_device_gets_blocks_and_conversations_from_retired_relays_that_still_run() {
+    let mut world = World::on(Kind::Ours, 1);
+    let ([ann, bo, xan], olive) = (world.admit(["ann", "bo", "xan"]), world.owner.clone());
+    ann.ok(["dm", "bo", "1"]);
+    bo.ok(["dm", "ann", "2"]);
+    ann.ok(["dms", "block", "xan"]);
+    let new = world.spare_relay("new");
+    olive.ok(["relays", "set", new.url()]);
+    // The second comes after the old relay has gone, and finds all on the new one.
+    for name in ["phone", "laptop"] {
+        let device = ann.second_device(name);
+        device.ok(["recover", &olive.field(["address"], "address")]);
+        until("it is whole", || device.start(["read", "--dm", "bo"]).wait().success());
+        assert_eq!(device.list(["read", "--dm", "bo"], "text"), ["1", "2"]);
+        assert_eq!(device.list(["dms"], "state").len(), 2);
+        device.fails(["dm", &xan.name, "no"], "you have blocked");
+        world.only([]);
+    }
+}

@@ -11,6 +11,7 @@ mod harness;
 mod incomplete;
 mod invites;
 mod links;
+mod moved_at_random;
 mod moved_files;
 mod moved_history;
 mod names;

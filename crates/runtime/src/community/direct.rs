@@ -6,6 +6,8 @@ use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 use folkmoot_protocol::message::Body;
 
 use super::Community;
+use crate::host::timeout;
+use crate::limits::{SALVAGE_WAIT, STATUS_POLL};
 use crate::{Error, Result};
 
 impl Community {
@@ -43,7 +45,26 @@ impl Community {
                 || !matches!(status.membership, Membership::Member | Membership::Unknown)
         };
         let status = self.until(|status| status.knows_conversations || is_hopeless(status)).await?;
+        timeout(SALVAGE_WAIT, self.until_salvaged()).await.unwrap_or(Ok(()))?;
         Ok(status.knows_conversations)
+    }
+
+    /// Waits for a first try at the relays that the community has left, and until the present ones have what that brought.
+    async fn until_salvaged(&self) -> Result<()> {
+        let mut has_begun = false;
+        while self
+            .0
+            .handle
+            .call(move |client, _| {
+                client.salvage().is_some_and(|salvage| salvage.is_new)
+                    || has_begun && client.is_carrying()
+            })
+            .await?
+        {
+            has_begun = true;
+            _ = timeout(STATUS_POLL, self.0.dispatch.status_changed.notified()).await;
+        }
+        Ok(())
     }
 
     /// Call it before a staff action that would name a post in the log, which every member can read.

@@ -6,6 +6,7 @@ use std::io;
 
 use folkmoot_feeds::{Incarnation, NostrId};
 use folkmoot_pool::{Config, Connection, Event, Frame, Now, Output, Pool};
+use folkmoot_protocol::wire::Received;
 use folkmoot_session::status::quote_refusal;
 use rand::Rng;
 
@@ -26,6 +27,9 @@ pub struct Line {
     pub delivered: BTreeSet<NostrId>,
     /// Those of the first few that were delivered.
     pub contents: Vec<Vec<u8>>,
+    /// Whole envelopes, for as many bytes as there is `room` for.
+    pub envelopes: Vec<Received>,
+    pub room: usize,
     /// Only a relay with feeds names one.
     pub incarnation: Option<Incarnation>,
     pub takes_passes: bool,
@@ -71,6 +75,8 @@ impl Line {
             accepted,
             delivered,
             contents: Vec::new(),
+            envelopes: Vec::new(),
+            room: 0,
             incarnation,
             takes_passes: info.features.passes,
             socket,
@@ -116,6 +122,11 @@ impl Line {
         while let Some(event) = self.pool.poll_event() {
             match event {
                 Event::Accepted { id, .. } => _ = self.accepted.insert(id),
+                Event::Delivered(delivery) if self.room > 0 => {
+                    let envelope = Received::new(delivery.id, delivery.envelope);
+                    self.room = self.room.saturating_sub(envelope.size());
+                    self.envelopes.push(envelope);
+                }
                 Event::Delivered(delivery) if self.delivered.len() < MOST_DELIVERED => {
                     self.delivered.insert(delivery.id);
                     if self.contents.len() < SUCCESSIONS_READ as usize {

@@ -150,7 +150,7 @@ impl fmt::Display for Doubt {
             Self::Uncarried => {
                 write!(
                     f,
-                    "the community has changed relays, so earlier messages may be missing until each of you has been online with a device from before that"
+                    "the community has changed relays or they have lost data, so earlier messages may be missing until each of you has been online with a device from before that"
                 )
             }
             Self::Unanswered(count) => {

@@ -1,0 +1,13 @@
+# A conversation that a move left behind passed for whole after 30 days
+
+**How it showed.** Found by a model that read the documents and the code. Its read then exited with 0 and a note.
+
+**Cause.** The wait for vouchers expired, since a device may be gone for good.
+
+**Fix.** It no longer expires for a conversation from before the change. So that this is seldom for good, any device of either member fetches the conversation from the retired relays while they run, and then vouches for both. A device that has once seen both vouch can speak for all of it after the next change.
+
+**Tests.** `dm_left_behind_by_a_move` in `log/departures.rs`, `e2e::direct::a_new_device_gets_blocks_and_conversations_from_retired_relays`, and the seeded `e2e::moved_at_random`.
+
+**Cost.** Retired relays see members ask for addresses that they knew already, for up to 30 days. The first `dms` after a change waits up to 6 s for them. If they were off and the other never returns, the conversation's reads exit with 4 for good.
+
+**Not done.** Dropping the expiry for all. Every first message to a member from before the move would then read as incomplete until it was answered.
