@@ -45,6 +45,7 @@ fn message(at_ms: u64) -> Arrival {
         live: true,
         may_be_news: false,
         hidden: None,
+        if_undone: None,
         turn: None,
         mentions_our_crowd: false,
     }

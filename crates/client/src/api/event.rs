@@ -79,6 +79,8 @@ pub struct Arrival {
     /// It was fetched as history, and nothing but that keeps it from being live. See [`crate::Client::is_owed_live`].
     pub may_be_news: bool,
     pub hidden: Option<Hidden>,
+    /// If it is hidden by a purge or a removal, what `hidden` would be without that.
+    pub if_undone: Option<Hidden>,
     /// For a post in slow mode, the Unix second at which its interval begins. Only its author's earliest in that channel and
     /// interval counts, by `sent_ms` and then id. That one may come last, and then whatever stores messages drops this one.
     pub turn: Option<u64>,

@@ -293,6 +293,7 @@ impl Outbox {
                 live: true,
                 may_be_news: false,
                 hidden,
+                if_undone: None,
                 turn,
                 mentions_our_crowd: false,
             };

@@ -27,6 +27,7 @@ mod relays;
 mod rescue;
 mod roles;
 mod sending;
+mod shown;
 mod staff;
 mod stock;
 mod story;

@@ -1,5 +1,7 @@
 //! Keeping the newest name of each author. Hardly any message changes one, so the rows in use are cached.
 
+use std::collections::hash_map::Entry;
+
 use foldhash::HashMap;
 use folkmoot_client::Arrival;
 use folkmoot_protocol::ids::MemberKey;
@@ -11,13 +13,15 @@ use super::archive::time;
 use crate::Result;
 use crate::limits::CACHED_NAMES;
 
-/// The date of an unchanged name is kept only to within this, which spares most messages a page of writing.
+/// The date of an unchanged name is at first stored only to within this, which spares most messages a page of writing.
 const ROUGHLY_MS: i64 = 3_600_000;
 
 /// It must be dropped if a transaction that used it fails.
 #[derive(Debug, Default)]
 pub(super) struct Names {
     rows: HashMap<MemberKey, (String, i64)>,
+    /// The true dates of those rows that are behind.
+    unstored: HashMap<MemberKey, i64>,
     /// SQLite changes it whenever another connection has written.
     data_version: i64,
 }
@@ -30,27 +34,50 @@ impl Names {
         if std::mem::replace(&mut self.data_version, version) != version
             || self.rows.len() > CACHED_NAMES
         {
-            self.rows.clear();
+            self.store(archive)?;
         }
         Ok(())
     }
 
-    /// Call it for each message that was new to the archive.
+    pub fn has_unstored(&self) -> bool {
+        !self.unstored.is_empty()
+    }
+
+    /// Empties the cache.
+    pub fn store(&mut self, archive: &Archive) -> Result<()> {
+        let sql = "UPDATE names SET name = ?2, at_ms = ?3 WHERE member = ?1 AND at_ms < ?3";
+        for (member, (name, _)) in self.rows.drain() {
+            if let Some(at_ms) = self.unstored.remove(&member) {
+                archive.run(sql, params![member.0, name, at_ms])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Call it for each message that is stored, or was already.
     pub fn note(&mut self, archive: &Archive, arrival: &Arrival) -> Result<()> {
         let (Content { author, name, .. }, at_ms) = (&arrival.message.content, time(arrival.at_ms));
-        let stands = |(stored, since): &(String, i64)| {
-            at_ms <= since.saturating_add(if stored == name { ROUGHLY_MS } else { 0 })
-        };
-        if arrival.hidden.is_some() || self.rows.get(author).is_some_and(stands) {
+        if arrival.hidden.is_some() {
             return Ok(());
         }
-        let mut find =
-            archive.database.prepare_cached("SELECT name, at_ms FROM names WHERE member = ?")?;
-        let row = find.query_row([author.0], |row| row.try_into()).optional()?.filter(stands);
-        if row.is_none() {
+        let (known, stored_ms) = match self.rows.entry(*author) {
+            Entry::Occupied(row) => row.into_mut(),
+            Entry::Vacant(place) => {
+                let sql = "SELECT name, at_ms FROM names WHERE member = ?";
+                let mut find = archive.database.prepare_cached(sql)?;
+                let row = find.query_row([author.0], |row| row.try_into()).optional()?;
+                place.insert(row.unwrap_or((String::new(), i64::MIN)))
+            }
+        };
+        if at_ms <= *self.unstored.get(author).unwrap_or(stored_ms) {
+            return Ok(());
+        } else if known == name && at_ms <= stored_ms.saturating_add(ROUGHLY_MS) {
+            self.unstored.insert(*author, at_ms);
+        } else {
             archive.run("REPLACE INTO names VALUES (?, ?, ?)", params![author.0, name, at_ms])?;
+            (*known, *stored_ms) = (name.clone(), at_ms);
+            self.unstored.remove(author);
         }
-        self.rows.insert(*author, row.unwrap_or_else(|| (name.clone(), at_ms)));
         Ok(())
     }
 }

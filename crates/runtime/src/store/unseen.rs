@@ -3,9 +3,10 @@
 //! The mark says only how far down the member has read. A mention further up may never have been on screen, and a post may
 //! arrive after later ones were read. Each of those has a row in `unseen` until it has been shown.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use folkmoot_client::Arrival;
+use folkmoot_client::{Arrival, View};
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, PublicKey};
 use folkmoot_protocol::limits::MAX_MENTIONS;
@@ -33,17 +34,32 @@ pub(super) const TABLE: &str = "
     END;
 ";
 
+/// `is_mention` is 2 for a mention that does not count while only staff may post, since it could have been backdated to get round that.
+pub(super) const WAITING: &str =
+    "CREATE INDEX waiting_mentions ON unseen (channel) WHERE is_mention = 2";
+
 impl Archive {
-    /// Call it for each message that was new to the archive. `joined_as` is the member's name in the control log.
+    /// Call it for each message that was new to the archive. `name` is what the member goes by on this device.
     pub(super) fn note_unseen(
         &self,
         arrival: &Arrival,
-        joined_as: impl FnOnce() -> String,
+        view: Option<&View>,
+        name: &str,
     ) -> Result<()> {
         let content = &arrival.message.content;
-        if arrival.hidden.is_some() || content.author == self.me || self.is_ordinary(arrival)? {
+        if content.author == self.me || self.is_ordinary(arrival)? {
             return Ok(());
         }
+        let waits = arrival.hidden.is_some();
+        let may_wait = |view: &View| {
+            view.precedes_staff_only(content.author, content.channel, arrival.at_ms)
+                && (arrival.mentions(self.me) || !content.body.is_post())
+        };
+        if waits && !view.is_some_and(may_wait) && !matches!(content.body, Body::Delete { .. }) {
+            return Ok(());
+        }
+        let is_direct = view.is_some_and(|view| view.conversation(content.channel).is_some());
+        let as_mention = 1 + u8::from(waits);
         let (author, channel) = (content.author.0, content.channel.0);
         match &content.body {
             Body::Post { .. } | Body::RichPost { .. } => {
@@ -51,20 +67,24 @@ impl Archive {
                 let sql = "INSERT OR IGNORE INTO unseen SELECT id, author, channel, at_ms, ?4, NULL FROM posts
                     WHERE iif(?3 > ifnull((SELECT read_ms FROM marks WHERE channel = ?2), 0), ?4, ?5)
                     AND substr(id, 17) = substr(?1, 17) AND id = ?1 AND NOT deleted";
-                let (id, is_mention) = (arrival.message.id.0, arrival.mentions(self.me));
+                let (id, is_mention) =
+                    (arrival.message.id.0, if arrival.mentions(self.me) { as_mention } else { 0 });
                 self.run(sql, params![id, channel, time(arrival.at_ms), is_mention, arrival.live])?;
             }
-            Body::Edit { of, text } if self.is_named_in(text, joined_as)? => {
+            Body::Edit { of, text } if !is_direct && self.is_named_in(text, view, name)? => {
                 let sql = "UPDATE amendments SET names_me = 1 WHERE id = ?";
                 self.run(sql, [arrival.message.id.0])?;
                 // The edit comes to whomever it names, and its post may not have.
-                let sql = "INSERT OR IGNORE INTO unseen SELECT ?1, ?2, ?3, ?4, 1, (SELECT max(serial) FROM amendments)
+                let sql = "INSERT OR IGNORE INTO unseen SELECT ?1, ?2, ?3, ?4, ?7, (SELECT max(serial) FROM amendments)
                     WHERE (?5 OR ?6 > ifnull((SELECT read_ms FROM marks WHERE channel = ?3), 0)) AND NOT EXISTS (
                         SELECT 1 FROM posts WHERE substr(id, 17) = substr(?1, 17) AND id = ?1
                         AND (mentions_me OR (author, channel) != (?2, ?3))
                     ) AND NOT EXISTS (SELECT 1 FROM amendments WHERE (target, channel, author, kind) = (?1, ?3, ?2, 'delete'))";
                 let (written, at) = (time(of.written_ms(content.written_ms)), time(arrival.at_ms));
-                self.run(sql, params![of.0, author, channel, written, arrival.live, at])?;
+                self.run(
+                    sql,
+                    params![of.0, author, channel, written, arrival.live, at, as_mention],
+                )?;
                 self.apply_added_mention(*of)?;
             }
             Body::Delete { of } => {
@@ -73,6 +93,31 @@ impl Archive {
             Body::Edit { .. } | Body::React { .. } | Body::Unknown(_) => {}
         }
         Ok(())
+    }
+
+    /// Lets the mentions count that have waited in channels where all may post again. Gives their posts.
+    pub(super) fn release_mentions(&self, channel: ChannelId) -> Result<Vec<MessageId>> {
+        let sql = "UPDATE unseen SET is_mention = 1 WHERE channel = ? AND is_mention = 2 RETURNING id, author";
+        let mut statement = self.database.prepare_cached(sql)?;
+        let rows = statement.query_map([channel.0], |row| row.try_into())?;
+        let mut posts = Vec::new();
+        for (id, author) in rows.collect::<Result<Vec<(_, [u8; 32])>, _>>()? {
+            let sql = "UPDATE posts SET mentions_me = 1 WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND author = ?2";
+            posts.extend(self.run(sql, params![id, author])?.then_some(MessageId(id)));
+        }
+        Ok(posts)
+    }
+
+    /// The channels for which that is due.
+    pub(super) fn releasable(&self, view: &View) -> Result<Vec<ChannelId>> {
+        let sql = "SELECT channel FROM unseen INDEXED BY waiting_mentions WHERE is_mention = 2 AND channel > ? ORDER BY channel";
+        let mut next = self.database.prepare_cached(sql)?;
+        let (mut channels, mut after) = (Vec::new(), Vec::new());
+        while let Some(id) = next.query_row([&after], |row| row.get(0).map(ChannelId)).optional()? {
+            channels.extend((!view.is_staff_only(id)).then_some(id));
+            after = id.0.into();
+        }
+        Ok(channels)
     }
 
     /// Whether it is a post after its channel's mark that does not mention the member, as nearly all are.
@@ -87,14 +132,18 @@ impl Archive {
     }
 
     /// An edit carries no list of mentions, so its text is read by the rule that its author followed.
-    fn is_named_in(&self, text: &str, joined_as: impl FnOnce() -> String) -> Result<bool> {
+    fn is_named_in(&self, text: &str, view: Option<&View>, name: &str) -> Result<bool> {
         if !text.contains('@') {
             return Ok(false);
         }
         let own = "SELECT name FROM names WHERE member = ?";
         let own = self.database.query_row(own, [self.me.0], |row| row.get(0)).optional()?;
-        let own: String = own.unwrap_or_else(joined_as);
-        if names::mentioned([(&*own, self.me)], text).is_empty() {
+        let joined_as = || Some(view?.member(self.me)?.name);
+        let stored: String = own.or_else(joined_as).unwrap_or_default();
+        // This device may lack the post under the member's new name, and so may the author's.
+        let own = BTreeSet::from([stored.to_lowercase(), name.to_lowercase()]);
+        let own = own.iter().map(|name| (&**name, self.me));
+        if names::mentioned(own.clone(), text).is_empty() {
             return Ok(false);
         }
         let mut others =
@@ -102,7 +151,7 @@ impl Archive {
         let others =
             others.query_map([self.me.0], |row| Ok((row.get(0)?, PublicKey(row.get(1)?))))?;
         let others: Vec<(String, MemberKey)> = others.collect::<Result<_, _>>()?;
-        let all = others.iter().map(|(name, key)| (&**name, *key)).chain([(&*own, self.me)]);
+        let all = others.iter().map(|(name, key)| (&**name, *key)).chain(own);
         let named = names::mentioned(all, text);
         Ok(named.contains(&self.me) && named.len() <= MAX_MENTIONS)
     }

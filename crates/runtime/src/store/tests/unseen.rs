@@ -63,3 +63,11 @@ async fn an_edit_mentions_once_whichever_of_it_and_its_post_comes_first() {
         assert_eq!(process.unread(), (0, 0));
     }
 }
+
+#[tokio::test]
+async fn posts_from_before_joining_are_not_unread() {
+    let folder = tempdir().unwrap();
+    let mut process = Process::open(folder.path());
+    process.keep([post(10, "long ago"), post(30, "since")]).await;
+    assert_eq!(process.reader.marks_from(&Default::default(), |_| 20).unwrap()[0].unread, 1);
+}
