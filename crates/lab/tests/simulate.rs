@@ -159,3 +159,12 @@ fn the_link_asks_again_after_a_void_grant() {
     played.unwrap();
     assert!(tape.entries.iter().any(shows_the_applicant_a_message));
 }
+
+#[test]
+fn void_admission_drops_the_request() {
+    let mut plot = let_in_by_a_void_grant();
+    plot.deed(40 * SECOND, 1, Deed::Approve(APPLICANT));
+    let (tape, played) = play(1, plot).unwrap();
+    played.unwrap();
+    assert!(tape.entries.iter().any(shows_the_applicant_a_message));
+}

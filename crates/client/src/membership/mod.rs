@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use folkmoot_feeds::Priority;
 use folkmoot_pool::Backoff;
+use folkmoot_protocol::codec::{Codec, DecodeError};
 use folkmoot_protocol::codec_enum;
 use folkmoot_protocol::control::Action;
-use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::crypto::{self, SecretKey};
 use folkmoot_protocol::ids::{InviteId, PublicKey, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::limits::MAX_PARENTS;
@@ -36,14 +37,37 @@ pub enum Wish {
         invite: Box<SecretKey>,
         at: u64,
     },
-    /// `round` is that of the membership to be left, so that the wish does not outlive it.
+    /// `round` is that of the membership to be left, so that the wish does not outlive it. The `nonce` tells it from an
+    /// earlier one that was taken back.
     Leave {
         round: u32,
+        nonce: [u8; 16],
     },
     Retract(Retraction),
 }
 
-codec_enum!(Wish { 0 => Join { invite, at }, 1 => Leave { round }, 2 => Retract(retraction) });
+codec_enum!(Wish { 0 => Join { invite, at }, 1 => Leave { round, nonce }, 2 => Retract(retraction) });
+
+impl Wish {
+    /// Earlier versions stored no nonce.
+    pub fn read(record: &[u8]) -> Result<Self, DecodeError> {
+        Self::from_bytes(record).or_else(|_| Self::from_bytes(&[record, &[0; 16]].concat()))
+    }
+
+    fn to_leave(core: &mut Core, round: u32) -> Self {
+        Self::Leave { round, nonce: crypto::random(&mut core.io.rng) }
+    }
+
+    /// What it is withdrawn as.
+    fn name(&self, core: &Core) -> Name {
+        match self {
+            Self::Retract(it) => {
+                withdrawals::name(core, &Retraction { saved_at: None, ..it.clone() })
+            }
+            wish => withdrawals::name(core, wish),
+        }
+    }
+}
 
 #[derive(Debug)]
 pub struct Standing {
@@ -51,6 +75,8 @@ pub struct Standing {
     pub wish: Option<Wish>,
     /// The wish to join that was last granted on this device.
     pub joined_by: Option<Name>,
+    /// See [`Key::Granted`].
+    pub granted: Option<(Wish, u32)>,
     pub membership: Membership,
     /// The genesis has shown that the link we started from is forged.
     link_is_forged: bool,
@@ -71,6 +97,7 @@ impl Standing {
             identity,
             wish: None,
             joined_by: None,
+            granted: None,
             membership: Membership::Unknown,
             link_is_forged: false,
             asks: 0,
@@ -98,15 +125,18 @@ impl Standing {
         let at = match &self.wish {
             // Opening the same link again repeats the request, which may be older than the invite's expiry.
             Some(Wish::Join { invite: same, at }) if *same == invite && *at > declined => *at,
-            Some(Wish::Leave { round } | Wish::Retract(Retraction { stays: true, round, .. }))
-                if fold.is_member() =>
-            {
-                let retraction =
-                    Retraction { stays: true, invite, round: *round, at: 0, saved_at: None };
+            Some(
+                Wish::Leave { round, .. } | Wish::Retract(Retraction { stays: true, round, .. }),
+            ) if fold.is_member() => {
+                let (round, at) = (*round, core.io.unix_s());
+                let retraction = Retraction { stays: true, invite, round, at, saved_at: None };
+                if let Some(leave @ Wish::Leave { .. }) = &self.wish {
+                    withdrawals::withdraw(core, leave.name(core));
+                }
                 self.set(core, fold, keys, Wish::Retract(retraction));
                 return Ok(());
             }
-            Some(Wish::Retract(retraction)) => {
+            Some(Wish::Retract(retraction)) if !retraction.stays => {
                 core.io.unix_s().max(declined.max(retraction.at).saturating_add(1))
             }
             _ => core.io.unix_s().max(declined.saturating_add(1)),
@@ -132,7 +162,21 @@ impl Standing {
                 self.set(core, fold, keys, Wish::Retract(retraction));
             }
             Some(_) => {}
-            None => self.set(core, fold, keys, Wish::Leave { round }),
+            None => {
+                let wish = match self.wish.clone() {
+                    // It keeps its name, so that taking it back reaches every disk that has it.
+                    Some(same @ Wish::Leave { round: of, .. }) if of == round => same,
+                    Some(staying @ Wish::Retract(Retraction { stays: true, .. })) => {
+                        withdrawals::withdraw(core, staying.name(core));
+                        Wish::to_leave(core, round)
+                    }
+                    _ => Wish::to_leave(core, round),
+                };
+                self.set(core, fold, keys, wish);
+            }
+        }
+        if self.granted.take().is_some() {
+            core.io.delete(Key::Granted);
         }
         if let Some(name) = self.joined_by.take() {
             core.io.delete(Key::JoinedBy);
@@ -157,7 +201,7 @@ impl Standing {
     pub fn hear_of(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, wish: Wish) -> bool {
         let now = rules::round(&fold.authority, core.key());
         let is_new = match (&self.wish, &wish) {
-            (None | Some(Wish::Retract(_)), Wish::Leave { round }) => {
+            (None | Some(Wish::Retract(_)), Wish::Leave { round, .. }) => {
                 fold.is_member() && *round == now
             }
             (Some(Wish::Leave { .. }), Wish::Retract(theirs)) => theirs.stays,
@@ -169,6 +213,9 @@ impl Standing {
         };
         if !is_new || core.io.now < self.disk_is_current_at {
             return false;
+        }
+        if matches!(wish, Wish::Leave { .. }) {
+            self.granted = None;
         }
         self.take_up(core, fold, keys, wish);
         // We may have repeated the request since.
@@ -183,19 +230,35 @@ impl Standing {
         true
     }
 
-    /// What the present wish to join would be withdrawn as.
-    pub fn joining_name(&self, core: &Core) -> Option<Name> {
-        let joining = self.wish.as_ref().filter(|wish| matches!(wish, Wish::Join { .. }));
-        joining.map(|wish| withdrawals::name(core, wish))
+    /// What the wish would be withdrawn as, if it has a request to make.
+    pub fn queued_name(&self, core: &Core) -> Option<Name> {
+        match self.wish.as_ref()? {
+            Wish::Retract(Retraction { saved_at: Some(_), .. }) => None,
+            wish => Some(wish.name(core)),
+        }
     }
 
-    /// For a disk that is old: the member may have been admitted since, and have left again.
-    pub fn give_up_joining(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, picks: Picks<'_>) {
-        if self.joining_name(core).is_some_and(picks) {
-            self.wish = None;
-            core.io.delete(Key::Wish);
-            self.assess(core, fold, keys);
+    /// For a disk that is old: the member may have changed her mind since.
+    pub fn give_up(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        why: &Refusal,
+        picks: Picks<'_>,
+    ) {
+        if !self.queued_name(core).is_some_and(picks) {
+            return;
         }
+        let what = match self.wish.take() {
+            Some(Wish::Join { .. }) => "join",
+            Some(Wish::Retract(Retraction { stays: true, .. })) => "stay",
+            _ => "leave",
+        };
+        tracing::warn!("your request to {what} is not repeated: {why}");
+        self.stop_retracting(core);
+        core.io.delete(Key::Wish);
+        self.assess(core, fold, keys);
     }
 
     fn set(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, wish: Wish) {
@@ -218,9 +281,12 @@ impl Standing {
 
     /// Ends the wish, which the log has answered.
     fn conclude(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
-        if let Some(name) = self.joining_name(core) {
-            self.joined_by = Some(name);
-            core.io.put(Key::JoinedBy, &name);
+        if let Some(wish @ Wish::Join { .. }) = &self.wish {
+            let (name, round) = (wish.name(core), rules::round(&fold.authority, core.key()));
+            core.io.put(Key::JoinedBy, self.joined_by.insert(name));
+            if fold.is_member() {
+                core.io.put(Key::Granted, self.granted.insert((wish.clone(), round)));
+            }
         }
         self.stop_retracting(core);
         core.io.delete(Key::Wish);
@@ -230,6 +296,11 @@ impl Standing {
             // She was in already, and may have asked to leave from a disk that is gone. A leave from now on must stand.
             Some(Wish::Join { at, .. }) if fold.is_member() && admitted < Some(at) => {
                 core.ask_as_of(fold, keys, at.min(core.io.unix_s()).saturating_sub(1), Ask::Retract)
+            }
+            // She has become the owner. The request must not wait on the relays until she no longer is.
+            Some(leave @ Wish::Leave { .. }) if core.owner(fold) == core.key() => {
+                withdrawals::withdraw(core, leave.name(core));
+                core.ask_as_of(fold, keys, core.io.unix_s() + 1, Ask::Retract)
             }
             Some(Wish::Retract(retraction)) => {
                 if let Some(remedy) = retraction.remedy(core, fold) {
@@ -257,14 +328,26 @@ impl Standing {
         let inside = fold.is_member();
         let answered = match self.wish {
             Some(Wish::Join { .. }) => inside || authority.is_banned(me),
-            Some(Wish::Leave { round }) => !inside || rules::round(authority, me) > round,
+            Some(Wish::Leave { round, .. }) => {
+                !inside || rules::round(authority, me) > round || core.owner(fold) == me
+            }
             Some(Wish::Retract(ref retraction)) => retraction.is_overtaken(core, fold),
             None => false,
         };
         if answered && fold.is_settled() {
             self.conclude(core, fold, keys);
         }
-        let authority = &fold.authority;
+        // She is out, and nobody has removed her, so her admission has turned void.
+        if !inside
+            && self.wish.is_none()
+            && fold.is_settled()
+            && !authority.is_banned(me)
+            && let Some((wish, _)) =
+                self.granted.take_if(|(_, round)| *round == rules::round(authority, me))
+        {
+            core.io.delete(Key::Granted);
+            return self.set(core, fold, keys, wish);
+        }
         self.membership = match &self.wish {
             _ if self.link_is_forged => Membership::Joining(Joining::LinkForged),
             Some(Wish::Leave { .. }) if inside => Membership::Leaving,
@@ -287,7 +370,7 @@ impl Standing {
         };
     }
 
-    /// `unsendable` says that a rotation is all that we are waiting for, and `in_doubt` that a wish to join may have been withdrawn.
+    /// `unsendable` says that a rotation is all that we are waiting for, and `in_doubt` that the wish may have been withdrawn.
     pub fn drive(
         &mut self,
         core: &mut Core,
@@ -299,7 +382,8 @@ impl Standing {
     ) {
         self.watch_retraction(core, fold, keys);
         // A request from before the first removal readmits nobody.
-        if self.wish.is_some() && !(in_doubt && rules::round(&fold.authority, core.key()) > 0) {
+        let is_harmless = || !fold.is_member() && rules::round(&fold.authority, core.key()) == 0;
+        if self.wish.is_some() && (!in_doubt || is_harmless()) {
             self.ask(core, fold, keys, readiness);
         }
         if !unsendable {

@@ -76,6 +76,16 @@ impl Picks {
         Ok(())
     }
 
+    /// For a disk that is a copy.
+    pub fn give_up(&mut self, core: &mut Core) {
+        for role in std::mem::take(&mut self.asking).into_keys() {
+            tracing::warn!(
+                "your request about the role {role:.8} is not repeated: this home was copied or restored"
+            );
+            core.io.delete(Key::Pick(role));
+        }
+    }
+
     pub fn list(&self) -> Vec<(RoleId, bool)> {
         self.asking.iter().map(|(&role, asking)| (role, asking.wish.on)).collect()
     }

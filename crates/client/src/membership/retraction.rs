@@ -18,7 +18,7 @@ pub struct Retraction {
     pub stays: bool,
     /// The invite that she had asked to join by, or that she has opened in order to stay.
     pub invite: Box<SecretKey>,
-    /// The round of the request, and its date if it was to join.
+    /// The round of the request, and its date if it was to join, or else that of the retraction.
     pub round: u32,
     pub at: u64,
     /// The Unix second by which an honest relay had the retraction.
@@ -39,7 +39,7 @@ impl Retraction {
     }
 
     /// What undoes that, if it was a steward's answer to the request, given before the retraction could arrive.
-    pub fn remedy(&self, core: &Core, fold: &Fold) -> Option<Wish> {
+    pub fn remedy(&self, core: &mut Core, fold: &Fold) -> Option<Wish> {
         let (authority, me) = (&fold.authority, core.key());
         let crossed = |at: u64| self.saved_at.is_none_or(|saved| at <= saved + RESUME_SLACK_S);
         let removals = authority.removals(Scope::Community, me);
@@ -53,7 +53,7 @@ impl Retraction {
                 let admitted = authority.admissions(Scope::Community, me).last()?.at();
                 let is_answer =
                     admitted.saturating_add(RESUME_SLACK_S) >= self.at && crossed(admitted);
-                is_answer.then_some(Wish::Leave { round: self.round })
+                is_answer.then(|| Wish::to_leave(core, self.round))
             }
             _ => None,
         }

@@ -49,6 +49,31 @@ fn joining_again_takes_back_a_leave_that_no_steward_has_seen() {
 }
 
 #[test]
+fn restored_home_leaves_again() {
+    for is_noticed in [true, false] {
+        let (mut moot, invite) = leaving();
+        let backup = moot.members[MEG].records.clone();
+        join(&mut moot, MEG, &invite);
+        moot.wait(5);
+        moot.members[MEG].records = backup;
+        moot.restart_with_records(MEG);
+        if is_noticed {
+            moot.members[MEG].client.give_up_copied_work();
+        }
+        moot.restart_with_records(OWNER);
+        moot.wait(60);
+        assert_eq!(membership(&moot, MEG), Membership::Member, "noticed: {is_noticed}");
+
+        moot.members[OWNER].running = false;
+        moot.command(MEG, Command::Leave);
+        moot.wait(1);
+        moot.restart_with_records(MEG);
+        moot.wait(10);
+        assert_eq!(membership(&moot, MEG), Membership::Leaving, "a later leave must stand");
+    }
+}
+
+#[test]
 fn she_is_not_shown_as_in_until_the_relays_know_and_comes_back_if_that_was_too_late() {
     let (mut moot, invite) = leaving();
     moot.swallowing = vec![0, 1, 2];

@@ -104,6 +104,18 @@ fn a_member_is_handed_the_community_and_the_founder_stays_as_a_member() {
 }
 
 #[test]
+fn heir_has_asked_to_leave() {
+    let mut moot = Moot::on(3, true);
+    let succession = Succession { paper: paper(&moot), heir: moot.key(ANN), theft: None };
+    moot.members[ANN].running = false;
+    moot.command(ANN, Command::Leave);
+    try_to_succeed(&mut moot, OWNER, succession).unwrap();
+    moot.members[ANN].running = true;
+    moot.wait(30);
+    assert_eq!(moot.members[ANN].client.status().membership, folkmoot_client::Membership::Member);
+}
+
+#[test]
 fn an_heir_from_outside_gets_the_history_though_no_staff_are_left() {
     let mut moot = Moot::on(3, true);
     say(&mut moot, YUL, "first");
