@@ -1,7 +1,5 @@
 //! Uploads and downloads. Their bytes go beside a connection's calls, by whatever means its transport has.
 
-use std::sync::Arc;
-
 use anyhow::{Context, Result};
 use folkmoot_protocol::ids::CommunityId;
 use folkmoot_runtime::files::{NewFile, Spool, SpoolWriter, Transferred, Watcher};
@@ -61,7 +59,7 @@ impl Account {
 fn pushing(pushes: &Pushes, transfer: Option<String>) -> impl Watcher {
     move |Transferred { done, total }| {
         if let Some(transfer) = transfer.clone() {
-            _ = pushes.send(Arc::new(Push::Transfer { transfer, done, total }));
+            pushes.send(Push::Transfer { transfer, done, total });
         }
     }
 }

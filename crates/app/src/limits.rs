@@ -14,6 +14,18 @@ pub const CALLS_AT_ONCE: usize = 64;
 /// Pushes that a connection may fall behind by, before it is given the whole state afresh instead.
 pub const PUSH_BACKLOG: usize = 1024;
 
+/// The same for mentions and direct messages, and for how the member's own messages ended. The state has neither.
+/// An ending is small, and a full outbox makes several for each message.
+pub const MENTIONS_BACKLOG: usize = 8_192;
+pub const ENDINGS_BACKLOG: usize = 131_072;
+
+/// How often to look for what other programs have done in the home.
+pub const HOME_POLL: Duration = Duration::from_secs(1);
+
+/// How long a device that is caught up must go on being a member before it lists again what another device has unlisted.
+/// A client learns of a removal within that time.
+pub const RELIST_AFTER: Duration = Duration::from_secs(10);
+
 /// Items in one page. A caller that asks for more is refused, not given fewer.
 pub const MAX_PAGE: usize = 1000;
 
@@ -62,7 +74,7 @@ pub const FAILED_ROUND_GAP: Duration = Duration::from_secs(10);
 /// A device that has not been used for this long no longer counts as one.
 pub const DEVICE_FORGOTTEN_DAYS: u64 = 60;
 
-/// The senior staff in each listed address. With more, fewer communities would fit the list.
+/// The senior staff in each listed address. With more, the list would take more slots.
 pub const STAFF_LISTED: usize = 3;
 
 /// The separate stretches of one channel that other devices are told have been shown.

@@ -11,6 +11,7 @@ mod web_app;
 use std::process::ExitCode;
 
 use clap::Parser;
+use folkmoot_runtime::Error;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -49,7 +50,7 @@ enum Command {
 const QUEUED: u8 = 3;
 /// An answer was printed, but it may be out of date or lack something.
 const INCOMPLETE: u8 = 4;
-/// A message was given up after it may have gone out.
+/// A message was given up after it may have gone out, or the disk failed after the client had the command.
 const UNCONFIRMED: u8 = 5;
 
 #[tokio::main(worker_threads = 2)]
@@ -86,7 +87,7 @@ async fn main() -> ExitCode {
         ExitCode::from(QUEUED)
     } else if error.is::<Incomplete>() {
         ExitCode::from(INCOMPLETE)
-    } else if let Some(folkmoot_runtime::Error::Unconfirmed { .. }) = error.downcast_ref() {
+    } else if let Some(Error::Unconfirmed { .. } | Error::Undecided(_)) = error.downcast_ref() {
         ExitCode::from(UNCONFIRMED)
     } else {
         ExitCode::FAILURE

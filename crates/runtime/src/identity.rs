@@ -9,6 +9,20 @@ use nostr::nips::nip49::{EncryptedSecretKey, KeySecurity};
 use crate::limits::PASSPHRASE_COST;
 use crate::{Error, Result, host};
 
+/// Some editors begin a file with it. It is invisible, so nobody could type it again.
+const BYTE_ORDER_MARK: char = '\u{feff}';
+
+/// A key without what an editor or a shell has put around it.
+fn bare(text: &str) -> String {
+    text.trim_matches(|each: char| !each.is_ascii_alphanumeric()).to_ascii_lowercase()
+}
+
+/// What of a passphrase a key is sealed under. Every way to set one comes through here.
+fn sealing_words(passphrase: &str) -> Result<&str> {
+    let words = passphrase.trim_start_matches(BYTE_ORDER_MARK);
+    if words.trim().is_empty() { Err(Error::EmptyPassphrase) } else { Ok(words) }
+}
+
 /// The one secret from which every community's member key derives.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Identity(SecretKey);
@@ -20,10 +34,13 @@ impl Identity {
 
     /// Reads an `nsec`, 64 hex digits, or an `ncryptsec`, which needs its passphrase and takes a moment.
     pub fn import(text: &str, passphrase: Option<&str>) -> Result<Self> {
-        let text = text.trim();
+        let text = &bare(text);
         let key = if Self::is_encrypted(text) {
             let sealed = EncryptedSecretKey::from_bech32(text).map_err(|_| Error::BadKey)?;
-            sealed.decrypt(passphrase.ok_or(Error::Locked)?).map_err(|_| Error::WrongPassphrase)?
+            let words = passphrase.ok_or(Error::Locked)?.trim_start_matches(BYTE_ORDER_MARK);
+            // Earlier versions took the mark for a part of the passphrase.
+            let marked = |_| sealed.decrypt(&format!("{BYTE_ORDER_MARK}{words}"));
+            sealed.decrypt(words).or_else(marked).map_err(|_| Error::WrongPassphrase)?
         } else {
             nostr::SecretKey::parse(text).map_err(|_| Error::BadKey)?
         };
@@ -32,7 +49,12 @@ impl Identity {
 
     /// Whether [`Self::import`] needs a passphrase for this key.
     pub fn is_encrypted(text: &str) -> bool {
-        text.trim().starts_with("ncryptsec1")
+        bare(text).starts_with("ncryptsec1")
+    }
+
+    /// Whether a key may be put under this passphrase. One that is blank protects nothing.
+    pub fn is_passphrase(text: &str) -> bool {
+        sealing_words(text).is_ok()
     }
 
     pub fn key(&self) -> &SecretKey {
@@ -50,11 +72,10 @@ impl Identity {
     }
 
     /// The key under a passphrase. Takes a moment.
-    pub fn ncryptsec(&self, passphrase: &str) -> String {
-        let key = self.nostr_key();
-        let sealed =
-            EncryptedSecretKey::new(&key, passphrase, PASSPHRASE_COST, KeySecurity::Unknown);
-        sealed.expect("the cost is valid").to_bech32().expect("its length is fixed")
+    pub fn ncryptsec(&self, passphrase: &str) -> Result<String> {
+        let (key, words) = (self.nostr_key(), sealing_words(passphrase)?);
+        let sealed = EncryptedSecretKey::new(&key, words, PASSPHRASE_COST, KeySecurity::Unknown);
+        Ok(sealed.expect("the cost is valid").to_bech32().expect("its length is fixed"))
     }
 
     fn nostr_key(&self) -> nostr::SecretKey {
@@ -73,7 +94,8 @@ impl StoredKey {
     pub async fn new(identity: Identity, passphrase: Option<String>) -> Result<Self> {
         let text = match passphrase {
             Some(passphrase) => {
-                host::convert_key(identity.nsec(), passphrase).await?.ok_or(Error::BadKey)?
+                let words = sealing_words(&passphrase)?.into();
+                host::convert_key(identity.nsec(), words).await?.ok_or(Error::BadKey)?
             }
             None => identity.nsec(),
         };
@@ -103,11 +125,10 @@ impl StoredKey {
     /// The slow step: an `nsec` to an `ncryptsec`, or back. Nothing if the passphrase is wrong.
     pub fn convert(text: &str, passphrase: &str) -> Option<String> {
         let identity = Identity::import(text, Some(passphrase)).ok()?;
-        Some(if Identity::is_encrypted(text) {
-            identity.nsec()
-        } else {
-            identity.ncryptsec(passphrase)
-        })
+        match Identity::is_encrypted(text) {
+            true => Some(identity.nsec()),
+            false => identity.ncryptsec(passphrase).ok(),
+        }
     }
 }
 
@@ -138,7 +159,7 @@ mod tests {
     #[test]
     fn an_encrypted_key_opens_only_with_its_passphrase() {
         let identity = Identity::generate();
-        let text = identity.ncryptsec("tide");
+        let text = identity.ncryptsec("tide").unwrap();
         assert!(matches!(Identity::import(&text, None), Err(Error::Locked)));
         assert!(matches!(Identity::import(&text, Some("ebb")), Err(Error::WrongPassphrase)));
         assert_eq!(Identity::import(&text, Some("tide")).unwrap(), identity);

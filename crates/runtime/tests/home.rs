@@ -1,5 +1,6 @@
 //! What a home must not lose.
 
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use folkmoot_relay::{Config, Relay};
@@ -130,6 +131,73 @@ async fn a_damaged_database_is_named_with_the_way_out() -> Result<()> {
         assert!(error.contains(name) && error.contains(way_out), "{error}");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn damaged_page_is_not_named() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
+    let home = Home::create(folder.path().join("home"), "Ana", Identity::generate(), None)?;
+    let owner = home.found("Commons", vec![relay.url()], Duty::Member).await?;
+    let (id, general) = (owner.id(), names::channel(&owner.view().await?, "general")?.id);
+    owner.send_tracked(general, Body::text("hello")).await?.saved().await?;
+    owner.close().await?;
+    owner.close_archive();
+    let path = home.dir().join("communities").join(id.to_string()).join("messages.db");
+    let database = rusqlite::Connection::open(&path)?;
+    let place = "SELECT (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size WHERE name = 'posts'";
+    let offset = database.query_row(place, [], |row| row.get(0))?;
+    drop(database);
+    std::fs::File::options()
+        .write(true)
+        .open(path)
+        .unwrap()
+        .write_all_at(&[0; 512], offset)
+        .unwrap();
+    let read = async { home.connect(id, Duty::Member).await?.page(general, Page::Newest, 9).await };
+    let error = read.await.unwrap_err().to_string();
+    assert!(error.contains("messages.db is damaged"), "{error}");
+    Ok(())
+}
+
+/// Earlier releases take up whatever is filed under a seat that is not negative.
+#[tokio::test]
+async fn old_program_takes_the_outbox() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
+    let home = Home::create(folder.path().join("home"), "Ana", Identity::generate(), None)?;
+    let owner = home.found("Commons", vec![relay.url()], Duty::Member).await?;
+    let (id, general) = (owner.id(), names::channel(&owner.view().await?, "general")?.id);
+    relay.stop();
+    owner.send(general, Body::text("queued")).await?;
+    owner.close().await?;
+    let path = home.dir().join("communities").join(id.to_string()).join("state.db");
+    let database = rusqlite::Connection::open(path)?;
+    assert!(!database.prepare("SELECT 1 FROM records WHERE seat >= 0")?.exists([])?);
+    for (release, seat, taken) in
+        [("an earlier", 0, 1), ("an earlier", 1, 1), ("a later", -1_i64 << 48, 0)]
+    {
+        database.execute("UPDATE records SET seat = ? WHERE seat < -2", [seat])?;
+        let heir = home.connect(id, Duty::Member).await?;
+        assert_eq!(heir.outbox().await?.len(), taken, "of the work of {release} release");
+        heir.close().await?;
+    }
+    Ok(())
+}
+
+#[test]
+fn homes_under_an_empty_passphrase_or_a_byte_order_mark_still_open() {
+    use nostr::nips::nip19::ToBech32;
+    use nostr::nips::nip49::{EncryptedSecretKey, KeySecurity};
+    for (sealed_under, given, protects) in [("", "", false), ("\u{feff}tide", "tide", true)] {
+        let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::generate());
+        let key = nostr::SecretKey::parse(&identity.nsec()).unwrap();
+        let key = EncryptedSecretKey::new(&key, sealed_under, 4, KeySecurity::Unknown).unwrap();
+        let profile = serde_json::json!({ "name": "Ana", "key": key.to_bech32().unwrap() });
+        std::fs::write(folder.path().join("profile.json"), profile.to_string()).unwrap();
+        let home = Home::open(folder.path(), Some(given)).unwrap();
+        assert_eq!((home.identity(), home.is_protected()), (&identity, protects));
+    }
 }
 
 #[tokio::test]

@@ -8,13 +8,13 @@ addresses: Array<string> | null, } | { "method": "unlock", passphrase: string,
 /**
  * A backup's key, if the home's passphrase is forgotten. `passphrase` is then the backup's, and becomes the home's.
  */
-key: string | null, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, 
+key: string | null, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, } | { "method": "draftKey" } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, 
 /**
- * Even if the relays cannot be told of that, or its files cannot be opened.
+ * Even if the relays cannot be told of that, its files cannot be opened, or they hold queued work or the recovery key.
  */
 force: boolean | null, };
 
-export type DeviceCall = { "method": "offerLink", current: string | null, } | { "method": "confirmLink", digits: string, } | { "method": "withdrawLink" } | { "method": "requestLink", code: string, } | { "method": "awaitLink" } | { "method": "restore", from: string, } | { "method": "syncDevices" } | { "method": "prefer", key: string, value: string | null, };
+export type DeviceCall = { "method": "offerLink", current: string | null, } | { "method": "confirmLink", digits: string, } | { "method": "awaitReceipt" } | { "method": "withdrawLink" } | { "method": "requestLink", code: string, } | { "method": "awaitLink" } | { "method": "restore", from: string, } | { "method": "syncDevices" } | { "method": "prefer", key: string, value: string | null, };
 
 export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, 
 /**
@@ -122,7 +122,11 @@ ban: Array<string> | null, } | { "method": "reissue", action: string, } | { "met
  */
 includeLate: boolean | null, } | { "method": "undoEntry", action: string, };
 
-export type Failure = { message: string, };
+export type Failure = { message: string, 
+/**
+ * Set if the call may take effect all the same.
+ */
+unconfirmed?: boolean, };
 
 export type Push = { "event": "account", account: Account, } | { "event": "community", community: Community, } | { "event": "layout", community: string, layout: Layout, } | { "event": "conversations", community: string, conversations: Conversations, } | { "event": "unread", community: string, channels: Array<Unread>, } | { "event": "posts", community: string, channel: string, new: Array<Post>, changed: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "direct", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "transfer", transfer: string, done: number, total: number, } | { "event": "stale", community: string, } | { "event": "gap", community: string, } | { "event": "gapsChanged", community: string, channel: string, };
 
@@ -135,6 +139,10 @@ unopened: Array<string>,
  * Their ids, in the same order.
  */
 unopenedIds: Array<string>, 
+/**
+ * Those of them whose files are damaged. Deleting the others' would lose sound data.
+ */
+damagedIds: Array<string>, 
 /**
  * The communities in the last backup that this home wrote, or was restored from.
  */

@@ -23,7 +23,7 @@ use super::seat::Seat;
 /// The rest of a call that the client already has. It may wait for the disk.
 pub type Ending = BoxFuture<'static, Result<Value>>;
 
-pub fn ended() -> Ending {
+fn ended() -> Ending {
     ready(Ok(Value::Null)).boxed()
 }
 
@@ -33,8 +33,8 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
         Ok(seat.community.begin_command(command).await?.map_ok(|_| Value::Null).err_into().boxed())
     };
     let (channel, body) = match call {
-        ChatCall::Follow { channel } => return seat.follow(channel.0).await.map(|()| ended()),
-        ChatCall::Unfollow { channel } => return seat.unfollow(channel.0).await.map(|()| ended()),
+        // The connection has done these.
+        ChatCall::Follow { .. } | ChatCall::Unfollow { .. } => return Ok(ended()),
         ChatCall::MarkRead { channel, at, from, thread, without_threads } => {
             let part = Part::of(thread.map(|id| id.0), without_threads == Some(true));
             let shown = from.unwrap_or(0)..=at;
@@ -89,5 +89,6 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
         ChatCall::Delete { channel, post } => (channel, Body::Delete { of: post.0 }),
     };
     let sent = seat.community.begin_send(channel.0, body).await?;
+    let sent = sent.inspect_ok(move |sent| seat.track(channel.0, sent.clone()));
     Ok(sent.map_ok(|sent| json!(sent.id)).err_into().boxed())
 }

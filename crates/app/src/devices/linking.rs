@@ -3,8 +3,9 @@
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
-use folkmoot_runtime::devices::{Offer, Record, Request};
+use folkmoot_runtime::devices::{Offer, PairingError, Record, Request};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 use super::Devices;
 use super::notes::new_device;
@@ -24,6 +25,8 @@ pub struct Grant {
 pub struct Linking {
     offer: tokio::sync::Mutex<Option<Offer>>,
     request: Mutex<Option<Arc<Request>>>,
+    /// How the wait for the last device's receipt ends.
+    receipt: Mutex<Option<oneshot::Receiver<Result<(), PairingError>>>>,
 }
 
 impl Linking {
@@ -31,7 +34,7 @@ impl Linking {
     pub async fn offer(&self, devices: &Devices, relays: &[String]) -> Result<String> {
         let mut offer = self.offer.lock().await;
         *offer = None;
-        Ok(offer.insert(Offer::make(&devices.home, relays).await?).code())
+        Ok(offer.insert(Offer::make(&devices.home, relays, devices.correction_ms()).await?).code())
     }
 
     pub async fn withdraw(&self) {
@@ -39,7 +42,7 @@ impl Linking {
     }
 
     pub async fn confirm(&self, account: &Account, digits: &str) -> Result<()> {
-        let devices = account.devices()?;
+        let devices = account.devices()?.clone();
         // A community that was joined a moment ago may not be in the list yet.
         devices.look_around(account).await;
         let mut offer = self.offer.lock().await;
@@ -47,10 +50,32 @@ impl Linking {
         let (name, key) = (devices.home.name(), devices.home.identity().nsec());
         let (device, account) = (new_device(), lock(&devices.notes).account.fitted());
         let grant = Grant { name, key, device, account };
-        offer.confirm(digits, &serde_json::to_string(&grant)?).await?;
-        lock(&devices.notes).note_device(&grant.device, now_ms());
-        devices.wish(|wishes| wishes.is_changed = true);
+        let receipt = offer.confirm(digits, &serde_json::to_string(&grant)?).await?;
+        let (tell, told) = oneshot::channel();
+        *lock(&self.receipt) = Some(told);
+        crate::spawn(async move {
+            let outcome = receipt.wait().await;
+            // Another device ends the warning that the account is only here.
+            if outcome.is_ok() {
+                lock(&devices.notes).note_device(&grant.device, now_ms());
+                devices.wish(|wishes| wishes.is_changed = true);
+            }
+            _ = tell.send(outcome);
+        });
         Ok(())
+    }
+
+    pub async fn receipt(&self) -> Result<()> {
+        let told = lock(&self.receipt).take().context("the account has not been sent")?;
+        Ok(told.await??)
+    }
+
+    /// Without this, the other device learns of this one at its next round.
+    pub async fn acknowledge(&self) {
+        let Some(request) = lock(&self.request).take() else { return };
+        if let Err(error) = request.acknowledge().await {
+            tracing::warn!("cannot tell the other device that the account has come: {error}");
+        }
     }
 
     /// Gives the digits to show.

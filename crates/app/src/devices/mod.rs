@@ -9,11 +9,14 @@ mod rounds;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use anyhow::{Result, ensure};
 use folkmoot_protocol::ids::{ChannelId, CommunityId};
+use folkmoot_protocol::invite::Address;
 use folkmoot_runtime::Home;
 use folkmoot_runtime::devices::{Record, Shelf, ShelfError};
+use folkmoot_runtime::host::Instant;
 use folkmoot_session::timeline::ThreadShown;
 use tokio::sync::Notify;
 
@@ -25,6 +28,11 @@ use crate::{blocking, lock, now_ms};
 
 /// The slot of the account's record. Each community's marks are in one that has its id for a name.
 const ACCOUNT: &str = "account";
+
+/// The slots of the pages of the account's record.
+fn account_slot(page: usize) -> String {
+    if page == 0 { ACCOUNT.into() } else { format!("{ACCOUNT}/{page}") }
+}
 
 /// Why a round is wanted.
 #[derive(Debug, Default)]
@@ -44,6 +52,10 @@ pub struct Devices {
     stored: tokio::sync::Mutex<Option<Notes>>,
     wishes: Mutex<Wishes>,
     wished: Notify,
+    /// What the communities add to this device's clock.
+    correction_ms: AtomicI64,
+    /// Since when this device has been in each community that another has unlisted.
+    disputed: Mutex<BTreeMap<CommunityId, Instant>>,
 }
 
 impl Devices {
@@ -57,13 +69,30 @@ impl Devices {
             None
         });
         let notes = Mutex::new(stored.clone().unwrap_or_else(|| Notes::new(home.name())));
-        Self { home, notes, stored: stored.into(), wishes: Mutex::default(), wished: Notify::new() }
+        Self {
+            home,
+            notes,
+            stored: stored.into(),
+            wishes: Mutex::default(),
+            wished: Notify::new(),
+            correction_ms: AtomicI64::new(0),
+            disputed: Mutex::default(),
+        }
+    }
+
+    fn correction_ms(&self) -> i64 {
+        self.correction_ms.load(Ordering::Relaxed)
+    }
+
+    /// Where the member's list says that a community is.
+    pub fn address(&self, id: CommunityId) -> Option<Address> {
+        notes::addresses(&lock(&self.notes).account).find(|address| address.community == id)
     }
 
     pub async fn store(&self) -> Result<()> {
         let mut stored = self.stored.lock().await;
-        let notes = lock(&self.notes).clone();
-        if stored.as_ref() != Some(&notes) {
+        let changed = Some(&*lock(&self.notes)).filter(|&it| Some(it) != stored.as_ref()).cloned();
+        if let Some(notes) = changed {
             let (home, json) = (self.home.clone(), serde_json::to_vec(&notes)?);
             blocking(move || home.set_device_notes(&json)).await??;
             *stored = Some(notes);
@@ -140,9 +169,11 @@ impl Devices {
 
     /// Takes in what one relay holds.
     async fn take(&self, url: &str, communities: &[CommunityId]) -> Result<Shelf, ShelfError> {
-        let shelf = self.home.open_shelf(url).await?;
+        let shelf = self.home.open_shelf(url, self.correction_ms()).await?;
         let mut notes = lock(&self.notes);
-        notes.account.merge(&shelf.get(ACCOUNT).unwrap_or_default());
+        for page in (0..).map_while(|page| shelf.get(&account_slot(page))) {
+            notes.account.merge(&page);
+        }
         for id in communities {
             if let Some(marks) = shelf.get::<Record>(&id.to_string()) {
                 notes.marks.entry(*id).or_default().merge(&marks);
@@ -158,8 +189,11 @@ impl Devices {
         mut shelf: Shelf,
         communities: &[CommunityId],
     ) -> Result<(), ShelfError> {
-        let account = lock(&self.notes).account.fitted();
-        shelf.put(ACCOUNT, &account).await?;
+        let account = lock(&self.notes).account.clone();
+        // Entries move to later pages as they age, so in this order none is ever missing from the relay.
+        for (number, page) in account.pages().iter().enumerate().rev() {
+            shelf.put(&account_slot(number), page).await?;
+        }
         let listed = notes::addresses(&account).map(|address| address.community).collect();
         lock(&self.notes).listed.insert(url.into(), listed);
         for id in communities {

@@ -71,16 +71,17 @@ impl Notes {
         self.account.under(DEVICE).filter(|&(id, day)| id != self.device && is_recent(day)).count()
     }
 
-    /// Lists a community that the member has been in since `joined_ms`. Returns whether it is new there, or has moved.
-    pub fn list(&mut self, mut address: Address, joined_ms: u64, now_ms: u64) -> bool {
+    /// Whether some device has seen the member leave since `joined_ms`.
+    pub fn was_unlisted_since(&self, id: CommunityId, joined_ms: u64) -> bool {
+        let key = format!("{COMMUNITY}{id}");
+        self.account.get::<String>(&key).is_none()
+            && self.account.date_of(&key).is_some_and(|at| at / 1000 > joined_ms / 1000)
+    }
+
+    /// Lists a community that the member is in. Returns whether it is new there, or has moved.
+    pub fn list(&mut self, mut address: Address, now_ms: u64) -> bool {
         let key = format!("{COMMUNITY}{}", address.community);
         let listed = self.account.get::<String>(&key).and_then(|text| text.parse::<Address>().ok());
-        // Another device has seen the member leave, and this one has yet to.
-        if listed.is_none()
-            && self.account.date_of(&key).is_some_and(|at| at / 1000 > joined_ms / 1000)
-        {
-            return false;
-        }
         address.staff.truncate(STAFF_LISTED);
         self.account.set(key, json!(address.to_string()), now_ms);
         listed.is_none_or(|listed| listed.relays != address.relays)

@@ -1,6 +1,7 @@
 //! When the relays are visited, and what is done with what they hold.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use futures_util::stream::FuturesUnordered;
 
 use super::{ACCOUNT, Devices, Wishes, notes};
 use crate::limits::{
-    ALONE_ROUND_GAP, ASKED_ROUND_GAP, DEVICES_POLL, FAILED_ROUND_GAP, MARKS_ROUND_GAP,
+    ALONE_ROUND_GAP, ASKED_ROUND_GAP, DEVICES_POLL, FAILED_ROUND_GAP, MARKS_ROUND_GAP, RELIST_AFTER,
 };
 use crate::seat::Seat;
 use crate::{Account, lock, now_ms};
@@ -28,24 +29,25 @@ pub(super) type Tour = BTreeMap<String, Vec<CommunityId>>;
 struct Rounds {
     devices: Arc<Devices>,
     last: Instant,
-    /// The relays that a round has tried since the start.
-    visited: BTreeSet<String>,
+    /// The relays that a round has tried since the start, each with the communities that have used it ever since.
+    visited: Tour,
     /// How long after the last round to repeat it, if a community's relays all failed.
     retry: Option<Duration>,
     /// The entries of the list that a community which is out of reach has been pointed to.
     followed: BTreeSet<(Vec<String>, Option<EventId>)>,
-    stored: Instant,
 }
 
 /// Runs for as long as the account is open.
 pub async fn keep_in_step(account: Weak<Account>, devices: Arc<Devices>) {
-    let (last, stored, visited, followed) =
-        (Instant::now(), Instant::now(), BTreeSet::new(), BTreeSet::new());
-    let mut rounds = Rounds { devices, last, visited, retry: None, followed, stored };
+    let (last, visited, followed) = (Instant::now(), Tour::new(), BTreeSet::new());
+    let mut rounds = Rounds { devices, last, visited, retry: None, followed };
+    let mut reported = None;
     while let Some(account) = account.upgrade().filter(|account| !account.is_closed()) {
-        if let Err(error) = rounds.step(&account).await {
-            tracing::warn!("cannot keep in step with other devices: {error:#}");
+        let trouble = rounds.step(&account).await.err().map(|error| format!("{error:#}"));
+        if let Some(new) = trouble.as_ref().filter(|_| trouble != reported) {
+            tracing::warn!("cannot keep in step with other devices: {new}");
         }
+        reported = trouble;
         // What a backup can restore also changes when a community leaves a relay, which begins no round.
         account.push_summary();
         drop(account);
@@ -56,12 +58,13 @@ pub async fn keep_in_step(account: Weak<Account>, devices: Arc<Devices>) {
 impl Rounds {
     async fn step(&mut self, account: &Account) -> Result<()> {
         let tour = self.devices.look_around(account).await;
-        if let Some(tour) = self.due(tour) {
-            self.round(account, tour).await?;
-        } else if self.stored.elapsed() < MARKS_ROUND_GAP {
-            return Ok(());
+        for (url, communities) in &mut self.visited {
+            communities.retain(|id| tour.get(url).is_some_and(|using| using.contains(id)));
         }
-        self.stored = Instant::now();
+        // A round can take long, and a tab is closed without notice.
+        let stored = self.devices.store().await;
+        let Some(tour) = self.due(tour) else { return stored };
+        self.round(account, tour).await?;
         self.devices.store().await
     }
 
@@ -70,7 +73,9 @@ impl Rounds {
         let (since, is_alone) = (self.last.elapsed(), self.devices.others() == 0);
         let mut wishes = lock(&self.devices.wishes);
         let is_all_due = wishes.is_changed
-            || tour.keys().any(|url| !self.visited.contains(url))
+            || tour.iter().any(|(url, using)| {
+                self.visited.get(url).is_none_or(|told| told.len() < using.len())
+            })
             || self.retry.is_some_and(|pause| since >= pause)
             || wishes.is_asked && since >= if is_alone { ALONE_ROUND_GAP } else { ASKED_ROUND_GAP };
         if is_all_due {
@@ -91,7 +96,7 @@ impl Rounds {
         if self.visited.is_empty() {
             devices.store().await?;
         }
-        self.visited.extend(tour.keys().cloned());
+        self.visited.extend(tour.clone());
         for url in lock(&devices.notes).take_outdated() {
             tour.entry(url).or_default();
         }
@@ -140,6 +145,7 @@ impl Devices {
         let named = self.home.backed_up_relays().into_values().flatten();
         let mut tour = Tour::from_iter(named.map(|url| (url, Vec::new())));
         let mut is_changed = lock(&self.notes).note_name(self.home.name(), now_ms());
+        let (mut disputed, mut corrections) = (BTreeMap::new(), Vec::new());
         for seat in account.seats() {
             let Ok(Snapshot { status, view, address }) = seat.community.stored_snapshot().await
             else {
@@ -157,13 +163,24 @@ impl Devices {
                 tour.entry(url.clone()).or_default().push(address.community);
             }
             let joined_ms = to_ms(names::account(&view, view.me()).joined_at);
-            let mut notes = lock(&self.notes);
-            if status.caught_up {
-                is_changed |= notes.list(address, joined_ms, now_ms());
+            corrections.extend(seat.community.checked_clock_correction_ms().await);
+            let (mut notes, id) = (lock(&self.notes), address.community);
+            // Either this device has yet to see the member leave, or the other was wrong.
+            if status.caught_up && notes.was_unlisted_since(id, joined_ms) {
+                let since = lock(&self.disputed).get(&id).copied().unwrap_or_else(Instant::now);
+                disputed.insert(id, since);
+                is_changed |= since.elapsed() >= RELIST_AFTER && notes.list(address, now_ms());
+            } else if status.caught_up {
+                is_changed |= notes.list(address, now_ms());
             } else if !notes.knows_of(address.community) {
                 // It may be out of date, so it is dated to lose to any other device's entry.
-                is_changed |= notes.list(address, joined_ms, 0);
+                is_changed |= notes.list(address, 0);
             }
+        }
+        *lock(&self.disputed) = disputed;
+        corrections.sort_unstable();
+        if let Some(&median) = corrections.get(corrections.len() / 2) {
+            self.correction_ms.store(median, Ordering::Relaxed);
         }
         lock(&self.wishes).is_changed |= is_changed;
         tour

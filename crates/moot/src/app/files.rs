@@ -37,7 +37,10 @@ async fn guard(State(token): State<Arc<str>>, request: Request, next: Next) -> R
     let given = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     match given.and_then(|value| value.strip_prefix("Bearer ")) {
         Some(given) if is_token(given, &token) => next.run(request).await,
-        _ => answer(StatusCode::UNAUTHORIZED, Failure { message: "the token is wrong".into() }),
+        _ => answer(
+            StatusCode::UNAUTHORIZED,
+            Failure { message: "the token is wrong".into(), unconfirmed: None },
+        ),
     }
 }
 
@@ -75,7 +78,10 @@ async fn download(account: Arc<Account>, community: String, uri: Uri) -> Result<
 
 fn or_failure(outcome: Result<Response>) -> Response {
     outcome.unwrap_or_else(|error| {
-        answer(StatusCode::BAD_REQUEST, Failure { message: format!("{error:#}") })
+        answer(
+            StatusCode::BAD_REQUEST,
+            Failure { message: format!("{error:#}"), unconfirmed: None },
+        )
     })
 }
 

@@ -42,12 +42,12 @@ impl Words {
             return send_one(session, channel, body).await;
         }
         let text = given(text.unwrap_or_default())?;
-        let texts = match lines {
-            true => text.lines().filter(|line| !line.trim().is_empty()).collect(),
-            false => vec![text.as_str()],
+        let (numbers, texts): (Vec<usize>, Vec<_>) = match lines {
+            true => (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()).unzip(),
+            false => (vec![1], vec![text.as_str()]),
         };
         let bodies = try_join_all(texts.into_iter().map(|text| post(session, text, None))).await?;
-        let saved = send(session, channel, bodies).await?;
+        let saved = send(session, channel, numbers, bodies).await?;
         let mut answer = json!(saved.last());
         if lines {
             answer["messages"] = json!(saved);
@@ -137,7 +137,7 @@ impl Command {
 }
 
 async fn send_one(session: &Session<'_>, channel: ChannelId, body: Body) -> Result<()> {
-    let sent = send(session, channel, vec![body.clone()]).await;
+    let sent = send(session, channel, vec![1], vec![body.clone()]).await;
     if let (Err(error), Some(post)) = (&sent, body.post())
         && matches!(error.downcast_ref(), Some(Error::Refused(_)))
     {
@@ -213,11 +213,16 @@ async fn post_with(
 }
 
 /// Returns what to say of each message in JSON, once all are saved. In text, each is reported as soon as it is.
-async fn send(session: &Session<'_>, channel: ChannelId, bodies: Vec<Body>) -> Result<Vec<Value>> {
+async fn send(
+    session: &Session<'_>,
+    channel: ChannelId,
+    numbers: Vec<usize>,
+    bodies: Vec<Body>,
+) -> Result<Vec<Value>> {
     let total = bodies.len();
     let queue = bodies.into_iter().map(|body| session.community.send_tracked(channel, body));
     let (mut saved, mut failed, mut queued) = (Vec::new(), Vec::new(), None);
-    for (place, accepted) in (1_usize..).zip(join_all(queue).await) {
+    for (place, accepted) in numbers.into_iter().zip(join_all(queue).await) {
         let outcome = match accepted {
             Ok(_) if queued.is_some() => continue,
             Ok(sent) => await_saved(session, sent).await,

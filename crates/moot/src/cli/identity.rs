@@ -44,7 +44,7 @@ pub enum Command {
 
 fn new_passphrase() -> Result<String> {
     let passphrase = ask_secret("New passphrase")?;
-    ensure!(!passphrase.is_empty(), "the passphrase is empty");
+    ensure!(Identity::is_passphrase(&passphrase), Error::EmptyPassphrase);
     ensure!(
         !io::stdin().is_terminal() || ask_secret("Again")? == passphrase,
         "the two passphrases differ"
@@ -66,7 +66,10 @@ fn init(
             match Identity::import(&key, None) {
                 // A key that came protected stays protected.
                 Err(Error::Locked) => {
-                    Identity::import(&key, Some(passphrase.insert(options.passphrase()?)))?
+                    let given = options.passphrase()?;
+                    let identity = Identity::import(&key, Some(&given))?;
+                    passphrase = Identity::is_passphrase(&given).then_some(given);
+                    identity
                 }
                 imported => imported?,
             }
@@ -98,7 +101,7 @@ impl Command {
             Self::Export { encrypt } => {
                 let passphrase = || options.given_passphrase()?.map_or_else(new_passphrase, Ok);
                 let (kind, key) = match encrypt {
-                    true => ("ncryptsec", home.identity().ncryptsec(&passphrase()?)),
+                    true => ("ncryptsec", home.identity().ncryptsec(&passphrase()?)?),
                     false => ("nsec", home.identity().nsec()),
                 };
                 options.show(json!({ kind: key }), &key);

@@ -26,6 +26,8 @@ impl Options {
             error.downcast_ref()
         {
             ("", json!({ "state": "unconfirmed", "id": id, "reason": reason }))
+        } else if let Some(folkmoot_runtime::Error::Undecided(reason)) = error.downcast_ref() {
+            ("", json!({ "state": "unconfirmed", "id": null, "reason": reason }))
         } else {
             ("error: ", json!({ "error": format!("{error:#}") }))
         };

@@ -17,6 +17,7 @@ mod moved_history;
 mod names;
 mod operating;
 mod owner;
+mod passphrases;
 mod pending;
 mod promises;
 mod proxies;

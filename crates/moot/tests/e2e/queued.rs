@@ -69,3 +69,12 @@ fn what_is_queued_can_be_cancelled_by_the_start_of_its_id() {
     assert!(olive.read().is_empty());
     assert_eq!(ana.status()["membership"], "member");
 }
+
+#[test]
+fn lines_are_misnumbered() {
+    let world = World::on(Kind::Ours, 1);
+    let lines = format!("one\n\n{}\nfour", "x".repeat(33_000));
+    let errors =
+        world.owner.start(["send", "general", "-", "--lines"]).input(&lines).exits(1).errors();
+    assert!(errors.contains("(number 3)"), "{errors}");
+}

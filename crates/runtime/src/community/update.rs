@@ -58,6 +58,14 @@ impl Sent {
         }
     }
 
+    /// How it has ended, if it has.
+    pub fn ending(&self) -> Option<Progress> {
+        match &*self.progress.borrow() {
+            Progress::Queued(_) | Progress::Sending { .. } => None,
+            ending => Some(ending.clone()),
+        }
+    }
+
     /// Waits, without limit, until enough relays have acknowledged it. Safe to cancel.
     pub async fn saved(&mut self) -> Result<Acks> {
         loop {

@@ -28,9 +28,9 @@ impl Home {
         self.identity().key().secret().derive("folkmoot/1/devices", &[])
     }
 
-    /// Reads what the member's devices keep on one relay.
-    pub async fn open_shelf(&self, url: &str) -> Result<Shelf, ShelfError> {
-        Shelf::open(&self.sockets(), url, &self.devices_secret()).await
+    /// Reads what the member's devices keep on one relay. `correction_ms` is added to the clock if the relay tells no time.
+    pub async fn open_shelf(&self, url: &str, correction_ms: i64) -> Result<Shelf, ShelfError> {
+        Shelf::open(&self.sockets(), url, &self.devices_secret(), correction_ms).await
     }
 
     /// What [`Self::set_device_notes`] was last given.

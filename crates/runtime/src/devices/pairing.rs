@@ -16,16 +16,17 @@ use super::{Shelf, ShelfError};
 use crate::Home;
 use crate::driver::WebSockets;
 use crate::host::{Instant, sleep};
-use crate::limits::{PAIRING_LIFE, PAIRING_POLL, PAIRING_TRIES};
+use crate::limits::{PAIRING_LIFE, PAIRING_POLL, PAIRING_TRIES, RECEIPT_PATIENCE};
 
 /// Crockford's base 32, which leaves out the letters that look like digits.
 const ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 const CODE_LETTERS: usize = 16;
 
-/// The slots: each device's throwaway key, and the account.
+/// The slots: each device's throwaway key, the account, and the new device's word that it has stored that.
 const OFFER: &str = "offer";
 const REQUEST: &str = "request";
 const GRANT: &str = "grant";
+const RECEIPT: &str = "receipt";
 
 #[derive(Debug, thiserror::Error)]
 pub enum PairingError {
@@ -43,6 +44,10 @@ pub enum PairingError {
     NoRequest,
     #[error("those are not the digits of the device that entered the code")]
     WrongDigits,
+    #[error(
+        "the account was sent, but the new device has not said that it has it. If it shows none, start again"
+    )]
+    NoReceipt,
 }
 
 type Result<T> = std::result::Result<T, PairingError>;
@@ -53,20 +58,50 @@ struct Code {
     relay: String,
 }
 
+/// The way to a code's shelf.
+#[derive(Clone)]
+struct Meeting {
+    sockets: WebSockets,
+    code: Code,
+    correction_ms: i64,
+}
+
+impl Meeting {
+    async fn shelf(&self) -> Result<Shelf> {
+        let Self { sockets, code, correction_ms } = self;
+        let secret = Secret(crypto::hash("folkmoot/1/pairing-shelf", &[&code.letters]));
+        Shelf::open(sockets, &code.relay, &secret, *correction_ms)
+            .await
+            .map_err(|error| self.blame(error))
+    }
+
+    fn blame(&self, error: ShelfError) -> PairingError {
+        PairingError::Relay(self.code.relay.clone(), error)
+    }
+
+    /// The text in a slot, once there is one. Nothing if none has come by `ends`.
+    async fn wait_for(&self, slot: &str, ends: Instant) -> Option<String> {
+        let mut open: Option<Shelf> = None;
+        while Instant::now() < ends {
+            let read = match open.take() {
+                Some(mut shelf) => shelf.read().await.map(|()| shelf).map_err(|it| self.blame(it)),
+                None => self.shelf().await,
+            };
+            open = read.inspect_err(|error| tracing::debug!(%error, "still waiting")).ok();
+            if let Some(text) = open.as_ref().and_then(|shelf| shelf.get(slot)) {
+                return Some(text);
+            }
+            sleep(PAIRING_POLL).await;
+        }
+        None
+    }
+}
+
 impl Code {
     fn new(key: PublicKey, relay: &str) -> Self {
         let hash: [u8; CODE_LETTERS] = crypto::hash("folkmoot/1/pairing-code", &[&key.0]);
         let letters = hash.map(|byte| ALPHABET[usize::from(byte) % ALPHABET.len()]);
         Self { letters, relay: relay.into() }
-    }
-
-    async fn shelf(&self, sockets: &WebSockets) -> Result<Shelf> {
-        let secret = Secret(crypto::hash("folkmoot/1/pairing-shelf", &[&self.letters]));
-        Shelf::open(sockets, &self.relay, &secret).await.map_err(|error| self.blame(error))
-    }
-
-    fn blame(&self, error: ShelfError) -> PairingError {
-        PairingError::Relay(self.relay.clone(), error)
     }
 }
 
@@ -74,7 +109,12 @@ impl fmt::Display for Code {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let groups = Vec::from_iter(self.letters.chunks(4).map(String::from_utf8_lossy));
         let relay = self.relay.strip_prefix("wss://").unwrap_or(&self.relay);
-        write!(f, "{}@{}", groups.join("-"), relay.trim_end_matches('/'))
+        // A proxy may tell `/relay/` from `/relay`.
+        let relay = relay
+            .strip_suffix('/')
+            .filter(|rest| !rest.trim_start_matches("ws://").contains('/'))
+            .unwrap_or(relay);
+        write!(f, "{}@{relay}", groups.join("-"))
     }
 }
 
@@ -106,6 +146,10 @@ impl Bond {
         Some(Self(own.agree(&other).ok()?.derive("folkmoot/1/pairing", &[&a, &b])))
     }
 
+    fn receipt(&self) -> String {
+        base64_simd::STANDARD.encode_to_string(self.0.tag::<12>("folkmoot/1/pairing-receipt", &[]))
+    }
+
     fn digits(&self) -> String {
         let number = u64::from_le_bytes(self.0.tag("folkmoot/1/pairing-digits", &[]));
         format!("{:06}", number % 1_000_000)
@@ -114,47 +158,44 @@ impl Bond {
 
 /// The part of the device that has the account.
 pub struct Offer {
-    sockets: WebSockets,
-    code: Code,
+    meeting: Meeting,
     key: SecretKey,
     ends: Instant,
     tries_left: u32,
 }
 
 impl Offer {
-    /// The code names the first of `relays` to take it.
-    pub async fn make(home: &Home, relays: &[String]) -> Result<Self> {
+    /// The code names the first of `relays` to take it. `correction_ms` is as for [`Home::open_shelf`].
+    pub async fn make(home: &Home, relays: &[String], correction_ms: i64) -> Result<Self> {
         if relays.is_empty() {
             return Err(PairingError::NoRelays);
         }
-        let sockets = home.sockets();
         let offer_at = async |relay: &String| {
             let key = SecretKey::random(&mut rand::rng());
             let code = Code::new(key.public(), relay);
-            let mut shelf = code.shelf(&sockets).await?;
-            shelf.put(OFFER, &key.public()).await.map_err(|error| code.blame(error))?;
+            let meeting = Meeting { sockets: home.sockets(), code, correction_ms };
+            let mut shelf = meeting.shelf().await?;
+            shelf.put(OFFER, &key.public()).await.map_err(|error| meeting.blame(error))?;
             // One that only says that it has taken it would be the quickest every time.
-            shelf = code.shelf(&sockets).await?;
-            let dropped = || code.blame(ShelfError::Dropped);
-            shelf.get::<PublicKey>(OFFER).ok_or_else(dropped)?;
-            Ok::<_, PairingError>((code, key))
+            shelf = meeting.shelf().await?;
+            shelf.get::<PublicKey>(OFFER).ok_or_else(|| meeting.blame(ShelfError::Dropped))?;
+            Ok::<_, PairingError>((meeting, key))
         };
         let offers = Vec::from_iter(relays.iter().map(|relay| offer_at(relay).boxed()));
-        let (code, key) = select_ok(offers).await?.0;
-        let ends = Instant::now() + PAIRING_LIFE;
-        Ok(Self { sockets, code, key, ends, tries_left: PAIRING_TRIES })
+        let (meeting, key) = select_ok(offers).await?.0;
+        Ok(Self { meeting, key, ends: Instant::now() + PAIRING_LIFE, tries_left: PAIRING_TRIES })
     }
 
     pub fn code(&self) -> String {
-        self.code.to_string()
+        self.meeting.code.to_string()
     }
 
     /// Gives `account` to the device that shows these digits. It works once.
-    pub async fn confirm(&mut self, digits: &str, account: &str) -> Result<()> {
+    pub async fn confirm(&mut self, digits: &str, account: &str) -> Result<Receipt> {
         if self.tries_left == 0 || Instant::now() >= self.ends {
             return Err(PairingError::Spent);
         }
-        let mut shelf = self.code.shelf(&self.sockets).await?;
+        let mut shelf = self.meeting.shelf().await?;
         let other = shelf.get(REQUEST).ok_or(PairingError::NoRequest)?;
         self.tries_left -= 1;
         let digits = digits.replace(|each: char| !each.is_ascii_digit(), "");
@@ -162,32 +203,49 @@ impl Offer {
         let bond = bond.ok_or(PairingError::WrongDigits)?;
         let sealed = bond.0.seal(account.as_bytes(), &[], &mut rand::rng());
         let sealed = base64_simd::STANDARD.encode_to_string(sealed);
-        shelf.put(GRANT, &sealed).await.map_err(|error| self.code.blame(error))?;
+        shelf.put(GRANT, &sealed).await.map_err(|error| self.meeting.blame(error))?;
         self.tries_left = 0;
-        Ok(())
+        Ok(Receipt { meeting: self.meeting.clone(), expected: bond.receipt() })
+    }
+}
+
+/// The new device's word that it has stored the account, which is yet to come.
+#[derive(Debug)]
+pub struct Receipt {
+    meeting: Meeting,
+    expected: String,
+}
+
+impl Receipt {
+    pub async fn wait(self) -> Result<()> {
+        let given = self.meeting.wait_for(RECEIPT, Instant::now() + RECEIPT_PATIENCE).await;
+        (given == Some(self.expected)).then_some(()).ok_or(PairingError::NoReceipt)
     }
 }
 
 /// The part of the new device.
 pub struct Request {
-    sockets: WebSockets,
-    code: Code,
+    meeting: Meeting,
     bond: Bond,
     ends: Instant,
 }
 
 impl Request {
     pub async fn make(code: &str) -> Result<Self> {
-        let (code, sockets): (Code, _) = (code.parse()?, WebSockets::default());
-        let mut shelf = code.shelf(&sockets).await?;
+        let mut meeting =
+            Meeting { sockets: WebSockets::default(), code: code.parse()?, correction_ms: 0 };
+        let (shelf, code) = (meeting.shelf().await?, &meeting.code);
         let key = SecretKey::random(&mut rand::rng());
-        let offered = shelf.get(OFFER).filter(|&other| Code::new(other, &code.relay) == code);
+        let offered = shelf.get(OFFER).filter(|&other| Code::new(other, &code.relay) == *code);
         let bond = offered.and_then(|other| Bond::new(&key, other)).ok_or(PairingError::Unknown)?;
         if shelf.get::<String>(GRANT).is_some() {
             return Err(PairingError::Spent);
         }
-        shelf.put(REQUEST, &key.public()).await.map_err(|error| code.blame(error))?;
-        Ok(Self { sockets, code, bond, ends: Instant::now() + PAIRING_LIFE })
+        // This device has no community to set its clock by, and the relay has taken the offer's date.
+        meeting.correction_ms = shelf.lead_ms(OFFER).unwrap_or(0);
+        let mut shelf = meeting.shelf().await?;
+        shelf.put(REQUEST, &key.public()).await.map_err(|error| meeting.blame(error))?;
+        Ok(Self { meeting, bond, ends: Instant::now() + PAIRING_LIFE })
     }
 
     pub fn digits(&self) -> String {
@@ -196,43 +254,34 @@ impl Request {
 
     /// Waits for what [`Offer::confirm`] is given.
     pub async fn granted(&self) -> Result<String> {
-        while Instant::now() < self.ends {
-            match self.watch().await {
-                Err(PairingError::Relay(url, error)) => {
-                    tracing::debug!(url, %error, "still waiting")
-                }
-                outcome => return outcome,
-            }
-            sleep(PAIRING_POLL).await;
-        }
-        Err(PairingError::Spent)
+        let sealed = self.meeting.wait_for(GRANT, self.ends).await.ok_or(PairingError::Spent)?;
+        let sealed = base64_simd::STANDARD.decode_to_vec(sealed).unwrap_or_default();
+        let account = self.bond.0.open(&sealed, &[]).map_err(|_| PairingError::Spent)?;
+        String::from_utf8(account).map_err(|_| PairingError::Spent)
     }
 
-    /// For as long as one connection lasts.
-    async fn watch(&self) -> Result<String> {
-        let mut shelf = self.code.shelf(&self.sockets).await?;
-        while Instant::now() < self.ends {
-            if let Some(sealed) = shelf.get::<String>(GRANT) {
-                let sealed = base64_simd::STANDARD.decode_to_vec(sealed).unwrap_or_default();
-                let account = self.bond.0.open(&sealed, &[]).map_err(|_| PairingError::Spent)?;
-                return String::from_utf8(account).map_err(|_| PairingError::Spent);
-            }
-            sleep(PAIRING_POLL).await;
-            shelf.read().await.map_err(|error| self.code.blame(error))?;
-        }
-        Err(PairingError::Spent)
+    /// Call it once the account is on the disk.
+    pub async fn acknowledge(&self) -> Result<()> {
+        let mut shelf = self.meeting.shelf().await?;
+        shelf.put(RECEIPT, &self.bond.receipt()).await.map_err(|error| self.meeting.blame(error))
+    }
+}
+
+impl fmt::Debug for Meeting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.code.relay.fmt(f)
     }
 }
 
 impl fmt::Debug for Offer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Offer").field(&self.code.relay).finish()
+        f.debug_tuple("Offer").field(&self.meeting).finish()
     }
 }
 
 impl fmt::Debug for Request {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Request").field(&self.code.relay).finish()
+        f.debug_tuple("Request").field(&self.meeting).finish()
     }
 }
 
@@ -248,7 +297,7 @@ mod tests {
         let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
         let home =
             Home::create(folder.path().join("home"), "Ana", Identity::generate(), None).unwrap();
-        (Offer::make(&home, &[relay.url()]).await.unwrap(), relay, folder)
+        (Offer::make(&home, &[relay.url()], 0).await.unwrap(), relay, folder)
     }
 
     #[tokio::test]
@@ -259,11 +308,21 @@ mod tests {
             offer.code().split_once('@').map(|(a, b)| (a.to_owned(), b.to_owned())).unwrap();
         let typed = letters.to_lowercase().replace('-', " ").replace('0', "o").replace('1', "l");
         let request = Request::make(&format!(" {typed} @ {relay}/\n")).await.unwrap();
-        offer.confirm(&request.digits(), "key").await.unwrap();
+        let receipt = offer.confirm(&request.digits(), "key").await.unwrap();
         assert_eq!(request.granted().await.unwrap(), "key");
+        request.acknowledge().await.unwrap();
+        receipt.wait().await.unwrap();
 
         assert!(matches!(Request::make(&offer.code()).await, Err(PairingError::Spent)));
         assert!(matches!(offer.confirm(&request.digits(), "key").await, Err(PairingError::Spent)));
+    }
+
+    #[test]
+    fn link_code_drops_the_last_slash() {
+        for relay in ["wss://a.example/relay/", "ws://a.example/relay/", "wss://a.example/relay"] {
+            let code = Code::new(SecretKey::random(&mut rand::rng()).public(), relay);
+            assert_eq!(code.to_string().parse::<Code>().unwrap(), code);
+        }
     }
 
     #[tokio::test]
@@ -276,14 +335,14 @@ mod tests {
             assert!(matches!(outcome, Err(PairingError::WrongDigits)));
         }
         assert!(matches!(offer.confirm(&thief.digits(), "key").await, Err(PairingError::Spent)));
-        assert_eq!(offer.code.shelf(&offer.sockets).await.unwrap().get::<String>(GRANT), None);
+        assert_eq!(offer.meeting.shelf().await.unwrap().get::<String>(GRANT), None);
     }
 
     #[tokio::test]
     async fn nor_can_they_pass_for_the_old_device() {
         let (offer, _relay, _folder) = offer().await;
         let forged = SecretKey::random(&mut rand::rng()).public();
-        offer.code.shelf(&offer.sockets).await.unwrap().put(OFFER, &forged).await.unwrap();
+        offer.meeting.shelf().await.unwrap().put(OFFER, &forged).await.unwrap();
         assert!(matches!(Request::make(&offer.code()).await, Err(PairingError::Unknown)));
     }
 }

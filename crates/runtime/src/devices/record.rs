@@ -66,14 +66,25 @@ impl Record {
 
     /// As much as one event can hold. The oldest entries are left out first.
     pub fn fitted(&self) -> Self {
+        self.pages().swap_remove(0)
+    }
+
+    /// All of it, newest first, in one or more parts that each fit an event.
+    pub fn pages(&self) -> Vec<Self> {
         let mut entries = Vec::from_iter(&self.0);
         entries.sort_by_key(|(_, entry)| Reverse(entry.0));
-        let mut bytes = 0;
-        let fitting = entries.into_iter().take_while(|entry| {
-            bytes += serde_json::to_vec(entry).expect("it is JSON").len();
-            bytes <= MAX_RECORD_BYTES
-        });
-        Self(fitting.map(|(key, entry)| (key.clone(), entry.clone())).collect())
+        let (mut pages, mut page, mut bytes) = (Vec::new(), Self::default(), 0);
+        for (key, entry) in entries {
+            let size = serde_json::to_vec(&(key, entry)).expect("it is JSON").len();
+            if bytes + size > MAX_RECORD_BYTES {
+                pages.push(std::mem::take(&mut page));
+                bytes = 0;
+            }
+            bytes += size;
+            page.0.insert(key.clone(), entry.clone());
+        }
+        pages.push(page);
+        pages
     }
 }
 
@@ -113,7 +124,7 @@ mod tests {
     }
 
     #[test]
-    fn a_record_that_is_too_large_loses_its_oldest_entries() {
+    fn a_record_that_is_too_large_has_its_oldest_entries_in_later_pages() {
         let mut large = Record::default();
         for at in 0..1_000 {
             large.set(at.to_string(), json!("x".repeat(100)), at);
@@ -122,5 +133,8 @@ mod tests {
         let bytes = serde_json::to_vec(&fitted).unwrap().len();
         assert!((MAX_RECORD_BYTES * 9 / 10..=MAX_RECORD_BYTES).contains(&bytes), "{bytes}");
         assert_eq!((fitted.date_of("0"), fitted.date_of("999")), (None, Some(999)));
+        let mut whole = Record::default();
+        large.pages().iter().for_each(|page| _ = whole.merge(page));
+        assert_eq!(whole, large);
     }
 }

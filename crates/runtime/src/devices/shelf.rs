@@ -51,7 +51,12 @@ pub struct Shelf {
 }
 
 impl Shelf {
-    pub(super) async fn open(sockets: &WebSockets, url: &str, secret: &Secret) -> Result<Self> {
+    pub(super) async fn open(
+        sockets: &WebSockets,
+        url: &str,
+        secret: &Secret,
+        correction_ms: i64,
+    ) -> Result<Self> {
         let (socket, info) = patiently(async { Ok(sockets.connect(url).await?) }).await?;
         let place = url.split_once("://").map_or(url, |(_, rest)| rest);
         let place = place.trim_end_matches('/').to_ascii_lowercase();
@@ -59,7 +64,8 @@ impl Shelf {
         let signer = nostr::SecretKey::from_slice(&SecretKey::from_seed(&secret).secret().0);
         let signer = Keys::new(signer.expect("both are secp256k1 keys"));
         let ours = SystemClock::default().now().unix_ms;
-        let correction_ms = info.unix_ms.map_or(0, |theirs| theirs as i64 - ours as i64);
+        let correction_ms =
+            info.unix_ms.map_or(correction_ms, |theirs| theirs as i64 - ours as i64);
         let mut shelf = Self { socket, secret, signer, correction_ms, slots: BTreeMap::new() };
         shelf.read().await?;
         Ok(shelf)
@@ -67,6 +73,12 @@ impl Shelf {
 
     pub fn get<T: DeserializeOwned>(&self, slot: &str) -> Option<T> {
         serde_json::from_slice(&self.slots.get(&self.tag(slot))?.json).ok()
+    }
+
+    /// When a slot was written, less the time by our clock.
+    pub(super) fn lead_ms(&self, slot: &str) -> Option<i64> {
+        let written_ms = self.slots.get(&self.tag(slot))?.created_at.checked_mul(1000)?;
+        i64::try_from(written_ms).ok()?.checked_sub_unsigned(SystemClock::default().now().unix_ms)
     }
 
     pub async fn read(&mut self) -> Result<()> {

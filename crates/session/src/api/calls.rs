@@ -41,6 +41,8 @@ pub enum AccountCall {
         passphrase: String,
         current: Option<String>,
     },
+    /// Gives 32 bytes that only this account has, for a page to encrypt what it stores.
+    DraftKey,
     Preview {
         link: String,
     },
@@ -55,7 +57,7 @@ pub enum AccountCall {
     /// Deletes a community's files from this home, after taking back any request to join it.
     Forget {
         target: Id<CommunityId>,
-        /// Even if the relays cannot be told of that, or its files cannot be opened.
+        /// Even if the relays cannot be told of that, its files cannot be opened, or they hold queued work or the recovery key.
         force: Option<bool>,
     },
 }
@@ -73,6 +75,8 @@ pub enum DeviceCall {
     ConfirmLink {
         digits: String,
     },
+    /// Answers once that device says that it has stored the account.
+    AwaitReceipt,
     WithdrawLink,
     /// On a device with no account: enters a code, and gives the digits to show.
     RequestLink {
@@ -482,4 +486,8 @@ pub enum StaffCall {
 #[derive(Debug, Serialize, TS)]
 pub struct Failure {
     pub message: String,
+    /// Set if the call may take effect all the same.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[ts(optional)]
+    pub unconfirmed: Option<bool>,
 }

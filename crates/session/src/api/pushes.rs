@@ -86,6 +86,9 @@ pub enum Account {
         /// Their ids, in the same order.
         #[serde(rename = "unopenedIds")]
         unopened_ids: Vec<Id<CommunityId>>,
+        /// Those of them whose files are damaged. Deleting the others' would lose sound data.
+        #[serde(rename = "damagedIds")]
+        damaged_ids: Vec<Id<CommunityId>>,
         /// The communities in the last backup that this home wrote, or was restored from.
         #[serde(rename = "backedUp")]
         backed_up: Vec<Id<CommunityId>>,

@@ -1,25 +1,25 @@
 //! The identity, and which of its communities are open. All of them are, for as long as the app runs.
 
+mod communities;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, Result, ensure};
-use folkmoot_client::Command;
 use folkmoot_protocol::ids::CommunityId;
-use folkmoot_protocol::invite::{Address, Invite, LinkError, relay_url};
-use folkmoot_runtime::{Community, Duty, Error, Home, Identity, StoredKey};
+use folkmoot_protocol::invite::{Address, LinkError, relay_url};
+use folkmoot_runtime::{Duty, Error, Home, Identity, Snapshot, StoredKey};
 use folkmoot_session::api::{
     self, AccountCall, BackedUp, Backup, BackupSaved, DeviceCall, Id, Preview, Push,
 };
 use folkmoot_session::names::Listing;
 use serde_json::{Value, json};
-use tokio::sync::broadcast;
 
+use self::communities::{Link, Unopened, watch_home};
 use super::devices::{Devices, Grant, Linking, keep_in_step};
-use super::limits::PUSH_BACKLOG;
-use super::seat::Seat;
+use super::seat::{Followers, Seat};
 use super::{Pushes, blocking, lock};
 
 /// How what could give the key away reaches the member. With `moot app` it must not cross the API, whose token could be stolen.
@@ -39,33 +39,15 @@ pub struct Account {
     linking: Linking,
     is_closed: AtomicBool,
     seats: Mutex<Vec<Arc<Seat>>>,
-    /// Why some communities have no seat.
-    unopened: Mutex<BTreeMap<CommunityId, String>>,
+    unopened: Mutex<BTreeMap<CommunityId, Unopened>>,
+    followers: Mutex<BTreeMap<CommunityId, Arc<Followers>>>,
+    /// The name that the communities were last told. Held while they are.
+    name_in_use: tokio::sync::Mutex<String>,
     pub(crate) pushes: Pushes,
     pushed: Mutex<Option<api::Account>>,
     host: Host,
     /// Held through each call, so that two tabs cannot both open one community.
     turn: tokio::sync::Mutex<()>,
-}
-
-enum Link {
-    Invite(Invite),
-    Address(Address),
-}
-
-impl Link {
-    fn parse(text: &str) -> Result<Self, LinkError> {
-        match text.parse() {
-            Err(LinkError::WrongPrefix(_)) => text.parse().map(Self::Invite),
-            address => address.map(Self::Address),
-        }
-    }
-
-    fn address(&self) -> &Address {
-        match self {
-            Self::Invite(Invite { address, .. }) | Self::Address(address) => address,
-        }
-    }
 }
 
 impl Account {
@@ -79,7 +61,9 @@ impl Account {
             is_closed: AtomicBool::new(false),
             seats: Mutex::default(),
             unopened: Mutex::default(),
-            pushes: broadcast::Sender::new(PUSH_BACKLOG),
+            followers: Mutex::default(),
+            name_in_use: tokio::sync::Mutex::default(),
+            pushes: Pushes::default(),
             pushed: Mutex::default(),
             host,
             turn: tokio::sync::Mutex::default(),
@@ -94,37 +78,13 @@ impl Account {
     async fn enter(self: &Arc<Self>, home: Home, grant: Option<&Grant>) -> Result<()> {
         ensure!(self.home.get().is_none(), "an identity is already open");
         for listing in home.communities()? {
-            self.open_community(&home, listing.id, listing.name).await?;
+            self.open_community(&home, listing.id, listing.name).await;
         }
         let devices = Arc::new(Devices::open(home.clone()));
         grant.inspect(|grant| grant.introduce(&devices));
         _ = self.home.set((home, devices.clone()));
         crate::spawn(keep_in_step(Arc::downgrade(self), devices));
-        Ok(())
-    }
-
-    /// One damaged community must not keep the member out of the others.
-    async fn open_community(&self, home: &Home, id: CommunityId, name: String) -> Result<()> {
-        match home.connect(id, Duty::Steward).await {
-            Ok(community) => return self.sit(home, community, name).await,
-            Err(error) => {
-                let why = format!("Cannot open {name} ({id:.8}): {error}");
-                eprintln!("{why}");
-                lock(&self.unopened).insert(id, why);
-            }
-        }
-        Ok(())
-    }
-
-    async fn sit(&self, home: &Home, community: Community, name: String) -> Result<()> {
-        if let Err(error) = home.upgrade_backed_up(community.stored_snapshot().await?.address) {
-            tracing::warn!("cannot note which relays the last backup names: {error}");
-        }
-        let seat = Seat::take(home.clone(), community, name, self.pushes.clone()).await?;
-        lock(&self.seats).push(seat.clone());
-        lock(&self.unopened).remove(&seat.community.id());
-        // A connection that began meanwhile was too late for its first pushes, and too early to find it here.
-        seat.push_again().await;
+        crate::spawn(watch_home(Arc::downgrade(self)));
         Ok(())
     }
 
@@ -137,7 +97,7 @@ impl Account {
         Ok(self.entered()?.0.clone())
     }
 
-    pub(crate) fn devices(&self) -> Result<&Devices> {
+    pub(crate) fn devices(&self) -> Result<&Arc<Devices>> {
         Ok(&self.entered()?.1)
     }
 
@@ -156,12 +116,8 @@ impl Account {
 
     pub(crate) fn seat(&self, id: CommunityId) -> Result<Arc<Seat>> {
         let seat = lock(&self.seats).iter().find(|seat| seat.community.id() == id).cloned();
-        let why = || lock(&self.unopened).get(&id).cloned();
+        let why = || lock(&self.unopened).get(&id).map(|it| it.why.clone());
         seat.with_context(|| why().unwrap_or_else(|| "this home has no such community".into()))
-    }
-
-    pub fn subscribe(&self) -> broadcast::Receiver<Arc<Push>> {
-        self.pushes.subscribe()
     }
 
     fn summary(&self) -> api::Account {
@@ -175,7 +131,12 @@ impl Account {
                 protected: home.is_protected(),
                 communities: self.seats().iter().map(|seat| seat.id()).collect(),
                 unopened_ids: unopened.keys().copied().map(Id).collect(),
-                unopened: unopened.into_values().collect(),
+                damaged_ids: unopened
+                    .iter()
+                    .filter(|it| it.1.is_damaged)
+                    .map(|it| Id(*it.0))
+                    .collect(),
+                unopened: unopened.into_values().map(|it| it.why).collect(),
                 backed_up: home.backed_up().into_iter().map(Id).collect(),
                 backed_up_relays: home
                     .backed_up_relays()
@@ -217,6 +178,7 @@ impl Account {
                 return Ok(json!((self.host.show_code)(code)));
             }
             DeviceCall::ConfirmLink { digits } => self.linking.confirm(self, &digits).await?,
+            DeviceCall::AwaitReceipt => self.linking.receipt().await?,
             DeviceCall::WithdrawLink => self.linking.withdraw().await,
             DeviceCall::RequestLink { code } => {
                 ensure!(!self.locked && self.home.get().is_none(), "this device has an account");
@@ -230,7 +192,9 @@ impl Account {
                 let home = blocking(move || Home::create(folder, &name, identity, None)).await??;
                 self.enter(home, Some(&grant)).await?;
                 drop(turn);
-                self.devices()?.apply(self).await?;
+                let devices = self.devices()?;
+                devices.store().await?;
+                tokio::join!(devices.apply(self), self.linking.acknowledge()).0?;
             }
             DeviceCall::Restore { from } => {
                 let relays = match Link::parse(&from) {
@@ -271,19 +235,15 @@ impl Account {
     }
 
     async fn rename(&self, name: &str) -> Result<()> {
-        let home = self.home()?;
-        home.set_name(name)?;
-        for seat in self.seats() {
-            seat.community.set_name(&home.name()).await?;
-        }
-        Ok(())
+        self.home()?.set_name(name)?;
+        self.reread_profile().await
     }
 
     /// Only if it has changed.
     pub(crate) fn push_summary(&self) {
         let (mut pushed, summary) = (lock(&self.pushed), self.summary());
         if pushed.replace(summary.clone()).as_ref() != Some(&summary) {
-            _ = self.pushes.send(Arc::new(Push::Account { account: summary }));
+            self.pushes.send(Push::Account { account: summary });
         }
     }
 
@@ -300,10 +260,13 @@ impl Account {
                 let folder = self.folder.clone();
                 self.enter(blocking(move || Home::create_with(&folder, &name, key)).await??, None)
                     .await?;
-                for address in &addresses {
-                    self.join(Link::Address(address.clone())).await?;
+                // First, so that whatever is not opened now is found in the list on those relays.
+                let mut outcome =
+                    self.home()?.set_backed_up(addresses.clone()).map_err(anyhow::Error::from);
+                for address in addresses {
+                    outcome = outcome.and(self.join(Link::Address(address)).await.map(drop));
                 }
-                self.home()?.set_backed_up(addresses)?;
+                outcome?;
             }
             AccountCall::Unlock { passphrase, key } => {
                 let home = match key {
@@ -322,6 +285,10 @@ impl Account {
             }
             AccountCall::Backup { passphrase, current } => {
                 return Ok(json!(self.backup(self.home_given(current).await?, passphrase).await?));
+            }
+            AccountCall::DraftKey => {
+                let key = self.home()?.identity().key().secret().derive("folkmoot/1/drafts", &[]);
+                return Ok(json!(key.0));
             }
             AccountCall::Preview { link } => {
                 let link = Link::parse(&link)?;
@@ -352,13 +319,19 @@ impl Account {
 
     async fn backup(&self, home: Home, passphrase: String) -> Result<BackupSaved> {
         ensure!(!passphrase.is_empty(), "a backup needs a passphrase");
+        self.reread_home().await?;
         let (mut addresses, mut communities, listings) =
             (Vec::new(), Vec::new(), home.communities()?);
         for Listing { id, name, .. } in listings {
-            // One that could not be opened is left out, and the result says which are in.
-            let Ok(seat) = self.seat(id) else { continue };
-            let current = Some(seat.community.view().await?.name()).filter(|name| !name.is_empty());
-            let address = seat.community.address().await?;
+            let (current, address) = match self.seat(id) {
+                Ok(seat) => {
+                    let Snapshot { view, address, .. } = seat.community.snapshot().await?;
+                    (Some(view.name()).filter(|name| !name.is_empty()), Some(address))
+                }
+                Err(_) => (None, home.address(id).ok().flatten().or(self.devices()?.address(id))),
+            };
+            // The result says which are in.
+            let Some(address) = address else { continue };
             communities
                 .push(BackedUp { name: current.unwrap_or(name), address: address.to_string() });
             addresses.push(address);
@@ -368,67 +341,14 @@ impl Account {
         blocking(move || {
             let contents = Backup { name: home.name(), key, communities };
             let file = save(home.dir(), &contents)?.display().to_string();
-            home.set_backed_up(addresses)?;
+            // A backup is needed most when the disk is failing.
+            if let Err(error) = home.set_backed_up(addresses) {
+                tracing::warn!("cannot note that a backup was saved: {error}");
+            }
             let communities = contents.communities.into_iter().map(|one| one.name).collect();
             Ok(BackupSaved { file, communities })
         })
         .await?
-    }
-
-    async fn join(&self, link: Link) -> Result<CommunityId> {
-        let (home, id) = (self.home()?, link.address().community);
-        if let Ok(seat) = self.seat(id) {
-            if seat.community.is_confirmed().await? {
-                seat.community.follow_link(&home, link.address().clone()).await?;
-            } else {
-                // The earlier link has led nowhere and may be forged, so start again from this one.
-                lock(&self.seats).retain(|other| !Arc::ptr_eq(other, &seat));
-                seat.community.close().await?;
-            }
-        }
-        match (self.seat(id), link) {
-            (Ok(seat), Link::Invite(invite)) => {
-                _ = seat.community.command(Command::Join(Box::new(invite))).await?
-            }
-            (Ok(_), Link::Address(_)) => {}
-            (Err(_), Link::Invite(invite)) => {
-                let name = invite.name.clone();
-                self.sit(&home, home.join(invite, Duty::Steward).await?, name).await?;
-            }
-            (Err(_), Link::Address(address)) => {
-                self.sit(&home, home.recover(address, Duty::Steward).await?, String::new()).await?;
-            }
-        }
-        Ok(id)
-    }
-
-    async fn forget(&self, id: CommunityId, force: bool) -> Result<()> {
-        if force && lock(&self.unopened).contains_key(&id) {
-            self.home()?.forget(id).await?;
-            lock(&self.unopened).remove(&id);
-            self.devices()?.fetch_again(id);
-            return Ok(());
-        }
-        let (home, seat) = (self.home()?, self.seat(id)?);
-        match seat.community.stop_joining().await {
-            Err(error) if force => tracing::warn!("{error}"),
-            stopped => stopped?,
-        }
-        let is_out = seat.relays().is_empty();
-        lock(&self.seats).retain(|other| !Arc::ptr_eq(other, &seat));
-        // What could not be written no longer matters.
-        _ = seat.community.close().await;
-        seat.community.close_archive();
-        let forgotten = home.forget(id).await;
-        // Another program has it open. It is still this home's, and so is its queued work.
-        if let Err(Error::InUse) = forgotten {
-            self.open_community(&home, id, seat.known_as.clone()).await?;
-        }
-        forgotten?;
-        if is_out {
-            self.devices()?.unlist(id);
-        }
-        Ok(())
     }
 
     pub async fn close(&self) -> Result<()> {
@@ -455,5 +375,6 @@ impl std::fmt::Debug for Account {
 async fn imported(key: String, passphrase: Option<String>) -> Result<StoredKey> {
     let passphrase = passphrase.filter(|_| Identity::is_encrypted(&key));
     let opened = StoredKey::open(key, passphrase.clone()).await?;
+    let passphrase = passphrase.filter(|words| Identity::is_passphrase(words));
     Ok(StoredKey::new(opened.identity().clone(), passphrase).await?)
 }

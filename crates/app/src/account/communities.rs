@@ -1,0 +1,205 @@
+//! Opening, joining and forgetting communities, and taking up what other programs do in the home.
+
+use std::sync::{Arc, Weak};
+
+use anyhow::{Result, ensure};
+use folkmoot_client::{Command, Membership};
+use folkmoot_protocol::ids::CommunityId;
+use folkmoot_protocol::invite::{Address, Invite, LinkError};
+use folkmoot_runtime::host::sleep;
+use folkmoot_runtime::{Community, Duty, Error, Home};
+
+use super::Account;
+use crate::limits::HOME_POLL;
+use crate::seat::{Followers, Seat};
+use crate::{blocking, lock};
+
+/// Why a community has no seat.
+#[derive(Clone)]
+pub struct Unopened {
+    pub why: String,
+    pub is_damaged: bool,
+}
+
+pub enum Link {
+    Invite(Invite),
+    Address(Address),
+}
+
+impl Link {
+    pub fn parse(text: &str) -> Result<Self, LinkError> {
+        match text.parse() {
+            Err(LinkError::WrongPrefix(_)) => text.parse().map(Self::Invite),
+            address => address.map(Self::Address),
+        }
+    }
+
+    pub fn address(&self) -> &Address {
+        match self {
+            Self::Invite(Invite { address, .. }) | Self::Address(address) => address,
+        }
+    }
+}
+
+/// Runs for as long as the account is open.
+pub async fn watch_home(account: Weak<Account>) {
+    loop {
+        sleep(HOME_POLL).await;
+        let Some(account) = account.upgrade() else { return };
+        let _turn = account.turn.lock().await;
+        if account.is_closed() {
+            return;
+        }
+        if let Err(error) = account.reread_home().await {
+            tracing::debug!("cannot see what other programs have done in the home: {error:#}");
+        }
+    }
+}
+
+impl Account {
+    /// Call it with the turn.
+    pub(super) async fn reread_home(&self) -> Result<()> {
+        self.reread_profile().await?;
+        let mut known = Vec::from_iter(self.seats().iter().map(|seat| seat.community.id()));
+        known.extend(lock(&self.unopened).keys());
+        let home = self.home()?;
+        for listing in blocking(move || home.arrivals(&known)).await?? {
+            self.open_community(&self.home()?, listing.id, listing.name).await;
+        }
+        self.push_summary();
+        Ok(())
+    }
+
+    /// Call it before a post, which must not go out under a name that the member has given up.
+    pub(crate) async fn reread_profile(&self) -> Result<()> {
+        let (mut told, home) = (self.name_in_use.lock().await, self.home()?);
+        let name = blocking(move || home.reload().map(|()| home.name())).await??;
+        if *told != name {
+            for seat in self.seats() {
+                seat.community.set_name(&name).await?;
+            }
+            *told = name;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn followers(&self, id: CommunityId) -> Arc<Followers> {
+        lock(&self.followers).entry(id).or_default().clone()
+    }
+
+    /// One damaged community must not keep the member out of the others.
+    pub(super) async fn open_community(&self, home: &Home, id: CommunityId, name: String) {
+        let open =
+            async { self.sit(home, home.connect(id, Duty::Steward).await?, name.clone()).await };
+        if let Err(error) = open.await {
+            let why = format!("Cannot open {name} ({id:.8}): {error}");
+            eprintln!("{why}");
+            let is_damaged = matches!(error.downcast_ref(), Some(Error::Damaged(_)));
+            lock(&self.unopened).insert(id, Unopened { why, is_damaged });
+        }
+    }
+
+    pub(super) async fn sit(&self, home: &Home, community: Community, name: String) -> Result<()> {
+        if let Err(error) = home.upgrade_backed_up(community.stored_snapshot().await?.address) {
+            tracing::warn!("cannot note which relays the last backup names: {error}");
+        }
+        let (pushes, followers) = (self.pushes.clone(), self.followers(community.id()));
+        let seat = match Seat::take(home.clone(), community.clone(), name, pushes, followers).await
+        {
+            Ok(seat) => seat,
+            Err(error) => {
+                abandon(&community).await;
+                return Err(error);
+            }
+        };
+        lock(&self.seats).push(seat.clone());
+        lock(&self.unopened).remove(&community.id());
+        community.set_name(&home.name()).await?;
+        // A connection that began meanwhile was too late for its first pushes, and too early to find it here.
+        seat.push_again().await;
+        Ok(())
+    }
+
+    pub(super) async fn join(&self, link: Link) -> Result<CommunityId> {
+        let (home, id) = (self.home()?, link.address().community);
+        if let Ok(seat) = self.seat(id) {
+            if seat.community.is_confirmed().await? {
+                seat.community.follow_link(&home, link.address().clone()).await?;
+            } else {
+                // The earlier link has led nowhere and may be forged, so start again from this one.
+                lock(&self.seats).retain(|other| !Arc::ptr_eq(other, &seat));
+                seat.community.close().await?;
+            }
+        }
+        match (self.seat(id), link) {
+            (Ok(seat), Link::Invite(invite)) => {
+                _ = seat.community.command(Command::Join(Box::new(invite))).await?
+            }
+            (Ok(_), Link::Address(_)) => {}
+            (Err(_), Link::Invite(invite)) => {
+                let name = invite.name.clone();
+                self.sit(&home, home.join(invite, Duty::Steward).await?, name).await?;
+            }
+            (Err(_), Link::Address(address)) => {
+                self.sit(&home, home.recover(address, Duty::Steward).await?, String::new()).await?;
+            }
+        }
+        Ok(id)
+    }
+
+    pub(super) async fn forget(&self, id: CommunityId, force: bool) -> Result<()> {
+        if force && lock(&self.unopened).contains_key(&id) {
+            self.home()?.forget(id).await?;
+            lock(&self.unopened).remove(&id);
+            self.devices()?.fetch_again(id);
+            return Ok(());
+        }
+        let (home, seat) = (self.home()?, self.seat(id)?);
+        match release(&seat.community).await {
+            Err(error) if force => tracing::warn!("{error}"),
+            released => released?,
+        }
+        let is_out = is_out(seat.community.stored_snapshot().await?.status.membership);
+        lock(&self.seats).retain(|other| !Arc::ptr_eq(other, &seat));
+        abandon(&seat.community).await;
+        let forgotten = home.forget(id).await;
+        // Another program has it open. It is still this home's, and so is its queued work.
+        if let Err(Error::InUse) = forgotten {
+            self.open_community(&home, id, seat.known_as.clone()).await;
+        }
+        forgotten?;
+        if is_out {
+            self.devices()?.unlist(id);
+        }
+        Ok(())
+    }
+}
+
+/// Whether the log says so.
+fn is_out(membership: Membership) -> bool {
+    use Membership::*;
+    matches!(membership, Outside | Left | Kicked | Banned | Unbanned)
+}
+
+/// Takes back a request to join, and fails if something that only this device has would be lost with the files.
+async fn release(community: &Community) -> Result<()> {
+    community.stop_joining().await?;
+    let status = community.stored_snapshot().await?.status;
+    ensure!(
+        status.unsaved == 0 || is_out(status.membership),
+        "some of what you wrote or did there is still queued, and would be lost"
+    );
+    ensure!(
+        community.recovery_key().await?.is_none(),
+        "you have not saved its recovery key, which would be lost"
+    );
+    Ok(())
+}
+
+/// Closes a community whose files may be about to go.
+async fn abandon(community: &Community) {
+    if let Err(error) = community.close().await {
+        tracing::debug!("not all was written: {error}");
+    }
+    community.close_archive();
+}
