@@ -2,6 +2,7 @@ import { useEffect, useLayoutEffect } from "react";
 import { UnopenedNotice } from "./shell/Banner";
 import { Shell } from "./shell/Shell";
 import { BrokenDown } from "./site/BrokenDown";
+import { ClearedScreen } from "./site/ClearedScreen";
 import { usePreferences } from "./state/preferences";
 import { useRoute } from "./state/route";
 import { useStore } from "./state/store";
@@ -35,7 +36,10 @@ function Screen() {
   const backupSeen = usePreferences((preferences) => preferences.backupSeen);
   const breakdown = useStore((store) => store.breakdown);
   const invite = useRoute((route) => route.invite);
+  const isCleared = useStore((store) => store.isCleared);
   if (breakdown) return <BrokenDown breakdown={breakdown} />;
+  if (isCleared)
+    return account?.state === "ready" ? <ClearedScreen /> : <BrokenDown breakdown={{ cause: "cleared" }} />;
   if (link === "unauthorised" || (!account && link === "lost")) {
     return (
       <Welcome title="Open Folkmoot from your terminal">

@@ -1,6 +1,6 @@
 // Small things that people meet in their first week.
 
-import { expect, invite, promote, test, write } from "./world.ts";
+import { expect, invite, type Member, promote, test, write } from "./world.ts";
 
 test("staff are told while theirs is the only steward", async ({ world }) => {
   const [ada, bede] = await world.community("Ada", "Bede");
@@ -58,8 +58,7 @@ test("an edit that changes nothing is not sent, and no toolbar outlasts the emoj
   await expect(ada.post("First")).not.toContainText("edited");
 });
 
-test("a link to the newest post leaves the timeline following", async ({ world }) => {
-  const [ada, bede] = await world.community("Ada", "Bede");
+async function linkToTheNewest(ada: Member, bede: Member) {
   await ada.bot.call("createChannel", { private: false, change: { name: "log" } });
   await write(ada, 0, 40);
   await ada.bot.say("Look, @Bede", "log");
@@ -69,6 +68,22 @@ test("a link to the newest post leaves the timeline following", async ({ world }
   await expect(bede.post("Look, ")).toBeFocused();
   await write(ada, 40, 70);
   await expect(bede.post("Entry 69.")).toBeInViewport();
+}
+
+test("a link to the newest post leaves the timeline following", async ({ world }) => {
+  await linkToTheNewest(...(await world.community("Ada", "Bede")));
+});
+
+test("so it does if the first page cannot tell that the post is the newest", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  await bede.intercept({
+    toPage(text, pass) {
+      const frame = JSON.parse(text);
+      if (frame.result?.posts?.[0]?.text === "Look, @Bede") frame.result.more = true;
+      pass(JSON.stringify(frame));
+    },
+  });
+  await linkToTheNewest(ada, bede);
 });
 
 test("a quote comes alive when the post that it quotes is loaded", async ({ world }) => {
@@ -100,4 +115,17 @@ test("a tooltip that is left where a wider window had it does not widen the page
     return document.documentElement.scrollWidth - innerWidth;
   });
   expect(overflow).toBe(0);
+});
+
+test("Escape closes a menu that is still fading in, though that is then cut short", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await ada.say("First");
+  await expect(ada.post("First")).toContainText("Saved on");
+  const devtools = await ada.page.context().newCDPSession(ada.page);
+  await devtools.send("Animation.setPlaybackRate", { playbackRate: 0.001 });
+  await ada.actOn("First", "More");
+  await expect(ada.page.getByRole("menu")).toBeVisible();
+  await ada.page.keyboard.press("Escape");
+  await ada.page.emulateMedia({ reducedMotion: "reduce" });
+  await expect(ada.page.getByRole("menu")).toBeHidden();
 });

@@ -113,3 +113,13 @@ test("all of a stored page that was shown in place of a slow one is asked of the
   await settle();
   expect(fetchedFrom).toEqual([930, 910, 890]);
 });
+
+test("woken-tab-shows-a-deleted-post and woken-tab-hides-a-hole", async () => {
+  const { feed, shown } = await open({ silent: true });
+  feed.store.setState({ posts: [post(1), { ...post(960), text: "door code 1234" }], hasOlder: false });
+  feed.showNewest();
+  await settle();
+  expect(shown()).toEqual(range(950, 1000));
+  expect(feed.store.getState().hasOlder).toBe(true);
+  expect(feed.store.getState().posts.filter(({ text }) => text)).toEqual([]);
+});

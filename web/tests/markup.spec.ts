@@ -45,7 +45,7 @@ test("formatting that is too deep or too dense is dropped, and the words are kep
   expect(plain(`${"*".repeat(500)}deep${"*".repeat(500)}`)).toBe("deep");
   const dense = "*a* ".repeat(MAX_MARKS);
   expect(parse(dense)).toEqual([{ kind: "pre", text: dense }]);
-  expect(plain("# One\n\n- t**w**o\n- `three`\nfour")).toBe("One two three four");
+  expect(plain("# One\n\n- **two**\n- `three`\nfour")).toBe("One two three four");
 });
 
 test("text that only happens to look like Markdown is shown as it was typed", () => {
@@ -56,11 +56,44 @@ test("text that only happens to look like Markdown is shown as it was typed", ()
   expect(plain("```error: no such file\n  at main\n```")).toMatch(/^error: no such file\s+at main$/);
   expect(plain('[docs](https://a.example "read this first")')).toBe('docs "read this first"');
   expect(everyNode(parse("1999. then\n7. now")).filter(({ kind }) => kind === "li")).toMatchObject([
-    { value: 1999 },
-    { value: 7 },
+    { marker: "1999." },
+    { marker: "7." },
   ]);
   const kinds = everyNode(parse("# a\n> b\n- *c*\n```\nd\n```")).map(({ kind }) => kind);
   expect(kinds).toEqual(expect.arrayContaining(["heading", "blockquote", "ul", "em", "pre"]));
+});
+
+test("asterisks-vanish, leading-number-loses-digits and link-is-not-shown-as-typed", () => {
+  const code = [
+    "rm build/*.o cache/*.o",
+    "rm *.o lib*",
+    "x = a*b + c*d",
+    "x**2 + y**2",
+    "/* a */ b /* c */",
+    "see __init__.py",
+  ];
+  for (const text of [...code, "9500. That is my offer", "007. Bond", "https://a.example/a%20b%22c"])
+    expect(plain(text)).toBe(text);
+  expect(plain('*a*, (**b**) "_c_" ***d***! **_e_** 这是**重点**内容')).toBe('a, (b) "c" d! e 这是重点内容');
+});
+
+test("reversed-link-shows-another-host", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await ada.bot.say("one \u202e https://evil.example/#/nigol/elpmaxe.knab//:sptth");
+  await ada.bot.say("two https://bank.example@evil.example");
+  await ada.bot.say("three https://Good.example/a");
+  const hosts = ada.page.locator(".link-host");
+  await expect(ada.post("three")).toBeVisible();
+  await expect(hosts).toHaveText(["(evil.example)", "(evil.example)"]);
+});
+
+test("half-an-emoji-loses-the-message", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await expect(ada.bot.say("Cut \ud83d")).rejects.toThrow("JSON");
+  await ada.box.focus();
+  await ada.page.evaluate(() => document.execCommand("insertText", false, `Minutes ${"😀".slice(0, 1)} end`));
+  await ada.box.press("Enter");
+  await expect(ada.post("Minutes \ufffd end")).toContainText("Saved on");
 });
 
 test("a link with no address, and generated posts, are all drawn", async ({ world }) => {

@@ -2,6 +2,7 @@
 
 import {
   type Breakdown,
+  type Cleared,
   DOOR,
   type FileOrder,
   type FileOutcome,
@@ -27,23 +28,24 @@ let nextTransfer = 0;
 interface Watcher {
   onLink(link: Link): void;
   onBreakdown(breakdown: Breakdown): void;
+  onCleared(): void;
 }
 
 /** Connects, and reconnects whenever another worker takes over. */
-export function connect({ onLink, onBreakdown }: Watcher) {
+export function connect(watcher: Watcher) {
   const stop = new AbortController();
   const giveUp = (breakdown: Breakdown) => {
     stop.abort();
-    onBreakdown(breakdown);
+    watcher.onBreakdown(breakdown);
   };
   // A frozen tab's worker would keep the home, and answer no other tab.
   const sleep = () => {
     stop.abort();
-    document.addEventListener("resume", () => connect({ onLink, onBreakdown }), { once: true });
+    document.addEventListener("resume", () => connect(watcher), { once: true });
   };
   document.addEventListener("freeze", sleep, { signal: stop.signal });
   keepWorker(stop.signal, giveUp);
-  keepLine(stop.signal, { onLink, onBreakdown: giveUp });
+  keepLine(stop.signal, { ...watcher, onBreakdown: giveUp });
 }
 
 /** Runs this tab's worker, and replaces it if it fails. All that it had confirmed is stored. */
@@ -93,9 +95,10 @@ function keepLine(stop: AbortSignal, watcher: Watcher) {
   };
   stop.addEventListener("abort", close);
 
-  line.onmessage = async ({ data }: MessageEvent<Greeting | string | FileOutcome>) => {
+  line.onmessage = async ({ data }: MessageEvent<Greeting | string | FileOutcome | Cleared>) => {
     if (typeof data === "string") return receive(data);
     if ("number" in data) return transfers.get(data.number)?.(data);
+    if ("isCleared" in data) return watcher.onCleared();
     if (data.version !== VERSION) return watcher.onBreakdown({ cause: "otherVersion" });
     door.close();
     attach((text) => line.postMessage(text));

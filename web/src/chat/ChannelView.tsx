@@ -1,7 +1,7 @@
 import { Bell, BellOff, Pin, Search, Settings2, Users } from "lucide-react";
-import { use, useCallback, useEffect, useState } from "react";
+import { use, useCallback, useEffect, useRef, useState } from "react";
 import { onPush } from "../api/connection";
-import type { Channel, Post } from "../api/types";
+import type { Channel, Cursor, Post } from "../api/types";
 import { ChannelDialog } from "../manage/ChannelDialog";
 import { MemberPanel } from "../people/MemberPanel";
 import { Banner } from "../shell/Banner";
@@ -10,7 +10,7 @@ import { ChannelKeyNotices } from "../shell/KeyNotices";
 import { Topbar } from "../shell/Topbar";
 import { CommunityId, may, useAsk, useSeat } from "../state/community";
 import { complain, openDialog, setPanel, toast, useOverlays } from "../state/overlays";
-import { redirect, threadHref, useRoute } from "../state/route";
+import { href, redirect, threadHref, useRoute } from "../state/route";
 import { isMuted, mute, settingsOf } from "../state/settings";
 import { useStore } from "../state/store";
 import { nowIn, useLongHidden } from "../state/time";
@@ -46,8 +46,12 @@ function useFeed(channel: string, thread?: string): Feed {
       if (useStore.getState().link === "open") ask("unfollow", { channel }).catch(() => {});
     };
   }, [ask, channel, linked, member]);
+  const ledTo = useRef<Cursor | undefined | null>(null);
   useEffect(() => {
     if (!linked) return;
+    // A new link says that the posts are stale, which renews them where the reader is.
+    if (ledTo.current === sought && !feed.pinned && !feed.store.getState().error) return;
+    ledTo.current = sought;
     threadMarked.then(() => (sought ? feed.show(sought) : feed.showNewest()));
     if (!sought) return;
     // Whatever names a post need not know whether it is in a thread.
@@ -58,6 +62,15 @@ function useFeed(channel: string, thread?: string): Feed {
     };
     ask("post", { channel, post: { at: sought.at, id: sought.id } }).then(leadOn, complain);
   }, [ask, community, channel, feed, linked, sought]);
+  // Once the reader has gone on to the newest, a reload must not take them back to a link.
+  useEffect(
+    () =>
+      feed.store.subscribe(({ target }, before) => {
+        if (before.target && !target && feed.pinned && useRoute.getState().post)
+          redirect(thread ? threadHref(community, channel, thread) : href(community, channel));
+      }),
+    [feed, community, channel, thread],
+  );
   useEffect(() => {
     if (!held) feed.mend();
   }, [feed, held]);
@@ -69,7 +82,7 @@ export function Conversation({ channel, thread }: { channel: Channel; thread?: s
   const setIntent = useCallback((intent?: Intent) => amend(feed.draft, { intent }), [feed]);
   return (
     <div className="conversation">
-      {thread && <ThreadBar channel={channel} />}
+      {thread && <ThreadBar channel={channel} feed={feed} />}
       <Timeline channel={channel} feed={feed} onIntent={setIntent} />
       <Composer channel={channel} feed={feed} onIntent={setIntent} />
     </div>

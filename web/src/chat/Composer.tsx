@@ -219,6 +219,8 @@ function Editor({ channel, feed, onIntent }: Props) {
           ref={box}
           rows={1}
           dir="auto"
+          // Or the browser saves the text on its disk, to restore the session.
+          autoComplete="off"
           value={text}
           aria-label={`Message ${place}`}
           placeholder={feed.thread ? "Reply in thread" : `Message ${place}`}

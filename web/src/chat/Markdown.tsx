@@ -32,7 +32,12 @@ function element(node: Markup, mentions: Mention[]): ReactNode {
     case "heading":
       return <p className="heading">{draw(node.children, mentions)}</p>;
     case "li":
-      return <li value={node.value}>{draw(node.children, mentions)}</li>;
+      if (!node.marker) return <li>{draw(node.children, mentions)}</li>;
+      return (
+        <li>
+          {node.marker} {draw(node.children, mentions)}
+        </li>
+      );
     case "link":
       return <Link {...node}>{draw(node.children, [])}</Link>;
     default:
@@ -69,9 +74,10 @@ function withMentions(text: string, mentions: Mention[]): ReactNode {
 function Link({ href, host, masked, children }: { href: string; host: string; masked: boolean; children: ReactNode }) {
   const misleading = masked || host.includes("xn--");
   return (
-    <a href={href} target="_blank" rel="noopener noreferrer">
+    <a href={href} target="_blank" rel="noopener noreferrer" dir={masked ? undefined : "ltr"}>
       {children}
-      {misleading && <bdi className="link-host"> ({host})</bdi>}
+      {misleading && " "}
+      {misleading && <bdi className="link-host">({host})</bdi>}
     </a>
   );
 }

@@ -24,6 +24,8 @@ export class Scroller extends Component<Props> {
   private readonly box = createRef<HTMLDivElement>();
   private resizes?: ResizeObserver;
   private lastTop = 0;
+  /** A link has led to the bottom of a window that is not yet known to be the channel's end. */
+  private mayBeNewest = false;
 
   private get element() {
     return this.box.current as HTMLDivElement;
@@ -61,12 +63,19 @@ export class Scroller extends Component<Props> {
       const row = this.element.querySelector<HTMLElement>(`[data-post="${CSS.escape(id)}"]`);
       row?.scrollIntoView({ block: "center" });
       row?.focus({ preventScroll: true });
-      const { scrollTop, scrollHeight, clientHeight } = this.element;
-      const isNewest =
-        this.props.feed.store.getState().atEnd && scrollHeight - scrollTop - clientHeight <= AT_BOTTOM_PX;
-      this.props.feed.pinned = isNewest;
+      this.mayBeNewest = this.isAtBottom();
+    }
+    if (this.mayBeNewest) {
+      const { atEnd } = this.props.feed.store.getState();
+      this.props.feed.pinned = atEnd;
+      this.mayBeNewest = !atEnd && target !== undefined && this.isAtBottom();
     }
     this.settle();
+  }
+
+  private isAtBottom() {
+    const { scrollTop, scrollHeight, clientHeight } = this.element;
+    return scrollHeight - scrollTop - clientHeight <= AT_BOTTOM_PX;
   }
 
   postsInView(): Post[] {
@@ -86,10 +95,10 @@ export class Scroller extends Component<Props> {
   private noticeScroll() {
     const { scrollTop, scrollHeight, clientHeight } = this.element;
     const { feed } = this.props;
-    const atBottom = scrollHeight - scrollTop - clientHeight <= AT_BOTTOM_PX;
+    const atBottom = this.isAtBottom();
     if (atBottom && (scrollTop > this.lastTop || scrollHeight <= clientHeight) && feed.store.getState().atEnd)
       feed.pinned = true;
-    if (!atBottom && scrollTop < this.lastTop) feed.pinned = false;
+    if (!atBottom && scrollTop < this.lastTop) feed.pinned = this.mayBeNewest = false;
     this.lastTop = scrollTop;
   }
 

@@ -1,9 +1,9 @@
 // What leads to threads and to pinned messages: the line under a thread's first post, and the panel.
 
 import { ArrowLeft, MessagesSquare, Pin } from "lucide-react";
-import { type ReactNode, use, useEffect, useEffectEvent, useState } from "react";
+import { type ReactNode, use, useEffect, useEffectEvent, useRef, useState } from "react";
 import { onPush } from "../api/connection";
-import type { Channel, Post, Push, Replies } from "../api/types";
+import type { Channel, Cursor, Post, Push, Replies } from "../api/types";
 import { CommunityId, useQuery } from "../state/community";
 import { roomForPanel, setPanel } from "../state/overlays";
 import { go, goTo, threadHref } from "../state/route";
@@ -13,6 +13,7 @@ import { Segments } from "../ui/Form";
 import { count, moment } from "../ui/format";
 import { PersonLine } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
+import type { Feed } from "./feed";
 import { gist, plain } from "./markup";
 
 /** The client counts no further. */
@@ -38,11 +39,18 @@ export function ThreadLine({ post, replies }: { post: Post; replies: Replies }) 
   );
 }
 
-export function ThreadBar({ channel }: { channel: Channel }) {
+export function ThreadBar({ channel, feed }: { channel: Channel; feed: Feed }) {
   const community = use(CommunityId);
+  const root = useRef<Cursor>(undefined);
+  // In a long thread the root slides out of the window.
+  useEffect(
+    () =>
+      feed.store.subscribe(({ posts }) => (root.current = posts.find(({ id }) => id === feed.thread) ?? root.current)),
+    [feed],
+  );
   return (
     <div className="thread-bar">
-      <Button tone="quiet" icon={ArrowLeft} onPress={() => go(community, channel.id)}>
+      <Button tone="quiet" icon={ArrowLeft} onPress={() => go(community, channel.id, root.current)}>
         Back to #{channel.name}
       </Button>
       <h2>Thread</h2>

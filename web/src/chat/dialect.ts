@@ -23,6 +23,7 @@ export const parser = markdownIt("zero", { breaks: true, linkify: true, maxNesti
   "strikethrough",
 ]);
 parser.validateLink = isWebAddress;
+parser.normalizeLinkText = (text) => text;
 
 const lineAt = ({ src, bMarks, tShift, eMarks }: StateBlock, line: number) =>
   src.slice((bMarks[line] ?? 0) + (tShift[line] ?? 0), eMarks[line]);
@@ -36,12 +37,27 @@ for (const [name, opening] of Object.entries(OPENINGS)) {
   );
 }
 
-/** A backslash stops the next mark from formatting, and both are shown. Asterisks between digits multiply. */
-const LITERAL = /\\[\\`*_~[\]]|(?<=\d)\*+(?=\d)/y;
+/** A backslash stops the next mark from formatting, and both are shown. `__init__` is a name. */
+const LITERAL = /\\[\\`*_~[\]]|__[a-z]+__/y;
+const RUN = /\*+|_+/y;
+
+/** A space, or a character of a script that is written without any. */
+const EDGE = String.raw`[\s\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{scx=Hang}\p{scx=Thai}\p{ExtPict}\uff01-\uff1f—]`;
+/** Emphasis begins only where a word does, and ends only where one does. Elsewhere an asterisk multiplies, or names files. */
+const OPENS = new RegExp(
+  String.raw`(?<=(^|${EDGE})[*_~"'¿¡\p{Ps}\p{Pi}]*)(\*+(?!\*)|_+(?!_))(?![\s/,;)]|\.\w|$)`,
+  "uy",
+);
+const CLOSES = new RegExp(String.raw`(?<![\s/(]|^)[*_](?=[*_~"'.,;:!?…\p{Pe}\p{Pf}]*($|${EDGE}))`, "uy");
+
+function literalAt({ src, pos }: StateInline): string | undefined {
+  const match = (pattern: RegExp) => Object.assign(pattern, { lastIndex: pos }).exec(src)?.[0];
+  const run = match(RUN);
+  return match(LITERAL) ?? (run && !match(OPENS) && !match(CLOSES) ? run : undefined);
+}
 
 parser.inline.ruler.before("backticks", "literal", (state: StateInline, silent: boolean) => {
-  LITERAL.lastIndex = state.pos;
-  const [text] = LITERAL.exec(state.src) ?? [];
+  const text = literalAt(state);
   if (!text || state.pos + text.length > state.posMax) return false;
   if (!silent) state.pending += text;
   state.pos += text.length;

@@ -1,9 +1,8 @@
-// What has been typed in each channel and not sent. It outlasts a reload, and ends with the tab: the browser's lasting
-// storage is not protected as the home is.
+// What has been typed in each channel and not sent. It outlasts a reload, and ends with the tab.
 
 import { create } from "zustand";
-import { createJSONStorage, persist } from "zustand/middleware";
 import type { Person, Post } from "../api/types";
+import { keepSealed } from "../state/sealed";
 
 export type Editable = Pick<Post, "id" | "text">;
 /** An edit holds its own text, so that it never replaces what was being written. */
@@ -18,9 +17,17 @@ export interface Draft {
 
 const EMPTY: Draft = { text: "", named: [] };
 
-const useDrafts = create<Record<string, Draft>>()(
-  persist(() => ({}), { name: "drafts", storage: createJSONStorage(() => sessionStorage) }),
-);
+const STORED_AS = "sealed-drafts";
+
+/** Earlier versions stored them in the clear. */
+function takeBare(): Record<string, Draft> {
+  const bare = sessionStorage.getItem("drafts");
+  sessionStorage.removeItem("drafts");
+  return bare ? JSON.parse(bare).state : {};
+}
+
+const useDrafts = create<Record<string, Draft>>(() => ({}));
+keepSealed(STORED_AS, useDrafts, takeBare);
 
 export const useChannelDraft = (channel: string) => useDrafts((drafts) => drafts[channel] ?? EMPTY);
 
@@ -38,7 +45,7 @@ export function giveBack(channel: string, text: string, named: Person[] = []) {
 
 /** For a tab that is leaving this origin, which others may serve next. */
 export function takeDrafts(): string[] {
-  useDrafts.persist.clearStorage();
+  sessionStorage.removeItem(STORED_AS);
   return Object.values(useDrafts.getState())
     .flatMap(({ text, intent }) => (intent?.kind === "edit" ? [text, intent.post.text] : text))
     .filter((text) => text.trim());

@@ -10,8 +10,9 @@ export type Markup =
   | { kind: "text" | "code" | "pre"; text: string }
   | { kind: "break" }
   | { kind: (typeof TAGS)[number] | "heading" | "group"; children: Markup[] }
-  | { kind: "li"; value?: number; children: Markup[] }
-  /** `masked` is true if the link's words are not its address. */
+  /** In a numbered list, `marker` is the number as it was typed. */
+  | { kind: "li"; marker?: string; children: Markup[] }
+  /** `masked` is true unless the link's words plainly begin with its host. */
   | { kind: "link"; href: string; host: string; masked: boolean; children: Markup[] };
 
 /** Emphasis can nest without limit, and a deep enough tree overflows the stack. Deeper formatting is dropped. */
@@ -23,6 +24,8 @@ export const MAX_DEPTH = 24;
  */
 export const MAX_MARKS = 2000;
 const MARKS = /[\n\r\\`*_~[\]>#+\-.):@]|\/\//g;
+/** These change the order in which the characters after them are drawn. */
+const STEERING = /[\u202a-\u202e\u2066-\u2069]/;
 
 export function parse(text: string): Markup[] {
   if ((text.match(MARKS)?.length ?? 0) > MAX_MARKS) return [{ kind: "pre", text }];
@@ -30,7 +33,8 @@ export function parse(text: string): Markup[] {
   const root: Markup[] = [];
   const open = [root];
   let dropped = 0;
-  for (const token of tokens) {
+  const isSteered = STEERING.test(text);
+  for (const [at, token] of tokens.entries()) {
     const siblings = open.at(-1) ?? root;
     if (token.nesting === 0) {
       siblings.push(leaf(token));
@@ -38,7 +42,7 @@ export function parse(text: string): Markup[] {
       dropped += token.nesting;
     } else if (token.nesting === 1) {
       const children: Markup[] = [];
-      siblings.push(branch(token, children));
+      siblings.push(branch(token, children, isSteered ? "" : (tokens[at + 1]?.content ?? "")));
       const title = token.attrGet("title");
       if (title) siblings.push({ kind: "text", text: ` "${title}"` });
       open.push(children);
@@ -49,15 +53,17 @@ export function parse(text: string): Markup[] {
   return root;
 }
 
-function branch(token: Token, children: Markup[]): Markup {
+/** `words` is the text that comes first in it. */
+function branch(token: Token, children: Markup[], words: string): Markup {
   if (token.type === "link_open") {
     // The parser does not call `validateLink` for every link: `[x]()` comes through with an empty address.
     const href = String(token.attrGet("href"));
     if (!isWebAddress(href)) return { kind: "group", children };
-    return { kind: "link", href, host: new URL(href).host, masked: token.markup !== "linkify", children };
+    const [{ host }, shown] = [new URL(href), /^(?:https?:\/\/)?([^/?#]*)/i.exec(words)?.[1]?.toLowerCase()];
+    return { kind: "link", href, host, masked: token.markup !== "linkify" || shown !== host, children };
   }
   if (token.type === "heading_open") return { kind: "heading", children };
-  if (token.tag === "li") return { kind: "li", value: token.info ? Number(token.info) : undefined, children };
+  if (token.tag === "li") return { kind: "li", marker: token.info ? token.info + token.markup : undefined, children };
   const tag = token.hidden ? undefined : TAGS.find((tag) => tag === token.tag);
   return { kind: tag ?? "group", children };
 }
@@ -78,6 +84,7 @@ export function plain(text: string): string {
   const words = (node: Markup): string => {
     if (node.kind === "break") return " ";
     const inside = "text" in node ? node.text : node.children.map(words).join("");
+    if (node.kind === "li" && node.marker) return ` ${node.marker} ${inside} `;
     return BLOCKS.has(node.kind) ? ` ${inside} ` : inside;
   };
   return parse(text).map(words).join("").replace(/ +/g, " ").trim();

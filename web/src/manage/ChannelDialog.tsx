@@ -65,7 +65,14 @@ export function ChannelDialog({ channel }: { channel?: Channel }) {
             isRequired
             autoFocus
             value={name.value}
-            onChange={(text) => name.onChange(text.toLowerCase().replace(/[\s#]+/g, "-"))}
+            onChange={(text) =>
+              name.onChange(
+                text
+                  .toLowerCase()
+                  .replace(/^[\s#]+/, "")
+                  .replace(/[\s#]+/g, "-"),
+              )
+            }
           />
           <TextField label="Topic" {...bind("topic")} />
           <div className="pair">

@@ -2,6 +2,7 @@ import { Ban, KeyRound, Lock, LockOpen, SearchX } from "lucide-react";
 import { useEffect, useRef, useState } from "react";
 import type { Member } from "../api/types";
 import { BanDialog } from "../people/Moderate";
+import { useMemberRoles } from "../roles/hooks";
 import { StoppedChannels, useStoppedChannels } from "../shell/KeyNotices";
 import { may, report, useAsk, useCommunity, useQuery } from "../state/community";
 import { openDialog } from "../state/overlays";
@@ -56,7 +57,11 @@ export function RaidPage() {
 
 function Selection({ onBanned }: { onBanned(): void }) {
   const [{ span, invite, window, ...choice }, change] = useRaidChoice();
-  const spared = new Set(choice.spared);
+  const [spared, added] = [new Set(choice.spared), new Set(choice.added)];
+  // A raider can pick an open role.
+  const given = new Set(useMemberRoles().flatMap(({ id, open }) => (open ? [] : id)));
+  const hasRole = ({ roles }: Member) => roles.some((role) => given.has(role));
+  const isChosen = (member: Member) => (hasRole(member) ? added.has(member.key) : !spared.has(member.key));
   const invites = useQuery("invites", {}).data ?? [];
   // The chart ends on a whole step, so that it moves on only now and then.
   const stepMs = (span * 1000) / STEPS;
@@ -74,15 +79,17 @@ function Selection({ onBanned }: { onBanned(): void }) {
     until: window.until,
     invite: invite === ANY_INVITE ? null : invite,
   });
-  const chosen = (query.data ?? []).filter(({ key }) => !spared.has(key));
-  const choose = (key: string, on: boolean) =>
-    change({ spared: on ? choice.spared.filter((other) => other !== key) : [...spared, key] });
+  const chosen = (query.data ?? []).filter(isChosen);
+  const choose = (key: string, on: boolean) => {
+    const others = (keys: Set<string>) => [...keys].filter((other) => other !== key);
+    change({ spared: on ? others(spared) : [...spared, key], added: on ? [...added, key] : others(added) });
+  };
   const used = invites.filter(({ uses }) => uses > 0).sort((a, b) => b.uses - a.uses);
 
   return (
     <Section
       title="Pick out the raiders"
-      about="Choose everyone who joined in a stretch of time, by one invite, or both, even if they have left. Nobody with a role is chosen."
+      about="Choose everyone who joined in a stretch of time, by one invite, or both, even if they have left. Staff are left out, and so is anyone with a role that only staff can give, unless you tick them."
     >
       <div className="card padded">
         <div className="pair">
@@ -123,11 +130,12 @@ function Selection({ onBanned }: { onBanned(): void }) {
                       <div className="line">
                         <Checkbox
                           excludeFromTabOrder={tabIndex < 0}
-                          isSelected={!spared.has(member.key)}
+                          isSelected={isChosen(member)}
                           onChange={(on) => choose(member.key, on)}
                         >
                           <PersonLine person={member} />
                         </Checkbox>
+                        {hasRole(member) && <span className="chip">Has a role</span>}
                         {!member.present && <span className="chip">No longer a member</span>}
                         <span className="help end wide-only">{instant(member.joinedAt ?? 0)}</span>
                       </div>

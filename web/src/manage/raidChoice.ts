@@ -17,6 +17,8 @@ interface Choice {
   invite: string;
   /** The keys of those who were unticked. */
   spared: string[];
+  /** The keys of those who were ticked, though staff have given them a role. */
+  added?: string[];
 }
 
 const FIRST: Choice = { span: HOUR, window: WHOLE_SPAN, invite: ANY_INVITE, spared: [] };

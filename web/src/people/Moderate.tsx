@@ -15,6 +15,9 @@ const NO_ROLE = "none";
 /** A role that has been deleted, or that this member cannot give. */
 const UNLISTED = "unlisted";
 
+/** How many of the accounts the dialog for a ban names. */
+const NAMED = 5;
+
 /** In a `raid`, the invites that they came by are revoked unless that is switched off. */
 export function BanDialog({ people, raid, onBanned }: { people: Member[]; raid?: boolean; onBanned?(): void }) {
   const ask = useAsk();
@@ -39,7 +42,10 @@ export function BanDialog({ people, raid, onBanned }: { people: Member[]; raid?:
   };
   return (
     <FormDialog title={`Ban ${who}?`} submit="Ban" tone="danger" onSubmit={ban}>
-      {only && <PersonLine person={only} />}
+      {people.slice(0, NAMED).map((person) => (
+        <PersonLine key={person.key} person={person} />
+      ))}
+      {people.length > NAMED && <p className="help">and {count(people.length - NAMED, "other")}</p>}
       <p>They are silenced at once. Then the community’s key changes, and they cannot read anything sent after that.</p>
       <TextField {...REASON} {...bind("reason")} />
       <Switch label="Hide everything they posted" {...bind("purge")} />

@@ -147,11 +147,18 @@ function Actions({ member, within }: { member: Member; within?: Channel }) {
           Lift ban
         </Button>
       )}
-      {member.rank > 0 && can("demote") && (
-        <Button icon={Undo2} {...opens(<UndoDialog person={member} />)}>
-          Undo their actions
-        </Button>
-      )}
+      {can("demote") && <UndoButton member={member} />}
     </div>
+  );
+}
+
+/** Also for former staff, since a rogue is demoted first. */
+function UndoButton({ member }: { member: Member }) {
+  const latest = useQuery("audit", { by: member.key, voidOnly: false, offset: 0, limit: 1 });
+  if (member.rank === 0 && !latest.data?.length) return null;
+  return (
+    <Button icon={Undo2} onPress={() => openDialog(<UndoDialog person={member} />)}>
+      Undo their actions
+    </Button>
   );
 }

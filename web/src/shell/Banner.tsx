@@ -175,12 +175,18 @@ export function UnopenedNotice() {
     <p key={id} className="banner trouble">
       <HardDrive />
       <span>
-        {isSite
-          ? `${account.unopened[i]?.split(": ")[0]}. Reload this page, and if that does not help,`
-          : `${messageOf(account.unopened[i])} Then start “moot app” again. Or`}{" "}
-        <button type="button" className="link" onClick={() => openDialog(<RefetchDialog id={id} />)}>
-          fetch it again
-        </button>
+        {account.damagedIds.includes(id) ? (
+          <>
+            {isSite
+              ? `${account.unopened[i]?.split(": ")[0]}. Its files are damaged, so`
+              : `${messageOf(account.unopened[i])} Then start “moot app” again. Or`}{" "}
+            <button type="button" className="link" onClick={() => openDialog(<RefetchDialog id={id} />)}>
+              fetch it again
+            </button>
+          </>
+        ) : (
+          `${messageOf(account.unopened[i])} Once that is mended, ${isSite ? "close Folkmoot’s tabs and open it" : "start “moot app”"} again.`
+        )}
       </span>
     </p>
   ));

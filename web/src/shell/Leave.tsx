@@ -44,8 +44,8 @@ export function RefetchDialog({ id }: { id: string }) {
   return (
     <FormDialog title="Fetch this community again?" submit="Delete and fetch" tone="danger" onSubmit={refetch}>
       <p>
-        This deletes its files from this device, with whatever was still queued. All that the relays hold then comes
-        back. If it does not, paste any invite to it.
+        This deletes its files from this device, with whatever was still queued, and its recovery key if you have not
+        saved that. All that the relays hold then comes back. If it does not, paste any invite to it.
       </p>
     </FormDialog>
   );

@@ -2,6 +2,7 @@ import { messageOf } from "../state/overlays";
 import { Button } from "../ui/Button";
 import { Welcome } from "../welcome/Welcome";
 import type { Breakdown } from "./messages";
+import { UpdateOffer } from "./UpdateOffer";
 
 const WORDS: Record<Breakdown["cause"], { title: string; advice: string }> = {
   framed: {
@@ -22,6 +23,10 @@ const WORDS: Record<Breakdown["cause"], { title: string; advice: string }> = {
       "It keeps your key and your messages there. Leave private browsing, allow this site to store data, " +
       "and check that the device has free space.",
   },
+  cleared: {
+    title: "This browser has deleted Folkmoot’s data",
+    advice: "Close its other tabs, and then reload this one. A backup brings your account back.",
+  },
   otherVersion: {
     title: "Another version of Folkmoot is open",
     advice: "Close its other tabs, and then reload this one.",
@@ -37,6 +42,7 @@ export function BrokenDown({ breakdown: { cause, detail } }: { breakdown: Breakd
     <Welcome title={WORDS[cause].title}>
       <p>{WORDS[cause].advice}</p>
       {detail && <p className="note trouble">{messageOf(detail)}</p>}
+      <UpdateOffer />
       <Button tone="primary" onPress={() => location.reload()}>
         Reload
       </Button>

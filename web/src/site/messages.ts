@@ -20,6 +20,11 @@ export interface Greeting {
   version: string;
 }
 
+/** A worker tells each tab when the browser has deleted its files. */
+export interface Cleared {
+  isCleared: true;
+}
+
 /** A tab begins a transfer, or without `job` stops it. */
 export interface FileOrder {
   number: number;
@@ -35,7 +40,7 @@ export interface FileOutcome {
 
 /** Why the client cannot run. A worker sends it to the tab that started it. */
 export interface Breakdown {
-  cause: "framed" | "insecure" | "download" | "storage" | "otherVersion" | "crash";
+  cause: "framed" | "insecure" | "download" | "storage" | "cleared" | "otherVersion" | "crash";
   detail?: string;
 }
 

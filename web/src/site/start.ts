@@ -6,21 +6,22 @@ import { notify } from "../state/notifications";
 import { followMember } from "../state/settings";
 import { applyPush, setLink, useStore } from "../state/store";
 import type { Breakdown } from "./messages";
-import { keepCopy } from "./offline";
+import { keepCopy, returnsToCopy } from "./offline";
 
 const onBreakdown = (breakdown: Breakdown) => useStore.setState({ breakdown });
 
-export function start() {
+export async function start() {
   // A host that sets no headers cannot forbid framing, and the page around a frame could steer the member's clicks.
   if (window.top !== window) return onBreakdown({ cause: "framed" });
   if (!isSecureContext) return onBreakdown({ cause: "insecure" });
+  if (await returnsToCopy().catch(console.warn)) return;
   onPush(applyPush);
   onPush(notify);
   followMember();
   keepStorage();
   // Closing the tab may end the client too, so the browser asks first.
   addEventListener("beforeunload", (event) => hasUnstoredWords() && event.preventDefault());
-  connect({ onLink: setLink, onBreakdown });
+  connect({ onLink: setLink, onBreakdown, onCleared: () => useStore.setState({ isCleared: true }) });
 }
 
 /**

@@ -4,6 +4,7 @@ import init, { type App, convertKey, open } from "folkmoot-browser";
 import { ownScript } from "../api/scripts";
 import {
   type Breakdown,
+  type Cleared,
   DOOR,
   type FileOrder,
   type FileOutcome,
@@ -12,6 +13,7 @@ import {
   hold,
   type Knock,
 } from "./messages";
+import { cleared, refusal, watchHome } from "./presence";
 
 const HOME_LOCK = "home";
 /** The name under which this script works on one passphrase, and does nothing else. */
@@ -55,9 +57,19 @@ function serveTabs(app: App, greeting: Greeting) {
     line.postMessage(greeting);
     const caller = app.accept(line);
     const transfers = new Map<number, () => void>();
-    line.onmessage = ({ data }: MessageEvent<string | FileOrder>) =>
-      typeof data === "string" ? caller.call(data) : transfer(app, data, transfers, line);
+    let inOrder = Promise.resolve();
+    const take = async (call: string) => {
+      const reply = await refusal(call);
+      reply ? line.postMessage(reply) : caller.call(call);
+    };
+    line.onmessage = ({ data }: MessageEvent<string | FileOrder>) => {
+      if (typeof data === "string") inOrder = inOrder.then(() => take(data));
+      else transfer(app, data, transfers, line);
+    };
+    cleared.then(() => served.has(tab) && line.postMessage({ isCleared: true } satisfies Cleared));
     await gone(tab);
+    line.onmessage = null;
+    await inOrder;
     for (const stop of transfers.values()) stop();
     transfers.clear();
     served.delete(tab);
@@ -75,6 +87,7 @@ async function run() {
   await hold(HOME_LOCK);
   const app = await open();
   cause = "crash";
+  watchHome();
   serveTabs(app, { worker: id, version: location.href });
 }
 

@@ -53,10 +53,11 @@ export function notify(push: Push) {
   }).then((notification) => shown.set(post.channel, { community, post, notification }), console.warn);
 }
 
-/** A phone lets only a service worker notify, and `moot app` has none. */
+/** A phone lets only a service worker notify, but `moot app` has none, nor has a site that could not be copied. */
 async function show(title: string, options: NotificationOptions): Promise<Notification | undefined> {
-  if (isSite) {
-    const registration = await navigator.serviceWorker.ready;
+  const registration = isSite ? await navigator.serviceWorker?.getRegistration() : undefined;
+  if (registration) {
+    await navigator.serviceWorker.ready;
     await registration.showNotification(title, options);
     return (await registration.getNotifications({ tag: options.tag }))[0];
   }

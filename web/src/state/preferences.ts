@@ -29,4 +29,10 @@ export const usePreferences = create<Preferences>()(
   }),
 );
 
-export const prefer = usePreferences.setState;
+export function prefer(change: Partial<Preferences> | ((now: Preferences) => Partial<Preferences>)) {
+  // It writes all of them, and a tab that was frozen has missed the others' changes.
+  usePreferences.persist?.rehydrate();
+  usePreferences.setState(change);
+}
+
+addEventListener("storage", ({ key }) => key === "preferences" && usePreferences.persist.rehydrate());

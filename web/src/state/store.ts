@@ -18,6 +18,8 @@ interface Store {
   link: Link;
   /** Why the client cannot run in this browser. */
   breakdown?: Breakdown;
+  /** The browser has deleted the home, and the client has the key only in its memory. */
+  isCleared?: boolean;
   /** The site has another version than the one that this browser runs. */
   hasUpdate?: boolean;
   account?: Account;

@@ -99,7 +99,7 @@ export function SearchField({ label, ...props }: Aria.SearchFieldProps & { label
   return (
     <Aria.SearchField className="search-field" aria-label={label} {...props}>
       <Search />
-      <Aria.Input className="input" placeholder={label} />
+      <Aria.Input className="input" placeholder={label} autoComplete="off" />
     </Aria.SearchField>
   );
 }

@@ -3,7 +3,7 @@ import { call } from "../api/connection";
 import type { Backup, BackupSaved } from "../api/types";
 import { BackupDownload } from "../site/BackupDownload";
 import { isSite } from "../site/mode";
-import { closeDialog } from "../state/overlays";
+import { closeDialog, complain, messageOf } from "../state/overlays";
 import { prefer } from "../state/preferences";
 import { useStore } from "../state/store";
 import { Button, CopyButton } from "../ui/Button";
@@ -76,7 +76,9 @@ export function BackupForm({ beside, onDone }: { beside?: ReactNode; onDone(): v
 
   const save = async () => {
     const saved = await call("backup", checked());
-    if (protect) await call("protect", checked());
+    // The backup is made, and must be handed over whatever becomes of this.
+    if (protect)
+      await call("protect", checked()).catch((error) => complain(`No passphrase was set. ${messageOf(error)}`));
     const { account } = useStore.getState();
     if (account?.state === "ready") prefer({ keySaved: account.npub });
     setSaved(saved);

@@ -39,6 +39,7 @@ function Confirmation({ code, onRestart }: { code: string | null; onRestart(): v
   const [digits, setDigits] = useState("");
   const confirm = async () => {
     await call("confirmLink", { digits });
+    await call("awaitReceipt", {});
     closeDialog();
     toast("The new device has your account.");
   };

@@ -6,6 +6,7 @@ import { isSite } from "../site/mode";
 import { complain } from "../state/overlays";
 import { prefer } from "../state/preferences";
 import { useRoute } from "../state/route";
+import { useStore } from "../state/store";
 import { Button } from "../ui/Button";
 import { Form, Segments, TextField, useDraft } from "../ui/Form";
 import { BackupForm, contents, readBackup } from "./Backup";
@@ -38,6 +39,8 @@ export function FirstRun() {
     const key = importing ? values.key.trim() : null;
     const addresses = restoring?.map(({ address }) => address);
     await call("start", { name: values.name.trim(), key, passphrase: encrypted ? values.passphrase : null, addresses });
+    const { account } = useStore.getState();
+    if (restoring && account?.state === "ready") prefer({ backupSeen: account.npub, keySaved: account.npub });
   };
 
   return (
@@ -74,7 +77,15 @@ export function FirstRun() {
             />
           )}
           {importing && <BackupChooser onChoose={setBackup}>Use a backup file…</BackupChooser>}
-          {encrypted && <TextField label="The key’s passphrase" type="password" isRequired {...bind("passphrase")} />}
+          {encrypted && (
+            <TextField
+              label="The key’s passphrase"
+              help="Folkmoot will ask for it at each start, until you remove it in your settings."
+              type="password"
+              isRequired
+              {...bind("passphrase")}
+            />
+          )}
         </Form>
       )}
     </Welcome>

@@ -69,6 +69,14 @@ test("a member keeps their version until they accept another", async ({ world, s
     await expect(tab.page.locator("html")).not.toHaveAttribute("data-release");
     await tab.page.close();
   }
+  const forced = await own.tab(profile);
+  await expect(forced.box).toBeVisible();
+  const reloaded = forced.page.waitForEvent("framenavigated");
+  await (await profile.newCDPSession(forced.page)).send("Page.reload", { ignoreCache: true });
+  await reloaded;
+  await expect(forced.box).toBeVisible();
+  await expect(forced.page.locator("html"), "forced-reload-takes-the-new-version").not.toHaveAttribute("data-release");
+  await forced.page.close();
   const [one, other] = [await own.tab(profile), await own.tab(profile)];
   await expect(other.box).toBeVisible();
   await one.inspect("site-update");
@@ -79,6 +87,33 @@ test("a member keeps their version until they accept another", async ({ world, s
     await expect(tab.text("This site has a new version")).toBeHidden();
   }
   await own.host.close();
+});
+
+test("hosts-blip-ends-notifications", async ({ world, site }) => {
+  const folder = join(world.folder, "site");
+  cpSync("site", folder, { recursive: true, filter: (path) => !path.endsWith("service-worker.js") });
+  const own = await site.at(folder);
+  const bede = await own.visitor((await own.community())[1]);
+  const failed = bede.page.waitForEvent("console", (message) => message.text().includes("ServiceWorker"));
+  await Promise.all([failed, bede.join("Bede")]);
+  cpSync("site/service-worker.js", join(folder, "service-worker.js"));
+  await isKept(bede);
+  await own.host.close();
+});
+
+test("other-tab-turns-notifications-on", async ({ site }) => {
+  const [ada, link] = await site.community();
+  await ada.bot.call("createChannel", { private: false, change: { name: "news" } });
+  const one = await site.visitor(link, { permissions: ["notifications"] });
+  await one.join("Bede");
+  const two = await site.tab(one.page.context());
+  const isOn = () => one.page.evaluate(() => JSON.parse(localStorage.preferences).state.notify);
+  await two.button("Your settings").click();
+  await two.dialog.getByText("Notifications", { exact: true }).click();
+  await expect.poll(isOn).toBe(false);
+  await one.channel("news").click();
+  await expect(one.text("This is where #news begins")).toBeVisible();
+  expect(await isOn()).toBe(false);
 });
 
 test("a mention notifies through the service worker, unless its channel is muted", async ({ site }) => {

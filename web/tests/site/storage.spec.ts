@@ -1,5 +1,6 @@
 // What a browser can do to the client: kill it, and fill, clear or refuse its storage.
 
+import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { type BrowserContext, chromium } from "@playwright/test";
 import { expect, type Tab, test } from "./site.ts";
@@ -45,6 +46,50 @@ test("a queued message outlives a killed browser", async ({ world, site }) => {
   await Promise.all(world.relays.map((relay) => relay.start()));
   await ada.hears("Written in a tunnel");
   await again.close();
+});
+
+test("passphrase-leaves-the-bare-key and unsent-words-lie-bare-on-disk", async ({ world, site }) => {
+  const [[, link], folder] = [await site.community(), join(world.folder, "profile")];
+  const profile = await chromium.launchPersistentContext(folder);
+  const bede = await site.tab(profile, link);
+  await bede.join("Bede");
+  await bede.button("Save a backup").click();
+  await bede.text("Also ask for it when Folkmoot starts").click();
+  await saveBackup(bede, "ebb and flow and ebb");
+  await bede.submit("Done");
+  await bede.box.pressSequentially("swordfish");
+  expect(await bede.page.evaluate(() => JSON.stringify(sessionStorage))).not.toContain("swordfish");
+  await profile.close();
+  const files = readdirSync(folder, { recursive: true, withFileTypes: true }).filter((file) => file.isFile());
+  const isBare = (path: string) => /nsec1\w{58}|swordfish/.test(readFileSync(path, "latin1").replaceAll("\0", ""));
+  expect(files.map(({ parentPath, name }) => join(parentPath, name)).filter(isBare)).toEqual([]);
+});
+
+test("cleared-site-calls-a-message-kept", async ({ site }) => {
+  const [, link] = await site.community();
+  const bede = await site.visitor(link);
+  await bede.join("Bede");
+  await bede.box.fill("Half a thought");
+  const devtools = await bede.page.context().newCDPSession(bede.page);
+  await devtools.send("Storage.clearDataForOrigin", { origin: new URL(link).origin, storageTypes: "all" });
+  await expect(bede.page.getByLabel("What may not have been sent")).toHaveValue("Half a thought");
+  await bede.inspect("site-cleared");
+  expect(JSON.parse(readFileSync(await saveBackup(bede, "ebb and flow"), "utf8")).communities).toHaveLength(1);
+});
+
+test("full-storage-shuts-a-sound-community and no-backup-when-storage-is-full", async ({ site }) => {
+  const [ada, link] = await site.community();
+  const bede = await site.visitor(link);
+  await bede.join("Bede");
+  await ada.bot.say("Kept for the tunnel");
+  await expect(bede.post("Kept for the tunnel")).toBeVisible();
+  const devtools = await bede.page.context().newCDPSession(bede.page);
+  await devtools.send("Storage.overrideQuotaForOrigin", { origin: new URL(link).origin, quotaSize: 1 });
+  await bede.page.reload();
+  await expect(bede.post("Kept for the tunnel")).toBeVisible();
+  await bede.button("Your settings").click();
+  await bede.dialog.getByRole("button", { name: "backup" }).click();
+  expect(JSON.parse(readFileSync(await saveBackup(bede, "ebb and flow"), "utf8")).communities).toHaveLength(1);
 });
 
 test("full storage is reported, and nothing is missing once there is room", async ({ site }) => {
