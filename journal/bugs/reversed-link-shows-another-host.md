@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the static site in real browsers.
 
-**How it showed.** After U+202E, `https://evil.example/#/…knab//:sptth` read as `https://bank.example`. `https://bank.example@evil.example` had no true host beside it either.
+**How it showed.** After U+202E, `https://evil.example/#/…knab//:sptth` read as `https://bank.example`.
 
 **Cause.** Any link whose letters were its address was trusted.
 

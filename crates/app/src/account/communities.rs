@@ -73,7 +73,11 @@ impl Account {
     /// Call it before a post, which must not go out under a name that the member has given up.
     pub(crate) async fn reread_profile(&self) -> Result<()> {
         let (mut told, home) = (self.name_in_use.lock().await, self.home()?);
-        let name = blocking(move || home.reload().map(|()| home.name())).await??;
+        // A disk that cannot be read must stop neither a post nor a backup.
+        if let Err(error) = blocking(move || home.reload()).await? {
+            tracing::debug!("the profile stays as it was last read: {error}");
+        }
+        let name = self.home()?.name();
         if *told != name {
             for seat in self.seats() {
                 seat.community.set_name(&name).await?;

@@ -313,15 +313,24 @@ impl Account {
 
     /// The home, for a caller who knows its passphrase if it has one. An unlocked app is no proof of that.
     async fn home_given(&self, passphrase: Option<String>) -> Result<Home> {
-        Home::unlock(&self.folder, passphrase).await?;
+        self.reread_profile().await?;
+        self.home()?.check_passphrase(passphrase).await?;
         self.home()
     }
 
     async fn backup(&self, home: Home, passphrase: String) -> Result<BackupSaved> {
         ensure!(!passphrase.is_empty(), "a backup needs a passphrase");
-        self.reread_home().await?;
-        let (mut addresses, mut communities, listings) =
-            (Vec::new(), Vec::new(), home.communities()?);
+        let on_disk = async { anyhow::Ok(self.reread_home().await.map(|()| home.communities())??) };
+        let listings = on_disk.await.unwrap_or_else(|error| {
+            tracing::warn!("the backup has only the communities that are open: {error}");
+            let listing = |seat: &Arc<Seat>| Listing {
+                id: seat.community.id(),
+                name: seat.known_as.clone(),
+                former_names: Vec::new(),
+            };
+            self.seats().iter().map(listing).collect()
+        });
+        let (mut addresses, mut communities) = (Vec::new(), Vec::new());
         for Listing { id, name, .. } in listings {
             let (current, address) = match self.seat(id) {
                 Ok(seat) => {
