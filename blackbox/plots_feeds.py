@@ -7,6 +7,7 @@ from asyncio import sleep
 
 import check
 import front
+import world
 from steps import PATIENCE, send_and_save, shown_live, stop_all
 
 SHORTEST_ROUND = 2  # Seconds for which each lie is told, at least.
@@ -89,17 +90,13 @@ async def relays_restored(w):
             await asyncio.to_thread(meanwhile, folder)
         await asyncio.gather(*map(w.start_relay, range(8)))
 
-    def restore(folder):
-        shutil.rmtree(folder)
-        os.rename(folder + ".old", folder)
-
     await restart_relays(lambda folder: shutil.copytree(folder, folder + ".old"))
     lost = [f"lost {n}" for n in range(30)]
     await asyncio.gather(*(send_and_save(w, sender, text) for text in lost))
     assert await w.until(lambda: len(shown_live(w, "m1")) == len(lost), PATIENCE), "the reader must see those first"
     await sleep(2)
     w.cuts.update({("m1", i): "reset" for i in range(8)})
-    await restart_relays(restore)
+    await restart_relays(lambda folder: world.roll_back(folder, folder + ".old"))
     await send_and_save(w, sender, "after the restore")
     await sleep(2)
     w.cuts.clear()

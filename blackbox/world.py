@@ -25,6 +25,14 @@ MEMBERS = [f"m{i}" for i in range(8)]
 SECOND_DEVICES = ["m0", "ada"]
 
 
+def roll_back(data: str, copy: str) -> None:
+    """Puts a stopped relay's folder back as a disk's snapshot would: its manifest stays the same file, so it cannot tell."""
+    shutil.copyfile(f"{copy}/manifest", f"{data}/manifest")
+    os.replace(f"{data}/manifest", f"{copy}/manifest")
+    shutil.rmtree(data)
+    os.rename(copy, data)
+
+
 class Unfinished(Exception):
     """The run could not be played to its end, so it shows nothing about the promises."""
 

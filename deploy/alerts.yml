@@ -10,6 +10,10 @@ groups:
         expr: moot_relay_refusing_events == 1
         annotations:
           summary: The disk, the quota or a community's share is full, or the disk has failed. /health says which.
+      - alert: RelayStoreDamaged
+        expr: moot_relay_damaged_reads_total > 0
+        annotations:
+          summary: Some stored events cannot be read. Stop the relay, and export it to a new folder or restore a backup.
       - alert: RelayQuotaHalfUsed
         expr: moot_relay_stored_bytes / (moot_relay_quota_bytes > 0) > 0.5
         annotations:

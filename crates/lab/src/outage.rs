@@ -76,6 +76,11 @@ impl Host<'_> {
                 self.resume().await?;
                 clock.sleep_until(during.end).await;
                 self.stop().await;
+                // As in a disk's snapshot, our relay's manifest stays the same file. It would notice a copy.
+                let [manifest, old] = [data, &backup].map(|folder| folder.join("manifest"));
+                if old.exists() {
+                    std::fs::copy(&old, &manifest).and_then(|_| std::fs::rename(manifest, old))?;
+                }
                 std::fs::remove_dir_all(data)?;
                 std::fs::rename(backup, data)?;
                 self.resume().await?;

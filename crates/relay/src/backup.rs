@@ -13,40 +13,76 @@ use crossbeam_channel::{Receiver, RecvTimeoutError};
 use nix::sys::stat::Mode;
 use rustix::fs::OFlags;
 
+use crate::cluster::Link;
 use crate::error::Error;
 use crate::event::Position;
 use crate::limits::SLICE_BYTES;
 use crate::relay::Shared;
 use crate::store::all_positions;
-use crate::transfer::{Imported, export, import};
-use crate::{files, quota};
+use crate::transfer::{Export, Imported, import};
+use crate::{files, folder, quota};
 
 const PIPE: &str = "export.pipe";
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// For the relay to take up a pipe. An import that holds the folder never will.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// For a process of a cluster to catch up with the log.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(30);
 const FULL_PIPE_PAUSE: Duration = Duration::from_millis(1);
 
 /// The relay's side. It ends when `stop` is disconnected.
 pub fn serve(shared: &Shared, stop: &Receiver<()>) {
     let path = shared.config.data.join(PIPE);
-    while stop.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
-        if path.symlink_metadata().is_ok_and(|about| about.file_type().is_fifo()) {
-            // This fails if nobody is reading it any more.
-            let pipe = File::options()
-                .write(true)
-                .custom_flags(OFlags::NONBLOCK.bits() as i32)
-                .open(&path);
-            let pipe = fs::remove_file(&path).and(pipe).map_err(Error::from);
-            if let Err(error) = pipe.and_then(|file| write_events(shared, Pipe { file, stop })) {
-                tracing::warn!(%error, "an export was not finished");
+    std::thread::scope(|scope| {
+        while pause(stop, LOOK_EVERY).is_ok() {
+            if path.symlink_metadata().is_ok_and(|about| about.file_type().is_fifo()) {
+                // This fails if nobody is reading it any more.
+                let pipe = File::options()
+                    .write(true)
+                    .custom_flags(OFlags::NONBLOCK.bits() as i32)
+                    .open(&path);
+                let pipe = fs::remove_file(&path).and(pipe).map_err(Error::from);
+                // A reader may stop reading for as long as it likes.
+                scope.spawn(move || {
+                    let outcome = pipe.and_then(|file| write_events(shared, Pipe { file, stop }));
+                    if let Err(error) = outcome {
+                        tracing::warn!(%error, "an export was not finished");
+                        shared.refusal(error);
+                    }
+                });
             }
         }
+    });
+}
+
+fn pause(stop: &Receiver<()>, time: Duration) -> io::Result<()> {
+    match stop.recv_timeout(time) {
+        Err(RecvTimeoutError::Timeout) => Ok(()),
+        _ => Err(io::Error::other("the relay is stopping")),
     }
+}
+
+/// Waits until the store has all that any process of the cluster has acknowledged by now.
+fn catch_up(shared: &Shared, link: &Link, stop: &Receiver<()>) -> Result<(), Error> {
+    let began = Instant::now();
+    let wait_until = |holds: &dyn Fn() -> bool| {
+        while !holds() {
+            if link.has_ended() || began.elapsed() > CATCH_UP_PATIENCE {
+                return Err(Error::Log("this process is behind it, or cut off from it".into()));
+            }
+            pause(stop, LOOK_EVERY / 10)?;
+        }
+        Ok(())
+    };
+    let round = link.next_round();
+    wait_until(&|| link.passed() >= round)?;
+    let is_stored = |position| wait_until(&|| shared.pending.get(&position).is_none());
+    shared.pending.positions().into_iter().try_for_each(is_stored)
 }
 
 /// It has everything that was acknowledged before it began. The store is held only for a slice at a time, and never while waiting.
 fn write_events(shared: &Shared, mut pipe: Pipe<'_>) -> Result<(), Error> {
+    shared.cluster.iter().try_for_each(|link| catch_up(shared, link, pipe.stop))?;
     let mut next: Option<Position> = Some(*all_positions().end());
     while let Some(oldest) = next.take() {
         let mut slice = Vec::with_capacity(2 * SLICE_BYTES);
@@ -77,9 +113,7 @@ impl Write for Pipe<'_> {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 written => return written,
             }
-            if self.stop.recv_timeout(FULL_PIPE_PAUSE) != Err(RecvTimeoutError::Timeout) {
-                return Err(io::Error::other("the relay is stopping"));
-            }
+            pause(self.stop, FULL_PIPE_PAUSE)?;
         }
     }
 
@@ -88,18 +122,25 @@ impl Write for Pipe<'_> {
     }
 }
 
-/// Has the relay that runs on `data` write its events to `output`, and returns how many there were.
-pub(crate) fn export_from_running(data: &Path, output: &mut impl Write) -> Result<u64, Error> {
-    let path = data.join(PIPE);
-    nix::unistd::mkfifo(&path, Mode::S_IRUSR | Mode::S_IWUSR).map_err(|error| match error {
-        nix::Error::EEXIST => Error::InUse(data.into()),
-        error => io::Error::from(error).into(),
-    })?;
+/// Has the relay that runs on `data` give its events to `take`.
+pub(crate) fn export_from_running(
+    data: &Path,
+    mut take: impl FnMut(&[u8]) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let (path, began) = (data.join(PIPE), Instant::now());
+    while let Err(error) = nix::unistd::mkfifo(&path, Mode::S_IRUSR | Mode::S_IWUSR) {
+        match error {
+            // The relay has yet to take up somebody else's.
+            nix::Error::EEXIST if began.elapsed() < PATIENCE => std::thread::sleep(LOOK_EVERY / 10),
+            nix::Error::EEXIST => return Err(Error::InUse(data.into())),
+            error => return Err(io::Error::from(error).into()),
+        }
+    }
     let pipe = await_relay(data, &path).inspect_err(|_| _ = fs::remove_file(&path))?;
-    for (count, line) in (0..).zip(BufReader::with_capacity(SLICE_BYTES, pipe).split(b'\n')) {
+    for line in BufReader::with_capacity(SLICE_BYTES, pipe).split(b'\n') {
         match line? {
-            end if end.is_empty() => return Ok(count),
-            event => output.write_all(&[&event[..], b"\n"].concat())?,
+            end if end.is_empty() => return Ok(()),
+            event => take(&event)?,
         }
     }
     Err(Error::ExportCutShort)
@@ -134,7 +175,10 @@ pub fn backup(data: &Path, to: &Path) -> Result<Imported, Error> {
     let draft = tempfile::Builder::new().prefix(".unfinished-backup").tempdir_in(parent)?;
     let (events, to_import) = io::pipe()?;
     let (exported, imported) = std::thread::scope(|scope| {
-        let exporting = scope.spawn(|| export(data, to_import));
+        let exporting = scope.spawn(|| {
+            let mut export = Export::to(to_import);
+            export.folder(data).and_then(|()| export.finish())
+        });
         let imported = import(draft.path(), BufReader::with_capacity(SLICE_BYTES, events));
         (exporting.join().expect("the export does not panic"), imported)
     });
@@ -142,8 +186,17 @@ pub fn backup(data: &Path, to: &Path) -> Result<Imported, Error> {
     let imported = imported?;
     exported?;
     // After the events, so that every file which one of them names is there.
-    for name in [quota::FILE_NAME, files::FOLDER] {
+    let shelf = draft.path().join(files::FOLDER);
+    for group in files::groups(&data.join(files::FOLDER))? {
+        fs::create_dir_all(&shelf)?;
+        copy(&group, &shelf.join(group.file_name().unwrap_or_default()))?;
+    }
+    // By the last two, a process that starts on the backup can tell whether the log has lost anything.
+    for name in [quota::FILE_NAME, folder::IDENTITY, folder::FOLLOWED] {
         copy(&data.join(name), &draft.path().join(name))?;
+    }
+    if draft.path().join(folder::IDENTITY).try_exists()? {
+        folder::mark(draft.path(), folder::DIVERGED)?;
     }
     File::open(draft.path())?.sync_all()?;
     fs::rename(draft.path(), to)?;

@@ -8,17 +8,19 @@ use tungstenite::handshake::derive_accept_key;
 
 use crate::event::to_hex;
 use crate::files::{self, Target};
+use crate::filter::Asker;
 use crate::limits::{MAX_EVENT_TAGS, MAX_FILTERS, MAX_HTTP_BYTES, MAX_SUBSCRIPTION_ID_CHARS};
 use crate::listener::Seat;
 use crate::monitor;
 use crate::relay::Shared;
+use crate::store::Birth;
 
 #[derive(Debug)]
 pub enum Answer {
     /// The request is not all there yet.
     Wait,
     /// Send `response`. What follows the request's `length` bytes is WebSocket frames.
-    Upgrade { response: String, length: usize, client: IpAddr, seat: Seat },
+    Upgrade { response: String, length: usize, client: IpAddr, asker: Asker, seat: Seat },
     /// Hand the connection to the server of files.
     File(files::Ticket),
     /// Send this and close.
@@ -37,6 +39,8 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
         let found = request.headers.iter().rfind(|header| header.name.eq_ignore_ascii_case(name));
         found.and_then(|header| str::from_utf8(header.value).ok())
     };
+    let has_header =
+        |name: &str| request.headers.iter().any(|header| header.name.eq_ignore_ascii_case(name));
 
     let forwarded = shared.config.client_address_header.as_deref().and_then(header);
     let client = forwarded.and_then(forwarded_address).unwrap_or(peer);
@@ -58,7 +62,10 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
             derive_accept_key(key.as_bytes()),
             httpdate::fmt_http_date(SystemTime::now()),
         );
-        return Answer::Upgrade { response, length, client, seat };
+        let is_the_proxy = forwarded.and_then(forwarded_address).is_none()
+            && (forwarded.is_some() || PROXY_HEADERS.into_iter().any(has_header));
+        let asker = if is_the_proxy { Asker::Anyone } else { shared.config.asker(client) };
+        return Answer::Upgrade { response, length, client, asker, seat };
     }
 
     let path = request.path.and_then(|target| target.split('?').next());
@@ -66,10 +73,13 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
         (Some("GET" | "HEAD"), Some("/metrics")) => {
             respond("200 OK", "text/plain; version=0.0.4", &monitor::metrics(shared))
         }
-        (Some("GET" | "HEAD"), Some("/health")) => match monitor::trouble(shared) {
-            None => plain("200 OK", "ok\n"),
-            Some(trouble) => plain("503 Service Unavailable", &(trouble + "\n")),
-        },
+        // A proxy may pass on the path under which it serves the relay. It would not know to block the metrics there.
+        (Some("GET" | "HEAD"), Some(path)) if path.ends_with("/health") => {
+            match monitor::trouble(shared) {
+                None => plain("200 OK", "ok\n"),
+                Some(trouble) => plain("503 Service Unavailable", &(trouble + "\n")),
+            }
+        }
         (Some("GET" | "HEAD"), _)
             if header("accept").is_some_and(|types| types.contains(NOSTR_JSON)) =>
         {
@@ -101,6 +111,10 @@ fn forwarded_address(list: &str) -> Option<IpAddr> {
     let with_port = node.parse().map(|address: SocketAddr| address.ip());
     with_port.or_else(|_| node.trim_matches(['[', ']']).parse()).ok()
 }
+
+/// Any of these shows that the peer is a proxy, whose address stands for all of its clients.
+const PROXY_HEADERS: [&str; 6] =
+    ["forwarded", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto", "x-real-ip", "via"];
 
 const HEAD_END: &str = "\r\n\r\n";
 const NOSTR_JSON: &str = "application/nostr+json";
@@ -158,9 +172,12 @@ fn information(shared: &Shared) -> String {
             document[name] = json!(text);
         }
     }
-    if let Some(created_at) = shared.created_at {
+    if let Some(Birth { created_at, is_restored }) = shared.birth {
         let id = shared.incarnations.present().incarnation.store();
         document["store"] = json!({ "id": to_hex(&id.0), "created_at": created_at });
+        if is_restored {
+            document["store"]["restored"] = json!(true);
+        }
     }
     if let Some(retention) = limits.retention {
         document["retention"] = json!([{ "time": retention.as_secs() }]);

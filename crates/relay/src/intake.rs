@@ -24,6 +24,26 @@ pub enum Admission {
     New(Option<Arrival>),
     /// Only the store can tell. If the writer finds it new, it is delivered then, or refused if there was no room.
     Doubtful { room: Result<(), Refusal> },
+    /// A pass whose listing has been taken. Nobody is sent it, and it is acknowledged once a restart would not undo it.
+    Listing,
+}
+
+pub fn admit_listing(
+    shared: &Shared,
+    event: &Arc<Verified>,
+    from: ReturnAddress,
+    to_writer: &Sender<Submission>,
+) -> Result<Admission, Refusal> {
+    let (admission, charge) = (Admission::Listing, Charge::default());
+    let submission = Submission { from, event: event.clone(), admission, charge };
+    match &shared.cluster {
+        Some(link) => link.submit(submission, to_writer)?,
+        None => {
+            shared.pending.lock().bytes += event.json.len();
+            to_writer.send(submission).map_err(|_| Refusal::StorageFailed)?;
+        }
+    }
+    Ok(Admission::Listing)
 }
 
 /// Passes an event that is to be stored on to the writer. Runs on a shard, so it never reads the store.
@@ -152,6 +172,10 @@ impl Pending {
             from = events.next().map(|event| event.position);
         }
         found
+    }
+
+    pub fn positions(&self) -> Vec<Position> {
+        self.0.read().events.keys().copied().collect()
     }
 
     pub fn release(&self, position: &Position) {

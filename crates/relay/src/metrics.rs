@@ -80,6 +80,7 @@ metrics! {
     counter log_appends "In a cluster, events that the brokers have acknowledged to this process."
     counter log_append_microseconds "The time that those took, together."
     counter storage_failures "Writes that failed."
+    counter damaged_reads "Reads that found the store damaged."
     counter slow_turns "Turns of a thread that took over 20 ms, and so made its readers' chat late."
     counter slow_readers "Connections dropped for not reading, or for what they held."
     counter dropped_for_memory "Of those, the ones that held most when memory ran short."

@@ -11,12 +11,14 @@ use crate::relay::Shared;
 /// The writer looks at the disk every second, unless it is stuck in a commit.
 const WRITER_STUCK_S: u64 = 30;
 
-/// Why the relay is refusing events that it ought to take, if it is. One address that has had its part does not count.
+/// Why the relay is refusing events that it ought to take or to give, if it is. One address that has had its part does not count.
 pub fn trouble(shared: &Shared) -> Option<String> {
     let limits = &shared.config.limits;
     let needed = shared.pending.stored_bytes() + limits.max_event_bytes as u64;
     let upkept_at = shared.metrics.upkeep_timestamp_seconds.get() as u64;
-    if let Some(refusal) = &*shared.storage_trouble.read() {
+    if shared.metrics.damaged_reads.get() > 0 {
+        Some("error: the store is damaged; stop the relay, and export it to a new folder or restore a backup".into())
+    } else if let Some(refusal) = &*shared.storage_trouble.read() {
         Some(refusal.to_string())
     } else if shared.cluster.as_ref().is_some_and(Link::is_out_of_reach) {
         Some(Refusal::LogOutOfReach.to_string())

@@ -168,7 +168,7 @@ impl Reconciliation {
     pub fn step(&mut self, shared: &Shared, frames: &mut Frames) -> Result<bool, Refusal> {
         let events = match &self.events {
             Some(events) => events,
-            None => match self.search.step(shared, Reach::Disk)? {
+            None => match self.search.step(shared, Reach::Disk).map_err(|it| shared.refusal(it))? {
                 None => return Ok(false),
                 Some(found) if found.len() > MAX_SYNC_EVENTS => {
                     return Err(Refusal::SyncTooLarge(MAX_SYNC_EVENTS));

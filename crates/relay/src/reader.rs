@@ -55,7 +55,7 @@ pub fn run(shared: &Shared, orders: &Receiver<(Ticket, Order)>) {
         let letter = match order {
             Order::Task(task) => Letter::Slice(ticket, slice(shared, task)),
             Order::Errand(mut errand) => {
-                let outcome = errand.run(shared).map_err(refusal);
+                let outcome = errand.run(shared).map_err(|error| refusal(shared, error));
                 Letter::Errand(ticket, errand, outcome)
             }
         };
@@ -66,13 +66,15 @@ pub fn run(shared: &Shared, orders: &Receiver<(Ticket, Order)>) {
 fn slice(shared: &Shared, mut task: Task) -> Slice {
     let mut frames = Frames::default();
     let finished = match &mut task {
-        Task::Query(_, query) => query.step(shared, Reach::Disk, &mut frames).map_err(refusal),
+        Task::Query(_, query) => {
+            query.step(shared, Reach::Disk, &mut frames).map_err(|error| refusal(shared, error))
+        }
         Task::Sync(_, reconciliation) => reconciliation.step(shared, &mut frames),
     };
     Slice { task, frames, finished }
 }
 
-fn refusal(error: Error) -> Refusal {
+fn refusal(shared: &Shared, error: Error) -> Refusal {
     tracing::warn!(%error, "a query failed");
-    error.into()
+    shared.refusal(error)
 }

@@ -207,11 +207,16 @@ fn a_deletion_does_not_parse_the_events_of_other_authors() {
     assert!(allocated.bytes_total < 100_000, "{allocated:?}");
 }
 
+/// The manifest as a power cut would leave it during the last commit.
+const BEFORE_THE_LAST: &str = "manifest.before";
+
 /// A store whose journal ends in a commit of `last`, and that journal's path and bytes.
 fn journal_ending_in(last: &Verified) -> (TempDir, Verified, PathBuf, Vec<u8>) {
     let (data, first) = (tempfile::tempdir().unwrap(), verified(&envelope("a", now(), 500)));
     let store = Store::open(data.path()).unwrap();
-    [&first, last].into_iter().for_each(|event| store_all(&store, std::slice::from_ref(event)));
+    store_all(&store, std::slice::from_ref(&first));
+    std::fs::copy(data.path().join("manifest"), data.path().join(BEFORE_THE_LAST)).unwrap();
+    store_all(&store, std::slice::from_ref(last));
     drop(store);
     // This cuts off the room that the engine had set aside.
     drop(Store::open(data.path()).unwrap());
@@ -234,6 +239,7 @@ fn a_commit_that_is_torn_anywhere_is_dropped_and_the_one_before_it_is_kept() {
         let mut torn = whole.clone();
         torn[hole..hole + 16].fill(0);
         std::fs::write(&path, &torn).unwrap();
+        std::fs::copy(data.path().join(BEFORE_THE_LAST), data.path().join("manifest")).unwrap();
         let store = Store::open(data.path()).unwrap();
         let held =
             [&first, &last].map(|event| store.tables().unwrap().contains(&event.position).unwrap());

@@ -65,6 +65,7 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
     let is_back = data.exists() && run.clock.now() > 0;
     if !data.exists() && host.process == 0 {
         outage::copy_folder(&Folder(&run.args.history).relay(), &data)?;
+        program.vouch_for(&data)?;
         // The history is not to be lost with the power.
         sync_tree(&data)?;
         File::open(data.join(".."))?.sync_all()?;

@@ -90,6 +90,14 @@ impl RelayProgram {
             .collect()
     }
 
+    /// Has a copy of the history pass for the store that has served all along, and not for a restored one.
+    pub fn vouch_for(&self, data: &Path) -> anyhow::Result<()> {
+        if self.relay_command.is_none() {
+            folkmoot_relay::vouch_for(data, 0)?;
+        }
+        Ok(())
+    }
+
     /// Makes a data folder that holds these events.
     pub async fn seed(&self, events: &Path, data: &Path) -> anyhow::Result<()> {
         if self.relay_command.is_none() {

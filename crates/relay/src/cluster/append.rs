@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, never, select};
 use foldhash::HashMap;
 
-use super::kafka::{Delivery, Head};
+use super::kafka::{Delivery, Head, SpentAt};
 use super::{Link, Record};
 use crate::error::{Error, Refusal};
 use crate::event::{Class, Id, Verified};
@@ -40,7 +40,7 @@ struct Appender<'a> {
     link: &'a Link,
     head: Head,
     /// The next batch, with the number of each record.
-    gathered: Vec<(usize, Record)>,
+    gathered: Vec<(usize, Record, Option<SpentAt>)>,
     /// How many records of the last one are unanswered.
     under_way: usize,
     appended: HashMap<Id, Appended>,
@@ -58,7 +58,7 @@ pub(super) fn run(
     head: Head,
     submissions: &Receiver<Submission>,
 ) -> Result<(), Error> {
-    let (deliveries, listings) = (head.deliveries.clone(), shared.quotas.watch_listings());
+    let deliveries = head.deliveries.clone();
     let (gathered, under_way, appended, sent, acknowledged) = Default::default();
     let last_number = UNWATCHED;
     let mut appender = Appender {
@@ -92,7 +92,6 @@ pub(super) fn run(
                 Err(_) => return Ok(()),
             },
             recv(deliveries) -> delivery => delivery.into_iter().for_each(|each| appender.delivered(each)),
-            recv(listings) -> json => appender.gathered.extend(json.map(|json| (UNWATCHED, Record::Listing(json)))),
             recv(if is_wanted { &unwatched } else { &link.wanted.1 }) -> _ => is_wanted = true,
             default(wait) => {}
         }
@@ -108,14 +107,20 @@ impl Appender<'_> {
         // Whoever asks from here on wants the round after this one, and leaves a new token.
         _ = self.link.wanted.1.try_recv();
         let round = self.link.started.fetch_add(1, SeqCst) + 1;
-        self.gathered.push((UNWATCHED, Record::Barrier { process: self.link.process, round }));
+        self.gathered.push((
+            UNWATCHED,
+            Record::Barrier { process: self.link.process, round },
+            None,
+        ));
         self.forget_what_was_read_back();
         self.head.fatal_error().map_or(Ok(()), Err)
     }
 
     fn send_batch(&mut self) {
         self.under_way = self.gathered.len();
-        self.gathered.drain(..).for_each(|(number, record)| self.head.send(number, &record));
+        self.gathered
+            .drain(..)
+            .for_each(|(number, record, spent)| self.head.send(number, &record, spent.as_ref()));
     }
 
     fn submit(&mut self, submission: Submission) {
@@ -123,7 +128,12 @@ impl Appender<'_> {
         let verdict = match self.appended.get_mut(&id) {
             Some(Appended::Awaited(waiting)) => return waiting.push(submission),
             Some(Appended::Acknowledged) => Ok(Outcome::Duplicate),
-            None => self.judge(&submission.event).unwrap_or_else(|error| Err(error.into())),
+            None if submission.event.json.len() > self.head.max_event_bytes => {
+                Err(Refusal::TooLarge(self.head.max_event_bytes))
+            }
+            None => self
+                .judge(&submission.event)
+                .unwrap_or_else(|error| Err(self.shared.refusal(error))),
         };
         match (verdict, &submission.admission) {
             (Ok(Outcome::New), Admission::Doubtful { room: Err(full) }) => {
@@ -132,7 +142,12 @@ impl Appender<'_> {
             (Ok(Outcome::New), _) => {
                 self.last_number += 1;
                 let json = String::from_utf8_lossy(&submission.event.json).into_owned();
-                self.gathered.push((self.last_number, Record::Event(json)));
+                let record = match submission.admission {
+                    Admission::Listing => Record::Listing(json),
+                    _ => Record::Event(json),
+                };
+                let spent = submission.charge.spent().map(|spent| (self.link.process, spent));
+                self.gathered.push((self.last_number, record, spent));
                 self.sent.insert(self.last_number, (id, Instant::now()));
                 self.appended.insert(id, Appended::Awaited(vec![submission]));
             }

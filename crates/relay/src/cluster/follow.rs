@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use folkmoot_feeds::{Envelope, Key, NostrId};
 
-use super::join::mark_diverged;
-use super::kafka::{Head, Logged, Tail};
+use super::kafka::{Head, Logged, Mark, Tail};
 use super::{Identity, Link, Record, append};
 use crate::error::Error;
 use crate::event::Verified;
 use crate::feeds::Compact;
+use crate::folder;
 use crate::intake::Admission;
 use crate::limits::MAX_QUEUED_BYTES;
 use crate::mailbox::{Letter, Mailbox, ReturnAddress};
@@ -42,7 +42,7 @@ pub(super) fn run(
         let Err(error) = outcome else { return };
         tracing::error!(%error, "this process must start again");
         if matches!(error, Error::LogDiverged)
-            && let Err(error) = mark_diverged(&shared.config.data)
+            && let Err(error) = folder::mark(&shared.config.data, folder::DIVERGED)
         {
             tracing::error!(%error, "cannot note that the log has lost records");
         }
@@ -119,18 +119,32 @@ impl<'a> Follower<'a> {
             || storage_trouble.read().is_some()
     }
 
-    fn take(&mut self, Logged { offset, at, record }: Logged) -> Result<(), Error> {
+    fn take(&mut self, Logged { mark, record, spent }: Logged) -> Result<(), Error> {
+        let (Mark { offset, at, .. }, quotas) = (mark, &self.shared.quotas);
+        self.link.followed.write(&mark)?;
+        match spent {
+            Some((process, _)) if process == self.link.process => quotas.pass_logged(offset),
+            Some((_, spent)) => quotas.count_logged(offset, &spent),
+            None => {}
+        }
         match record {
             Record::Event(json) => self.take_event(Arc::new(Verified::from_log(&json)?), at)?,
-            // No later start reads this record again.
-            Record::Listing(json) if self.shared.quotas.take_logged_listing(&json) => {
-                self.shared.quotas.save()
+            // No later start reads these records again.
+            Record::Listing(json) => {
+                quotas.take_logged_listing(&json);
+                quotas.save_rights()?;
+            }
+            Record::Listed(signer, listing) => {
+                quotas.take_listing(signer, &listing);
+                quotas.save_rights()?;
             }
             Record::Barrier { process, round } if process == self.link.process => {
                 self.barriers.push_back((round, self.unseen_until));
             }
-            Record::Begin(next) if self.identity.generation < next.generation => {
-                return Err(Error::Log("another process has found that it lost records".into()));
+            Record::Begin(next) | Record::Fill(next)
+                if self.identity.generation < next.generation =>
+            {
+                return Err(Error::Log("another process has found that it lacks records".into()));
             }
             _ => {}
         }

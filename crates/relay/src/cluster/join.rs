@@ -1,263 +1,326 @@
 //! What a process does before it listens: it checks its store against the log, and catches up.
 //!
-//! A store that the log does not bear out may hold acknowledged events that the log has lost. They are set aside in a file, the store
+//! A store that the log does not bear out may hold acknowledged events that the log lacks. They are set aside in a file, the store
 //! is built again from the log, and whatever that lacks is appended. Each step can be interrupted, and is then done again.
 
-use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Write};
+use std::fs;
+use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use folkmoot_feeds::{Incarnation, Position, decode, encode};
 use rayon::prelude::*;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
-use super::kafka::{self, Head, Logged, Tail};
-use super::{Identity, Kafka, Link, Member, Record, Run, follow};
+use super::kafka::{self, Head, Logged, Mark, PATIENCE, RETRY_PAUSE, Tail, patiently};
+use super::{Identity, Kafka, Link, Member, Record, Run, follow, unlogged};
 use crate::config::Config;
+use crate::disk::{self, Slot, unless_missing};
 use crate::error::Error;
 use crate::event::{Verified, unix_now};
 use crate::feeds::Arrival;
+use crate::folder::{self, DIVERGED, FOLLOWED, IDENTITY, JOINING, Purpose};
 use crate::quota::Quotas;
 use crate::store::{Store, Txn};
-use crate::transfer::export_from;
 
-/// Files in the data folder. The first has the [`Identity`] that the store follows.
-const IDENTITY: &str = "cluster";
-/// It says that the store cannot be trusted, whatever a check finds.
-const DIVERGED: &str = "diverged";
-/// It says that the store's events have been set aside, and that it is being deleted.
-const DISCARDING: &str = "discarding";
-/// Has a file of events for each store that has been discarded.
-const UNLOGGED: &str = "unlogged";
+/// What the next start needs, if this one is interrupted.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Progress {
+    /// The history that this process has asked to begin.
+    proposal: Option<Identity>,
+    /// The log has every record that the discarded store had read. Whatever else that store held was imported.
+    has_lost_nothing: bool,
+    /// The present history began with a [`Record::Fill`], whose end has not been read.
+    is_being_filled: bool,
+}
 
-/// For the brokers to come, and for the log to go on while it is being read.
-const PATIENCE: Duration = Duration::from_secs(60);
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
-const GROUP_RECORDS: usize = 4_096;
-const GROUP_BYTES: usize = 4 << 20;
+struct Joiner<'a> {
+    data: &'a Path,
+    head: Head,
+    process: u64,
+    quotas: Quotas,
+    identity: Option<Identity>,
+    progress: Progress,
+}
+
+/// A store, and the place in the log up to which it has been filled.
+struct Replica {
+    store: Store,
+    tail: Tail,
+    followed: Slot,
+    /// `followed` names this offset or a later one.
+    followed_to: u64,
+}
 
 pub fn join(config: &Config, kafka: &Kafka) -> Result<(Store, Member), Error> {
-    let data = &config.data;
-    fs::create_dir_all(data.join(UNLOGGED))?;
-    finish_discarding(data)?;
-    let mut store = Store::open(data)?;
-    let wrong = patiently(|| kafka::prepare_topic(kafka))?;
-    if !wrong.is_empty() {
-        return Err(Error::Log(format!("the topic must have {}", wrong.join(", "))));
+    let data = &*config.data;
+    let store = folder::open(data, Purpose::Join)?;
+    let topic = patiently(|| kafka::prepare_topic(kafka, config.limits.max_event_bytes))?;
+    if !topic.lacks.is_empty() {
+        return Err(Error::Log(format!("the topic must have {}", topic.lacks.join(", "))));
     }
-    let (head, process) = (Head::open(kafka)?, u64::from_le_bytes(random()?));
-    let append = |record: Record| patiently(|| head.append(std::slice::from_ref(&record)));
-    let barrier = || append(Record::Barrier { process, round: 0 });
-
-    let mut identity = read_identity(data)?;
-    let mut tail = match resume(&store, kafka, barrier()?)? {
-        Some(tail) if identity.is_some() && !data.join(DIVERGED).try_exists()? => {
-            identity.map(|own| append(Record::Begin(own))).transpose()?;
-            tail
-        }
-        _ => {
-            let tail = patiently(|| Tail::open(kafka, 0))?;
-            // A store without an envelope has given out no offset that could now mean something else.
-            let has_served = store.tables()?.next_offset()? > 0;
-            let generation =
-                identity.take().filter(|_| has_served).map_or(1, |own| own.generation + 1);
-            let incarnation = Incarnation(random()?);
-            append(Record::Begin(Identity { generation, incarnation, created_at: unix_now() }))?;
-            store = discard(store, data)?;
-            tail
-        }
+    let mut joiner = Joiner {
+        data,
+        head: Head::open(kafka, &topic)?,
+        process: u64::from_le_bytes(random()?),
+        quotas: Quotas::open(config, String::new())?,
+        identity: read(data, IDENTITY)?,
+        progress: read(data, JOINING)?.unwrap_or_default(),
     };
+    let mut replica = joiner.resume_or_rebuild(store, kafka)?;
+    joiner.catch_up(&mut replica)?;
+    let has_brought_events = joiner.fill(&mut replica)?;
+    joiner.await_filling(&mut replica, has_brought_events)?;
+    disk::remove(data, JOINING)?;
 
-    let quotas = Quotas::open(config, String::new())?;
-    let mut catch_up = || {
-        // The log grows meanwhile, so it goes on until one more round is short.
-        loop {
-            let (end, began) = (barrier()?, Instant::now());
-            while tail.position() <= end {
-                store_group(&store, &quotas, data, &mut identity, read_group(&mut tail, end)?)?;
-            }
-            if began.elapsed() < Duration::from_secs(1) {
-                return Ok::<(), Error>(());
-            }
-        }
-    };
-    catch_up()?;
-    for file in data.join(UNLOGGED).read_dir()? {
-        append_unlogged(&file?.path(), &store, &head)?;
-        catch_up()?;
-    }
-    let identity = identity.ok_or(Error::LogDiverged)?;
+    let (Replica { store, tail, followed, .. }, head) = (replica, joiner.head);
+    let identity = joiner.identity.ok_or(Error::LogDiverged)?;
     let position = Position { incarnation: identity.incarnation, offset: tail.position() };
     let run: Run = Box::new(move |shared, submissions, to_writer| {
         follow::run(shared, identity, (head, tail), (submissions, to_writer))
     });
-    Ok((store, Member { position, created_at: identity.created_at, link: Link::new(process), run }))
+    let link = Link::new(joiner.process, followed);
+    Ok((store, Member { position, created_at: identity.created_at, link, run }))
 }
 
-/// Has the next start set the store aside.
-pub(super) fn mark_diverged(data: &Path) -> io::Result<()> {
-    write_whole(data, &data.join(DIVERGED), |_| Ok(()))
+impl Joiner<'_> {
+    fn append(&self, record: Record) -> Result<u64, Error> {
+        self.head.append(&[record])
+    }
+
+    /// Gives the log's last offset.
+    fn barrier(&self) -> Result<u64, Error> {
+        self.append(Record::Barrier { process: self.process, round: 0 })
+    }
+
+    fn next_generation(&self) -> u64 {
+        self.identity.map_or(1, |present| present.generation + 1)
+    }
+
+    /// The next history, as a new store.
+    fn unnamed(&self) -> io::Result<Identity> {
+        let (generation, incarnation) = (self.next_generation(), Incarnation(random()?));
+        Ok(Identity { generation, incarnation, created_at: unix_now() })
+    }
+
+    /// The first history, under the name and date of a single relay's store if it has them.
+    fn first(&self, store: &Store) -> Result<Identity, Error> {
+        let (tables, mut first) = (store.tables()?, Identity { generation: 1, ..self.unnamed()? });
+        if let (None, Some(name)) = (self.identity, tables.name()?) {
+            first.incarnation = first.incarnation.on(name.store());
+            first.created_at = tables.birth()?.map_or(0, |birth| birth.created_at);
+        }
+        Ok(first)
+    }
+
+    fn propose(&mut self, record: fn(Identity) -> Record, proposal: Identity) -> Result<(), Error> {
+        self.progress.proposal = Some(proposal);
+        write(self.data, JOINING, &self.progress)?;
+        self.append(record(proposal)).map(drop)
+    }
+
+    fn resume_or_rebuild(&mut self, store: Store, kafka: &Kafka) -> Result<Replica, Error> {
+        let (data, end) = (self.data, self.barrier()?);
+        let mark = Slot::read::<Mark>(data, FOLLOWED)?.filter(|_| self.identity.is_some());
+        let has = |mark: Mark| read_at(kafka, mark.offset, end, |logged| logged.mark == mark);
+        let has_mark = mark.map(has).transpose()?.map(|found| found.is_some());
+        let is_diverged = data.join(DIVERGED).try_exists()?;
+        let resumed = if is_diverged { None } else { after_last_envelope(&store, kafka, end)? };
+        // A store without an envelope has given out no offset that could now mean something else.
+        let lacks_an_envelope = resumed.is_none() && store.tables()?.next_offset()? > 0;
+        let has_lost = match has_mark {
+            Some(has_mark) => !has_mark || (lacks_an_envelope && !is_diverged),
+            None => self.identity.is_some() && lacks_an_envelope,
+        };
+        self.quotas.rewind_log_to(end);
+        if let Some(tail) = resumed.filter(|_| self.identity.is_some() && !has_lost) {
+            let followed_to = mark.map_or(0, |mark| mark.offset);
+            return Ok(Replica { store, tail, followed: Slot::open(data, FOLLOWED)?, followed_to });
+        }
+
+        let tail = patiently(|| Tail::open(kafka, 0))?;
+        let proposal = match self.progress.proposal {
+            _ if has_lost => self.unnamed()?,
+            Some(interrupted) => interrupted,
+            None => self.first(&store)?,
+        };
+        if self.identity.is_some() {
+            self.progress.has_lost_nothing = has_mark.is_some() && !has_lost;
+        }
+        let is_empty = store.tables()?.stored_bytes() == 0 && folder::unlogged(data)?.is_empty();
+        self.propose(if is_empty { Record::Begin } else { Record::Fill }, proposal)?;
+        let store = unlogged::set_aside(store, data, &self.head)?;
+        self.identity = None;
+        Ok(Replica { store, tail, followed: Slot::open(data, FOLLOWED)?, followed_to: 0 })
+    }
+
+    /// Appends what was set aside and the log lacks. Returns whether anything had been set aside.
+    fn fill(&mut self, replica: &mut Replica) -> Result<bool, Error> {
+        let (files, mut may_append) =
+            (folder::unlogged(self.data)?, self.progress.has_lost_nothing);
+        for file in &files {
+            for lacking in unlogged::lacking(file, &replica.store)? {
+                // The log may have lost these, and reused their offsets. And nobody must serve until it has them all.
+                if !std::mem::replace(&mut may_append, true) && !self.is_the_filler() {
+                    let own = self.progress.proposal.filter(|&own| self.identity != Some(own));
+                    let own = own.map_or_else(|| self.unnamed(), Ok)?;
+                    self.propose(
+                        Record::Fill,
+                        Identity { generation: self.next_generation(), ..own },
+                    )?;
+                }
+                self.head.append(&lacking?)?;
+            }
+            self.catch_up(replica)?;
+            fs::remove_file(file)?;
+        }
+        if self.identity == self.progress.proposal {
+            let listed = |(signer, listing)| Record::Listed(signer, listing);
+            let filled = self.identity.filter(|_| self.is_the_filler()).map(Record::Filled);
+            self.head.append(&Vec::from_iter(
+                self.quotas.listings().into_iter().map(listed).chain(filled),
+            ))?;
+            self.catch_up(replica)?;
+        }
+        Ok(!files.is_empty())
+    }
+
+    fn is_the_filler(&self) -> bool {
+        self.progress.is_being_filled && self.identity == self.progress.proposal
+    }
+
+    /// Waits while another process appends its store. If that one is gone, the log can only go on as a new store.
+    fn await_filling(
+        &mut self,
+        replica: &mut Replica,
+        has_brought_events: bool,
+    ) -> Result<(), Error> {
+        if self.progress.is_being_filled {
+            tracing::warn!("waiting for another process to append its events to the log");
+        }
+        let mut grew_at = Instant::now();
+        while self.progress.is_being_filled {
+            if grew_at.elapsed() < PATIENCE {
+                std::thread::sleep(RETRY_PAUSE);
+            } else if has_brought_events || self.identity.is_some_and(|it| it.generation > 1) {
+                self.propose(Record::Begin, self.unnamed()?)?;
+            } else {
+                let why =
+                    "a single relay's conversion is not finished; start that one's process again";
+                return Err(Error::Log(why.into()));
+            }
+            let before = replica.store.tables()?.stored_bytes();
+            self.catch_up(replica)?;
+            if replica.store.tables()?.stored_bytes() != before {
+                grew_at = Instant::now();
+            }
+        }
+        Ok(())
+    }
+
+    fn catch_up(&mut self, replica: &mut Replica) -> Result<(), Error> {
+        // The log grows meanwhile, so it goes on until one more round is short.
+        loop {
+            let (end, began) = (self.barrier()?, Instant::now());
+            while replica.tail.position() <= end {
+                let group = replica.tail.read_group(end)?;
+                self.store_group(replica, &group)?;
+            }
+            if began.elapsed() < Duration::from_secs(1) {
+                return Ok(());
+            }
+        }
+    }
+
+    fn store_group(&mut self, replica: &Replica, group: &[Logged]) -> Result<(), Error> {
+        let parse = |logged: &Logged| match &logged.record {
+            Record::Event(json) => Verified::from_log(json).map(Some),
+            _ => Ok(None),
+        };
+        let events = group.par_iter().map(parse).collect::<Result<Vec<_>, _>>()?;
+        // What is not in the store goes to the disk first, since no later start reads these records again.
+        group.iter().try_for_each(|logged| self.note(logged))?;
+        self.quotas.save()?;
+        if let Some(last) = group.last().filter(|last| last.mark.offset >= replica.followed_to) {
+            replica.followed.write(&last.mark).and_then(|()| replica.followed.sync())?;
+        }
+        let tables = replica.store.tables()?;
+        let mut txn = Txn::new(&tables);
+        for (&Logged { mark: Mark { offset, at, .. }, .. }, event) in group.iter().zip(&events) {
+            if txn.is_full() {
+                std::mem::replace(&mut txn, Txn::new(&tables)).commit()?;
+            }
+            event
+                .iter()
+                .try_for_each(|event| txn.add_as(event, Some(Arrival { offset, at })).map(drop))?;
+        }
+        txn.commit().map(drop)
+    }
+
+    fn note(&mut self, Logged { mark, record, spent }: &Logged) -> Result<(), Error> {
+        spent.iter().for_each(|(_, spent)| self.quotas.count_logged(mark.offset, spent));
+        match record {
+            Record::Listing(json) => self.quotas.take_logged_listing(json),
+            Record::Listed(signer, listing) => _ = self.quotas.take_listing(*signer, listing),
+            Record::Begin(next) | Record::Fill(next)
+                if next.generation >= self.next_generation() =>
+            {
+                self.progress.is_being_filled = matches!(record, Record::Fill(_));
+                write(self.data, JOINING, &self.progress)?;
+                write(self.data, IDENTITY, self.identity.insert(*next))?;
+            }
+            Record::Filled(whole) if self.identity == Some(*whole) => {
+                self.progress.is_being_filled = false;
+                write(self.data, JOINING, &self.progress)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
 }
 
-/// A tail that goes on from the store's last envelope, if the log has the same one there. `end` is the log's last offset.
-fn resume(store: &Store, kafka: &Kafka, end: u64) -> Result<Option<Tail>, Error> {
+/// A tail that goes on from the store's last envelope, if the log has the same one there.
+fn after_last_envelope(store: &Store, kafka: &Kafka, end: u64) -> Result<Option<Tail>, Error> {
     let tables = store.tables()?;
-    let Some(last) = tables.next_offset()?.checked_sub(1).filter(|&last| last < end) else {
-        return Ok(None);
-    };
+    let Some(last) = tables.next_offset()?.checked_sub(1) else { return Ok(None) };
     let Some((stored, _)) = tables.envelopes.at(last)? else { return Ok(None) };
-    let mut tail = patiently(|| Tail::open(kafka, last))?;
-    let is_the_same = |logged: &Logged| match &logged.record {
+    read_at(kafka, last, end, |logged| match &logged.record {
         Record::Event(json) => {
             Verified::from_log(json).is_ok_and(|it| it.position == stored.summary.position())
         }
         _ => false,
-    };
-    Ok(read_group(&mut tail, last)?.iter().all(is_the_same).then_some(tail))
+    })
 }
 
-/// At least one record, and none after `end`.
-fn read_group(tail: &mut Tail, end: u64) -> Result<Vec<Logged>, Error> {
-    let (mut group, mut bytes, mut came_at) = (vec![], 0, Instant::now());
-    while tail.position() <= end && group.len() < GROUP_RECORDS && bytes < GROUP_BYTES {
-        if let Some(logged) = tail.poll(RETRY_PAUSE)? {
-            bytes += if let Record::Event(json) = &logged.record { json.len() } else { 0 };
-            group.push(logged);
-            came_at = Instant::now();
-        } else if came_at.elapsed() > PATIENCE {
-            return Err(Error::Log("it has stopped answering".into()));
-        }
+/// A tail that goes on after `offset`, if the record there `is_expected`. `end` is the log's last offset.
+fn read_at(
+    kafka: &Kafka,
+    offset: u64,
+    end: u64,
+    is_expected: impl Fn(&Logged) -> bool,
+) -> Result<Option<Tail>, Error> {
+    if offset >= end {
+        return Ok(None);
     }
-    Ok(group)
+    let mut tail = patiently(|| Tail::open(kafka, offset))?;
+    Ok(tail.read_group(offset)?.iter().all(is_expected).then_some(tail))
 }
 
-fn store_group(
-    store: &Store,
-    quotas: &Quotas,
-    data: &Path,
-    identity: &mut Option<Identity>,
-    group: Vec<Logged>,
-) -> Result<(), Error> {
-    let parse = |logged: &Logged| match &logged.record {
-        Record::Event(json) => Verified::from_log(json).map(Some),
-        _ => Ok(None),
-    };
-    let events = group.par_iter().map(parse).collect::<Result<Vec<_>, _>>()?;
-    // What is not in the store goes to the disk first, since no later start reads these records again.
-    for logged in &group {
-        match &logged.record {
-            Record::Listing(json) => _ = quotas.take_logged_listing(json),
-            Record::Begin(next) if identity.is_none_or(|own| own.generation < next.generation) => {
-                let mut bytes = vec![];
-                encode(identity.insert(*next), &mut bytes);
-                write_whole(data, &data.join(IDENTITY), |file| file.write_all(&bytes))?;
-            }
-            _ => {}
-        }
-    }
-    quotas.save();
-    let tables = store.tables()?;
-    let mut txn = Txn::new(&tables);
-    for (&Logged { offset, at, .. }, event) in group.iter().zip(&events) {
-        if txn.is_full() {
-            std::mem::replace(&mut txn, Txn::new(&tables)).commit()?;
-        }
-        event
-            .iter()
-            .try_for_each(|event| txn.add_as(event, Some(Arrival { offset, at })).map(drop))?;
-    }
-    txn.commit().map(drop)
+fn read<T: DeserializeOwned>(data: &Path, name: &str) -> Result<Option<T>, Error> {
+    let path = data.join(name);
+    let Some(bytes) = unless_missing(fs::read(&path))? else { return Ok(None) };
+    let value = decode(&bytes).next().and_then(Result::ok);
+    value.ok_or(Error::DamagedStore { path, what: "is damaged".into() }).map(Some)
 }
 
-/// Sets the store's events aside, and gives an empty one.
-fn discard(store: Store, data: &Path) -> Result<Store, Error> {
-    let name = data.join(UNLOGGED).join(format!("{:016x}.jsonl", u64::from_le_bytes(random()?)));
-    let mut count = 0;
-    write_whole(data, &name, |file| {
-        let mut output = io::BufWriter::new(file);
-        count = export_from(&store, &mut output).map_err(io::Error::other)?;
-        output.flush()
-    })?;
-    if count > 0 {
-        tracing::warn!(
-            events = count,
-            "the log does not bear out this store; building it again, and appending what the log lacks"
-        );
-    }
-    write_whole(data, &data.join(DISCARDING), |_| Ok(()))?;
-    drop(store);
-    finish_discarding(data)?;
-    Store::open(data)
+fn write(data: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
+    let mut bytes = vec![];
+    encode(value, &mut bytes);
+    disk::write_whole(data, name, |file| file.write_all(&bytes))
 }
 
-fn finish_discarding(data: &Path) -> Result<(), Error> {
-    if data.join(DISCARDING).try_exists()? {
-        Store::delete(data)?;
-        for name in [IDENTITY, DIVERGED, DISCARDING] {
-            if data.join(name).try_exists()? {
-                fs::remove_file(data.join(name))?;
-            }
-            File::open(data)?.sync_all()?;
-        }
-    }
-    Ok(())
-}
-
-/// Appends those of a file's events that the store lacks, and deletes the file once the log has acknowledged them.
-fn append_unlogged(file: &Path, store: &Store, head: &Head) -> Result<(), Error> {
-    let mut lines = BufReader::new(File::open(file)?).lines().peekable();
-    while lines.peek().is_some() {
-        let (mut records, mut bytes) = (vec![], 0);
-        while bytes < GROUP_BYTES
-            && let Some(json) = lines.next().transpose()?
-        {
-            if !store.tables()?.contains(&Verified::from_log(&json)?.position)? {
-                bytes += json.len();
-                records.push(Record::Event(json));
-            }
-        }
-        patiently(|| head.append(&records))?;
-    }
-    Ok(fs::remove_file(file)?)
-}
-
-fn read_identity(data: &Path) -> Result<Option<Identity>, Error> {
-    match fs::read(data.join(IDENTITY)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        bytes => decode(&bytes?).next().and_then(Result::ok).ok_or(Error::Damaged).map(Some),
-    }
-}
-
-/// The file at `path` appears whole and synced, or not at all.
-fn write_whole(
-    data: &Path,
-    path: &Path,
-    write: impl FnOnce(&mut File) -> io::Result<()>,
-) -> io::Result<()> {
-    let draft = data.join("draft");
-    let mut file = File::create(&draft)?;
-    write(&mut file)?;
-    file.sync_all()?;
-    fs::rename(draft, path)?;
-    File::open(path.parent().unwrap_or(data))?.sync_all()
-}
-
-fn patiently<T>(mut attempt: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
-    let (began, mut has_warned) = (Instant::now(), false);
-    loop {
-        match attempt() {
-            Err(error) if began.elapsed() < PATIENCE => {
-                if !std::mem::replace(&mut has_warned, true) {
-                    tracing::warn!(%error, "waiting for the brokers");
-                }
-                std::thread::sleep(RETRY_PAUSE);
-            }
-            outcome => return outcome,
-        }
-    }
-}
-
-fn random() -> io::Result<[u8; 8]> {
+pub(super) fn random() -> io::Result<[u8; 8]> {
     let mut bytes = [0; 8];
     getrandom::fill(&mut bytes).map_err(|error| io::Error::other(error.to_string()))?;
     Ok(bytes)

@@ -1,6 +1,6 @@
 //! The two ends of the shared log, as Kafka's client gives them.
 
-use std::hash::{BuildHasher, RandomState};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
@@ -11,10 +11,13 @@ use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
 use rdkafka::producer::{BaseRecord, DeliveryResult, Producer, ProducerContext, ThreadedProducer};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Kafka, Record};
 use crate::error::Error;
 use crate::feeds::Millis;
+use crate::quota::Spent;
 
 const PARTITION: i32 = 0;
 const REPLICAS: i32 = 3;
@@ -69,6 +72,20 @@ const CONSUMER: [(&str, &str); 10] = [
     ("queued.max.messages.kbytes", "16384"),
 ];
 
+const MAX_BYTES: &str = "max.message.bytes";
+/// Kafka's default for that.
+const USUAL_MAX_BYTES: usize = 1_048_588;
+/// Brokers take no larger request.
+const LARGEST_MAX_BYTES: usize = 90 << 20;
+/// What a record and its batch take beside the event. Most is for the keys through which it was paid for.
+const RECORD_OVERHEAD_BYTES: usize = 4 << 10;
+
+/// For the brokers to come, and for the log to go on while it is being read.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const GROUP_RECORDS: usize = 4_096;
+pub const GROUP_BYTES: usize = 4 << 20;
+
 const REQUEST_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Every process appends something each second. A log loses records only in an outage of all its brokers, which is longer than this.
@@ -87,13 +104,37 @@ fn settings(kafka: &Kafka, own: &[(&str, &str)]) -> ClientConfig {
     config
 }
 
-/// Makes the topic if there is none. Returns the settings by which it could lose records, if it has any.
-pub fn prepare_topic(kafka: &Kafka) -> Result<Vec<String>, Error> {
+pub fn patiently<T>(mut attempt: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    let (began, mut has_warned) = (Instant::now(), false);
+    loop {
+        match attempt() {
+            Err(error) if began.elapsed() < PATIENCE => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(%error, "waiting for the brokers");
+                }
+                std::thread::sleep(RETRY_PAUSE);
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+pub struct Topic {
+    /// The settings without which it could lose records.
+    pub lacks: Vec<String>,
+    max_bytes: usize,
+}
+
+/// Makes the topic if there is none.
+pub fn prepare_topic(kafka: &Kafka, max_event_bytes: usize) -> Result<Topic, Error> {
     let patience = REQUEST_PATIENCE.as_millis().to_string();
     let admin: AdminClient<DefaultClientContext> =
         settings(kafka, &[("socket.timeout.ms", &patience)]).create()?;
     let options = AdminOptions::new().request_timeout(Some(REQUEST_PATIENCE));
-    let topic = NewTopic::new(&kafka.topic, 1, TopicReplication::Fixed(REPLICAS));
+    let max_bytes = max_event_bytes.saturating_add(RECORD_OVERHEAD_BYTES);
+    let max_bytes = max_bytes.clamp(USUAL_MAX_BYTES, LARGEST_MAX_BYTES).to_string();
+    let topic = NewTopic::new(&kafka.topic, 1, TopicReplication::Fixed(REPLICAS))
+        .set(MAX_BYTES, &max_bytes);
     let topic = TOPIC.iter().fold(topic, |topic, (name, value)| topic.set(name, value));
     let refused = |code: Code| Error::Log(code.to_string());
     match futures_executor::block_on(admin.create_topics([&topic], &options))?.pop() {
@@ -108,7 +149,16 @@ pub fn prepare_topic(kafka: &Kafka) -> Result<Vec<String>, Error> {
     }
     let actual = |name| described.get(name).and_then(|entry| entry.value.as_deref());
     let wrong = TOPIC.iter().filter(|(name, value)| actual(name) != Some(value));
-    Ok(wrong.map(|(name, value)| format!("{name}={value}")).collect())
+    let mut lacks = Vec::from_iter(wrong.map(|(name, value)| format!("{name}={value}")));
+    // With fewer replicas than `min.insync.replicas`, Kafka acknowledges all the same.
+    let metadata = admin.inner().fetch_metadata(Some(&kafka.topic), REQUEST_PATIENCE)?;
+    let mut partitions = metadata.topics().iter().flat_map(|topic| topic.partitions());
+    let partition = partitions.find(|partition| partition.id() == PARTITION);
+    if partition.ok_or(refused(Code::UnknownPartition))?.replicas().len() < REPLICAS as usize {
+        lacks.push(format!("{REPLICAS} replicas"));
+    }
+    let max_bytes = actual(MAX_BYTES).and_then(|bytes| bytes.parse().ok());
+    Ok(Topic { lacks, max_bytes: max_bytes.unwrap_or(USUAL_MAX_BYTES).min(LARGEST_MAX_BYTES) })
 }
 
 /// The number that a record was sent with, and its offset once every in-sync replica has synced it.
@@ -122,8 +172,14 @@ impl ProducerContext for Reporter {
     type DeliveryOpaque = usize;
 
     fn delivery(&self, result: &DeliveryResult<'_>, number: usize) {
-        let offset = result.as_ref().map(|record| record.offset() as u64);
-        _ = self.0.send((number, offset.map_err(|(error, _)| error.clone().into())));
+        let offset = match result {
+            // A broker that recognises a repeated batch may no longer know where it put the first.
+            Ok(record) => {
+                u64::try_from(record.offset()).map_err(|_| Error::Log("it gave no offset".into()))
+            }
+            Err((error, _)) => Err(error.clone().into()),
+        };
+        _ = self.0.send((number, offset));
     }
 }
 
@@ -131,31 +187,57 @@ impl ProducerContext for Reporter {
 pub struct Head {
     producer: ThreadedProducer<Reporter>,
     topic: String,
+    pub max_event_bytes: usize,
     report: Sender<Delivery>,
     pub deliveries: Receiver<Delivery>,
 }
 
 impl Head {
-    pub fn open(kafka: &Kafka) -> Result<Self, Error> {
+    pub fn open(kafka: &Kafka, topic: &Topic) -> Result<Self, Error> {
         let (report, deliveries) = crossbeam_channel::unbounded();
-        let producer = settings(kafka, &PRODUCER).create_with_context(Reporter(report.clone()))?;
-        Ok(Self { producer, topic: kafka.topic.clone(), report, deliveries })
+        let producer = (settings(kafka, &PRODUCER)
+            .set("message.max.bytes", topic.max_bytes.to_string()))
+        .create_with_context(Reporter(report.clone()))?;
+        let max_event_bytes = topic.max_bytes.saturating_sub(RECORD_OVERHEAD_BYTES);
+        Ok(Self { producer, topic: kafka.topic.clone(), max_event_bytes, report, deliveries })
     }
 
-    pub(super) fn send(&self, number: usize, record: &Record) {
+    pub fn check_size(&self, json: &[u8]) -> Result<(), Error> {
+        let (bytes, needed) = (json.len(), json.len() + RECORD_OVERHEAD_BYTES);
+        let why =
+            || format!("for an event of {bytes} bytes, the topic must have {MAX_BYTES}={needed}");
+        if bytes <= self.max_event_bytes { Ok(()) } else { Err(Error::Log(why())) }
+    }
+
+    pub(super) fn send(&self, number: usize, record: &Record, spent: Option<&SpentAt>) {
         let mut payload = vec![];
         encode(record, &mut payload);
+        spent.iter().for_each(|spent| encode(spent, &mut payload));
         let record = BaseRecord::<(), _, _>::with_opaque_to(&self.topic, number);
         if let Err((error, _)) = self.producer.send(record.partition(PARTITION).payload(&payload)) {
             _ = self.report.send((number, Err(error.into())));
         }
     }
 
-    /// Appends `records` in order, and gives the last one's offset. Nothing else may be under way.
+    /// Appends `records`, tries those that fail again, and gives the last offset. Nothing else may be under way.
     pub(super) fn append(&self, records: &[Record]) -> Result<u64, Error> {
-        records.iter().for_each(|record| self.send(0, record));
-        let answers = Vec::from_iter(self.deliveries.iter().take(records.len()));
-        answers.into_iter().try_fold(0, |last, (_, offset)| Ok(offset?.max(last)))
+        for record in records {
+            if let Record::Event(json) = record {
+                self.check_size(json.as_bytes())?;
+            }
+        }
+        let (mut left, mut last) = (BTreeSet::from_iter(0..records.len()), 0);
+        patiently(|| {
+            left.iter().for_each(|&number| self.send(number, &records[number], None));
+            let mut outcome = Ok(());
+            for (number, offset) in self.deliveries.iter().take(left.len()) {
+                outcome = outcome.and(offset.map(|offset| {
+                    left.remove(&number);
+                    last = last.max(offset);
+                }));
+            }
+            outcome.map(|()| last)
+        })
     }
 
     /// Why the client can append nothing ever again, if that is so.
@@ -164,12 +246,23 @@ impl Head {
     }
 }
 
-#[derive(Debug)]
-pub(super) struct Logged {
+/// Tells one record from any other that the log could come to hold.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Mark {
     pub offset: u64,
     /// By the clock of the broker that led.
     pub at: Millis,
+    hash: u64,
+}
+
+/// The process that took an event, and what it charged. This follows the record, where earlier releases do not look.
+pub(super) type SpentAt = (u64, Spent);
+
+#[derive(Debug)]
+pub(super) struct Logged {
+    pub mark: Mark,
     pub record: Record,
+    pub spent: Option<SpentAt>,
 }
 
 /// Where records are read, in order and with none left out.
@@ -177,9 +270,8 @@ pub struct Tail {
     consumer: BaseConsumer,
     topic: String,
     next: u64,
-    /// A hash of the record before that, and when it came.
-    last: Option<(u64, Instant)>,
-    hasher: RandomState,
+    /// The record before that, and when it came.
+    last: Option<(Mark, Instant)>,
     /// That record has been asked for again, to see whether the log still has it.
     is_checking: bool,
 }
@@ -194,13 +286,27 @@ impl Tail {
         let mut start = TopicPartitionList::new();
         start.add_partition_offset(&kafka.topic, PARTITION, Offset::Offset(next as i64))?;
         consumer.assign(&start)?;
-        let (topic, hasher) = (kafka.topic.clone(), RandomState::new());
-        Ok(Self { consumer, topic, next, last: None, hasher, is_checking: false })
+        Ok(Self { consumer, topic: kafka.topic.clone(), next, last: None, is_checking: false })
     }
 
     /// The offset of the record that comes next.
     pub fn position(&self) -> u64 {
         self.next
+    }
+
+    /// At least one record, and none after `end`.
+    pub(super) fn read_group(&mut self, end: u64) -> Result<Vec<Logged>, Error> {
+        let (mut group, mut bytes, mut came_at) = (vec![], 0, Instant::now());
+        while self.next <= end && group.len() < GROUP_RECORDS && bytes < GROUP_BYTES {
+            if let Some(logged) = self.poll(RETRY_PAUSE)? {
+                bytes += if let Record::Event(json) = &logged.record { json.len() } else { 0 };
+                group.push(logged);
+                came_at = Instant::now();
+            } else if came_at.elapsed() > PATIENCE {
+                return Err(Error::Log("it has stopped answering".into()));
+            }
+        }
+        Ok(group)
     }
 
     /// `None` says only that there is no record yet.
@@ -213,11 +319,11 @@ impl Tail {
         let (offset, at) =
             (message.offset() as u64, message.timestamp().to_millis().unwrap_or(0) as Millis);
         let payload = message.payload().unwrap_or_default();
-        let hash = self.hasher.hash_one((offset, at, payload));
+        let mark = Mark { offset, at, hash: xxh3_64(payload) };
         match self.last {
             Some((last, _)) if self.is_checking => {
                 (self.is_checking, self.last) = (false, Some((last, Instant::now())));
-                return if hash == last { Ok(None) } else { Err(Error::LogDiverged) };
+                return if mark == last { Ok(None) } else { Err(Error::LogDiverged) };
             }
             Some((_, came_at)) if came_at.elapsed() > SUSPICIOUS_SILENCE => {
                 self.consumer.seek(
@@ -234,11 +340,13 @@ impl Tail {
             }
             _ => {}
         }
-        let record = decode(payload).next().and_then(Result::ok);
-        let record = record
+        let charged = decode(payload).next().and_then(Result::ok);
+        let charged = charged.map(|(record, spent)| (record, Some(spent)));
+        let (record, spent) = charged
+            .or_else(|| Some((decode(payload).next()?.ok()?, None)))
             .ok_or_else(|| Error::Log(format!("this version cannot read record {offset}")))?;
-        (self.next, self.last) = (offset + 1, Some((hash, Instant::now())));
-        Ok(Some(Logged { offset, at, record }))
+        (self.next, self.last) = (offset + 1, Some((mark, Instant::now())));
+        Ok(Some(Logged { mark, record, spent }))
     }
 
     /// The client gets over most errors by itself.

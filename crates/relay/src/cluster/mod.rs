@@ -15,6 +15,8 @@ mod follow;
 mod join;
 #[cfg(feature = "kafka")]
 mod kafka;
+#[cfg(feature = "kafka")]
+mod unlogged;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -22,12 +24,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use folkmoot_feeds::{Incarnation, Position};
+use folkmoot_feeds::{Incarnation, Key, Listing, Position};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 #[cfg(feature = "kafka")]
 pub use self::join::join;
+use crate::disk::Slot;
 use crate::error::Refusal;
 use crate::event::Verified;
 use crate::intake::{Admission, find_room};
@@ -89,6 +92,11 @@ enum Record {
     },
     /// It counts only if its generation is the highest so far, so any number of processes can propose the next one.
     Begin(Identity),
+    /// The same, by a process that has events to append. Nobody serves that history until it is [`Self::Filled`].
+    Fill(Identity),
+    Filled(Identity),
+    /// A listing that the filling process had taken, with its signer.
+    Listed(Key, Listing),
 }
 
 /// What a process's threads know of the log.
@@ -106,13 +114,15 @@ pub struct Link {
     queued_bytes: AtomicUsize,
     /// This process will read no more of the log.
     has_ended: AtomicBool,
+    /// Names the last record that has been read, so that the next start can tell whether the log still has it.
+    pub followed: Slot,
 }
 
 impl Link {
-    fn new(process: u64) -> Self {
+    fn new(process: u64, followed: Slot) -> Self {
         let (started, passed, queued_bytes, has_ended) = Default::default();
         let (passed_at, wanted) = (Mutex::new(Instant::now()), crossbeam_channel::bounded(1));
-        Self { process, started, passed, passed_at, wanted, queued_bytes, has_ended }
+        Self { process, started, passed, passed_at, wanted, queued_bytes, has_ended, followed }
     }
 
     /// Once [`Self::passed`] has reached the result, this process has all that any process had acknowledged by now.
@@ -143,7 +153,7 @@ impl Link {
         payer: Payer<'_>,
         to_appender: &Sender<Submission>,
     ) -> Result<Admission, Refusal> {
-        let (queued, bytes) = (self.queued_bytes.load(SeqCst), event.json.len());
+        let queued = self.queued_bytes.load(SeqCst);
         if self.is_out_of_reach() {
             return Err(Refusal::LogOutOfReach);
         } else if queued
@@ -156,10 +166,17 @@ impl Link {
             (shared.storage_trouble.read().clone(), shared.pending.stored_bytes() + queued as u64);
         let (room, charge) = find_room(shared, trouble, payer, event, taken);
         let admission = Admission::Doubtful { room };
-        self.queued_bytes.fetch_add(bytes, SeqCst);
         let submission =
             Submission { from, event: event.clone(), admission: admission.clone(), charge };
-        to_appender.send(submission).map_err(|_| Refusal::LogOutOfReach)?;
-        Ok(admission)
+        self.submit(submission, to_appender).map(|()| admission)
+    }
+
+    pub fn submit(
+        &self,
+        submission: Submission,
+        to_appender: &Sender<Submission>,
+    ) -> Result<(), Refusal> {
+        self.queued_bytes.fetch_add(submission.event.json.len(), SeqCst);
+        to_appender.send(submission).map_err(|_| Refusal::LogOutOfReach)
     }
 }

@@ -29,6 +29,7 @@ pub use self::limits::FileLimits;
 use self::limits::*;
 use self::paced::Paced;
 use self::places::{Allowances, Places};
+pub use self::shelf::groups;
 use self::shelf::{Hash, Shelf};
 use crate::config::Config;
 use crate::event::from_hex;

@@ -13,6 +13,7 @@ use tempfile::NamedTempFile;
 
 use super::Denial;
 use super::limits::{FILE_OVERHEAD_BYTES, FREE_FOR_EVENTS_BYTES};
+use crate::disk::entries;
 use crate::event::{Author, to_hex};
 use crate::limits::USUAL_FREE_BYTES;
 
@@ -82,8 +83,8 @@ impl Shelf {
         let cost = size + FILE_OVERHEAD_BYTES;
         let reserved = self.reserved_bytes.fetch_add(cost, Ordering::Relaxed) + cost;
         let room = Room(self.clone(), cost);
-        let data = self.root.parent().unwrap_or(&self.root);
-        let disk = rustix::fs::statvfs(data).map_err(io::Error::from)?;
+        let nearest = self.root.ancestors().find(|folder| folder.exists()).unwrap_or(&self.root);
+        let disk = rustix::fs::statvfs(nearest).map_err(io::Error::from)?;
         let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
         let tenth = bytes(disk.f_blocks) / 10;
         let for_events = min_free_bytes.unwrap_or(USUAL_FREE_BYTES.min(tenth));
@@ -95,12 +96,12 @@ impl Shelf {
 
     /// Deletes one uploader's copy, and says whether there was one.
     pub fn delete(&self, hash: &Hash, uploader: &Author) -> io::Result<bool> {
-        self.remove(&self.folder(hash).join(to_hex(uploader)))
+        self.remove_if(&self.folder(hash).join(to_hex(uploader)), |_| true)
     }
 
-    fn remove(&self, copy: &Path) -> io::Result<bool> {
+    fn remove_if(&self, copy: &Path, is_due: impl Fn(&Path) -> bool) -> io::Result<bool> {
         let _changing = self.changing.lock();
-        let Some(cost) = cost(copy) else { return Ok(false) };
+        let Some(cost) = cost(copy).filter(|_| is_due(copy)) else { return Ok(false) };
         fs::remove_file(copy)?;
         self.uncount(cost);
         match copy.parent().map(fs::remove_dir) {
@@ -117,20 +118,29 @@ impl Shelf {
     /// Deletes what is older than `retention`, and counts the rest afresh, since an operator may delete files by hand.
     pub fn sweep(&self, retention: Option<Duration>) -> io::Result<()> {
         let (mut found, mut expired, before) = (0, Vec::new(), self.stored_bytes());
-        for group in entries(&self.root)?.into_iter().filter(|group| !group.ends_with(INCOMING)) {
-            for folder in entries(&group)? {
-                for copy in entries(&folder)? {
-                    let Ok(about) = copy.metadata() else { continue };
-                    found += about.len() + FILE_OVERHEAD_BYTES;
-                    let age = about.modified()?.elapsed().unwrap_or_default();
-                    expired.extend(retention.is_some_and(|kept| age > kept).then_some(copy));
+        let has_expired = |copy: &Path| {
+            let age = || copy.metadata().ok()?.modified().ok()?.elapsed().ok();
+            retention.is_some_and(|kept| age().is_some_and(|age| age > kept))
+        };
+        // One folder that cannot be read or emptied does not keep the others from being swept.
+        let mut outcome = Ok(());
+        let mut list = |folder: &Path| entries(folder).map_err(|error| outcome = Err(error));
+        for group in groups(&self.root)? {
+            for folder in list(&group).unwrap_or_default() {
+                for copy in list(&folder).unwrap_or_default() {
+                    found += cost(&copy).unwrap_or(0);
+                    expired.extend(has_expired(&copy).then_some(copy));
                 }
             }
         }
         // What came meanwhile may be counted twice until the next sweep, but never left out.
         self.stored_bytes.fetch_add(found, Ordering::Relaxed);
         self.uncount(before);
-        expired.iter().try_for_each(|copy| self.remove(copy).map(drop))
+        // One may have been uploaded again meanwhile.
+        expired
+            .iter()
+            .map(|copy| self.remove_if(copy, has_expired).map(drop))
+            .fold(outcome, Result::and)
     }
 }
 
@@ -173,11 +183,33 @@ fn cost(copy: &Path) -> Option<u64> {
     Some(copy.metadata().ok()?.len() + FILE_OVERHEAD_BYTES)
 }
 
-/// Nothing, if there is no such folder.
-fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    use io::ErrorKind::{NotADirectory, NotFound};
-    match fs::read_dir(folder) {
-        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(Vec::new()),
-        listed => listed?.map(|entry| Ok(entry?.path())).collect(),
+/// The folders under `root` that hold files. If it is a volume of its own it has others too, such as `lost+found`.
+pub fn groups(root: &Path) -> io::Result<Vec<PathBuf>> {
+    let is_group = |name: &str| name.len() == 2 && name.bytes().all(|it| it.is_ascii_hexdigit());
+    let mut found = entries(root)?;
+    found.retain(|path| path.file_name().and_then(|name| name.to_str()).is_some_and(is_group));
+    Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lost_and_found_or_a_folder_that_cannot_be_read_does_not_stop_file_expiry() {
+        let root = tempfile::tempdir().unwrap();
+        let shelf = Shelf::open(root.path().into()).unwrap();
+        let [old, new] = [[1; 32], [2; 32]].map(|hash| shelf.folder(&hash).join("copy"));
+        for copy in [&old, &new] {
+            fs::create_dir_all(copy.parent().unwrap()).and_then(|()| fs::write(copy, [0])).unwrap();
+        }
+        File::open(&old).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        // Not even root can read a link to itself.
+        let spoil = |name| std::os::unix::fs::symlink(name, root.path().join(name)).unwrap();
+        spoil("lost+found");
+        shelf.sweep(None).unwrap();
+        spoil("00");
+        shelf.sweep(Some(Duration::from_secs(3_600))).unwrap_err();
+        assert_eq!((old.exists(), shelf.stored_bytes()), (false, 1 + FILE_OVERHEAD_BYTES));
     }
 }

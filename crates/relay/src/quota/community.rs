@@ -94,6 +94,15 @@ impl Community {
         self.staff.len()
     }
 
+    /// Seniors first, so that another process can take each in turn.
+    #[cfg(feature = "kafka")]
+    pub fn listings(&mut self) -> Vec<(Key, Listing)> {
+        self.find_staff()
+            .into_iter()
+            .map(|(signer, (listing, _))| (signer, listing.clone()))
+            .collect()
+    }
+
     /// Returns whether it was taken. It is not if `signer` is not staff here, or has sent a newer one.
     pub fn take(&mut self, signer: Key, listing: &Listing, now: u64) -> bool {
         // Otherwise a date in the future would outrank every honest listing until then.

@@ -49,7 +49,7 @@ enum Holder {
 }
 
 /// A pool, and the keys through which it is spent. Each of them named the next.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
     pub pool: Pool,
     /// `None` if the pool is whatever the disk has left.
@@ -58,7 +58,7 @@ pub struct Account {
 }
 
 /// What one event costs.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Cost {
     pub bytes: u64,
     /// The bytes come back once everything up to this date has expired. `None` if they never do.
@@ -86,6 +86,8 @@ pub struct Ledger {
     tallies: HashMap<(Pool, Holder), Tally>,
     /// The cost of the events that would fill the disk.
     pub disk_room: u64,
+    /// In a cluster, what other processes charged for the records below this offset has been recorded.
+    pub counted_below: u64,
 }
 
 /// The part of a ledger that is worth keeping over a restart.
@@ -94,7 +96,7 @@ pub struct Extract(Vec<((Pool, Holder), Tally)>);
 
 impl From<Extract> for Ledger {
     fn from(Extract(tallies): Extract) -> Self {
-        Self { tallies: tallies.into_iter().collect(), disk_room: 0 }
+        Self { tallies: tallies.into_iter().collect(), ..Self::default() }
     }
 }
 
@@ -134,15 +136,19 @@ impl Ledger {
             let has_had_much = self.used_by(pool, Holder::Client(at)) > room;
             return Err(if has_had_much { Lack::Client } else { Lack::Account });
         }
+        self.record(account, cost);
+        Ok(())
+    }
+
+    pub fn record(&mut self, account: &Account, cost: Cost) {
         self.disk_room = self.disk_room.saturating_sub(cost.bytes);
         for holder in holders(account, cost) {
-            let tally = self.tallies.entry((pool, holder)).or_default();
+            let tally = self.tallies.entry((account.pool, holder)).or_default();
             tally.bytes += cost.bytes;
             if let Some(date) = cost.dated {
                 *tally.expiring.entry(date).or_default() += cost.bytes;
             }
         }
-        Ok(())
     }
 
     /// Takes back what [`Self::spend`] recorded, unless that has expired or been forgotten meanwhile.
@@ -168,6 +174,17 @@ impl Ledger {
             tally.bytes = tally.bytes.saturating_sub(gone);
             tally.bytes > 0
         });
+    }
+
+    /// Moves what will expire to the dates that `later` gives.
+    pub fn regroup(&mut self, later: impl Fn(u64) -> u64) {
+        for tally in self.tallies.values_mut() {
+            if tally.expiring.keys().any(|&date| later(date) != date) {
+                for (date, bytes) in std::mem::take(&mut tally.expiring) {
+                    *tally.expiring.entry(later(date)).or_default() += bytes;
+                }
+            }
+        }
     }
 
     /// Bounds the memory that very many addresses can take.

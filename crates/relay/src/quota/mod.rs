@@ -3,20 +3,25 @@
 //! On an open relay each IP address gets a part of the room that it finds. A relay that lists communities gives each a share, and
 //! everyone else a small common one. The `ledger` does the sums, and a `community` knows whose keys spend its share.
 
+#[cfg(feature = "kafka")]
+mod clustered;
 mod community;
 mod ledger;
 mod saved;
 
+use std::io;
 use std::net::{IpAddr, Ipv6Addr};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use folkmoot_feeds::{Envelope, Key, Listing, Pass};
 use parking_lot::{Mutex, RwLock};
 
+#[cfg(feature = "kafka")]
+pub use self::clustered::Spent;
 pub use self::community::Carried;
 use self::community::{Community, Right};
 pub use self::ledger::Part;
@@ -35,10 +40,11 @@ const FREE_ENTRIES: usize = 8;
 /// With its indexes, an event takes up to this many times its cost on the disk.
 const DISK_BYTES_PER_BYTE: u64 = 2;
 
-/// Expired bytes are given back in so many steps over the time of retention. Without retention they are grouped by the week,
-/// in case it is set later.
+/// Expired bytes are given back in so many steps over the time of retention.
 const RETENTION_STEPS: u64 = 32;
-const WEEK_S: u64 = 7 * 24 * 60 * 60;
+/// Without retention they are grouped too, in case it is set later: by about an hour, or by up to this part of their age.
+const SHORTEST_STEP_S: u64 = 1 << 12;
+const STEPS_IN_AN_AGE: u64 = 4;
 
 /// How far a pass's date may be from the relay's clock.
 const PASS_SLACK_S: u64 = 900;
@@ -64,6 +70,14 @@ impl Passes {
     fn keys(&self) -> impl Iterator<Item = Key> {
         self.0.iter().flat_map(|keys| keys.iter().flatten().copied())
     }
+}
+
+/// What a pass has told the relay.
+#[derive(Debug, Clone, Copy)]
+pub enum Shown {
+    Key,
+    /// A key, and a listing that was taken.
+    Listing,
 }
 
 /// Who is publishing.
@@ -131,9 +145,10 @@ pub struct Quotas {
     warned_at: AtomicU64,
     /// When the file has to be written next, or `u64::MAX` if nothing has changed.
     save_at: AtomicU64,
-    /// Everything dated before this has been given back.
+    /// Everything dated before this has been given back, or without retention regrouped.
     horizon: AtomicU64,
-    listing_watcher: OnceLock<crossbeam_channel::Sender<String>>,
+    /// A listing has changed somebody's rights since the file was written.
+    has_unsaved_rights: AtomicBool,
     /// Held while the file is written.
     saving: Mutex<()>,
 }
@@ -141,7 +156,10 @@ pub struct Quotas {
 impl Quotas {
     /// `own_url` is the relay's name if the operator gives none.
     pub fn open(config: &Config, own_url: String) -> Result<Self, Error> {
-        let (Saved { ledger, mut listings }, now) = (Saved::read(&config.data)?, unix_now());
+        let (Saved { ledger, mut listings, counted_below }, now) =
+            (Saved::read(&config.data)?, unix_now());
+        let mut ledger = Ledger::from(ledger);
+        ledger.counted_below = counted_below;
         let community = |carried: &Carried| {
             Community::new(
                 carried.clone(),
@@ -163,14 +181,14 @@ impl Quotas {
             data: config.data.clone(),
             urls: if config.urls.is_empty() { vec![own_url] } else { config.urls.clone() },
             anyone: anyone.into(),
-            ledger: Arc::new(Mutex::new(ledger.into())),
+            ledger: Arc::new(Mutex::new(ledger)),
             rights: RwLock::new(rights_in(&communities)),
             communities: Mutex::new(communities),
             share_refused_at: 0.into(),
             warned_at: 0.into(),
             save_at: u64::MAX.into(),
             horizon: 0.into(),
-            listing_watcher: OnceLock::new(),
+            has_unsaved_rights: false.into(),
             saving: Mutex::default(),
         })
     }
@@ -179,12 +197,16 @@ impl Quotas {
         self.anyone.pool == Pool::Common
     }
 
-    /// Returns whether `event` is a pass, which is for the relay alone. Its key is kept even if nobody has listed it yet.
-    pub fn take_pass(&self, event: &Verified, passes: &mut Passes) -> Result<bool, Refusal> {
+    /// `None` unless `event` is a pass, which is for the relay alone. Its key is kept even if nobody has listed it yet.
+    pub fn take_pass(
+        &self,
+        event: &Verified,
+        passes: &mut Passes,
+    ) -> Result<Option<Shown>, Refusal> {
         let is_pass =
             event.envelope.as_ref().is_some_and(|each| each.ephemeral && each.addresses.is_empty());
         if !is_pass || !self.lists_communities() {
-            return Ok(false);
+            return Ok(None);
         }
         let envelope =
             str::from_utf8(&event.json).ok().and_then(|json| Envelope::from_json(json).ok());
@@ -206,40 +228,22 @@ impl Quotas {
             return Err(Refusal::malformed("the pass is dated too far from now"));
         }
         passes.show(signer);
-        if listing.and_then(|listing| self.take_listing(signer, &listing)).is_some()
-            && let Some(watcher) = self.listing_watcher.get()
-        {
-            _ = watcher.send(String::from_utf8_lossy(&event.json).into_owned());
-        }
-        Ok(true)
+        let is_taken = listing.is_some_and(|listing| self.take_listing(signer, &listing));
+        Ok(Some(if is_taken { Shown::Listing } else { Shown::Key }))
     }
 
-    /// If any community has taken it, returns whether that has changed anyone's rights.
-    fn take_listing(&self, signer: Key, listing: &Listing) -> Option<bool> {
+    /// Returns whether any community has taken it.
+    pub fn take_listing(&self, signer: Key, listing: &Listing) -> bool {
         let (mut communities, now) = (self.communities.lock(), unix_now());
         let taken = communities.iter_mut().map(|each| each.take(signer, listing, now));
-        taken.fold(false, |any, taken| any | taken).then_some(())?;
+        if !taken.fold(false, |any, taken| any | taken) {
+            return false;
+        }
         self.save_at.store(0, Relaxed);
         let rights = rights_in(&communities);
-        let has_changed = rights != *self.rights.read();
+        self.has_unsaved_rights.fetch_or(rights != *self.rights.read(), Relaxed);
         *self.rights.write() = rights;
-        Some(has_changed)
-    }
-
-    /// Gives each pass whose listing is taken from now on, so that a cluster's other processes can be told.
-    #[cfg(feature = "kafka")]
-    pub fn watch_listings(&self) -> crossbeam_channel::Receiver<String> {
-        let (watcher, listings) = crossbeam_channel::unbounded();
-        self.listing_watcher.set(watcher).expect("a process has one appender");
-        listings
-    }
-
-    /// Takes in such a pass, and returns whether that has changed anyone's rights.
-    #[cfg(feature = "kafka")]
-    pub fn take_logged_listing(&self, json: &str) -> bool {
-        let Ok((_, envelope)) = Envelope::from_json(json) else { return false };
-        let listing = Pass::of(&envelope).and_then(|pass| pass.listing);
-        listing.and_then(|listing| self.take_listing(envelope.author, &listing)) == Some(true)
+        true
     }
 
     /// Whether it is part of a listed community's log or keys, by one of its staff.
@@ -276,9 +280,7 @@ impl Quotas {
         };
         let spend = |account: &Arc<Account>, cost| {
             self.ledger.lock().spend(account, cost, quota_left)?;
-            if self.save_at.load(Relaxed) == u64::MAX {
-                self.save_at.fetch_min(now + SAVE_EVERY_S, Relaxed);
-            }
+            self.save_soon(now);
             Ok(Charge {
                 spent: Some((self.ledger.clone(), account.clone(), cost)),
                 is_settled: false.into(),
@@ -324,51 +326,81 @@ impl Quotas {
 
     fn cost_of(&self, event: &Event, now: u64) -> Cost {
         let bytes = event.json.len() + ENTRY_BYTES * event.entries().saturating_sub(FREE_ENTRIES);
-        // Without retention anyone could give each event a week of its own, so the latest date that it could have stands in.
-        let date = match self.limits.retention {
-            Some(_) => event.position.created_at(),
-            None => now.saturating_add(self.limits.max_future.as_secs()),
-        };
-        let dated =
-            event.expires.then(|| date.checked_next_multiple_of(self.step_s()).unwrap_or(date));
+        let dated = event.expires.then(|| self.end_of_step(event.position.created_at(), now));
         Cost { bytes: bytes as u64, dated, client: None }
     }
 
-    fn step_s(&self) -> u64 {
-        self.limits.retention.map_or(WEEK_S, |kept| (kept.as_secs() / RETENTION_STEPS).max(1))
+    fn end_of_step(&self, date: u64, now: u64) -> u64 {
+        date.checked_next_multiple_of(self.step_s(now.saturating_sub(date))).unwrap_or(date)
+    }
+
+    /// Without retention it is a power of two, so that a step joins whole younger ones.
+    fn step_s(&self, age_s: u64) -> u64 {
+        match self.limits.retention {
+            Some(kept) => (kept.as_secs() / RETENTION_STEPS).max(1),
+            None => 1 << (age_s / STEPS_IN_AN_AGE).max(SHORTEST_STEP_S).ilog2(),
+        }
     }
 
     /// To be called every second or so, with what the disk has free beyond its reserve.
     pub fn upkeep(&self, free_disk_bytes: u64) {
         let now = unix_now();
         self.ledger.lock().disk_room = free_disk_bytes / DISK_BYTES_PER_BYTE;
-        if let Some(kept) = self.limits.retention.as_ref().map(Duration::as_secs) {
-            let horizon = now.saturating_sub(kept);
-            if self.horizon.swap(horizon, Relaxed).div_ceil(self.step_s())
-                != horizon.div_ceil(self.step_s())
-            {
-                self.ledger.lock().expire(horizon);
+        let kept = self.limits.retention.as_ref().map(Duration::as_secs);
+        let (horizon, step_s) = (now.saturating_sub(kept.unwrap_or(0)), self.step_s(0));
+        if self.horizon.swap(horizon, Relaxed).div_ceil(step_s) != horizon.div_ceil(step_s) {
+            match kept {
+                Some(_) => self.ledger.lock().expire(horizon),
+                None => self.ledger.lock().regroup(|date| self.end_of_step(date, now)),
             }
         }
         self.ledger.lock().trim();
         if self.save_at.load(Relaxed) <= now {
-            self.save();
+            self.save_or_warn();
+        }
+    }
+
+    fn save_soon(&self, now: u64) {
+        if self.save_at.load(Relaxed) == u64::MAX {
+            self.save_at.fetch_min(now + SAVE_EVERY_S, Relaxed);
+        }
+    }
+
+    pub fn save_or_warn(&self) {
+        if let Err(error) = self.save() {
+            tracing::warn!(%error, "cannot save the quotas");
         }
     }
 
     /// Writes the file, if anything has changed.
-    pub fn save(&self) {
+    pub fn save(&self) -> io::Result<()> {
+        self.save_if(|| self.save_at.load(Relaxed) != u64::MAX)
+    }
+
+    /// Returns once everybody would have the same rights after a power cut.
+    pub fn save_rights(&self) -> io::Result<()> {
+        self.save_if(|| self.has_unsaved_rights.load(Relaxed))
+    }
+
+    fn save_if(&self, is_due: impl Fn() -> bool) -> io::Result<()> {
         let _saving = self.saving.lock();
-        if self.save_at.swap(u64::MAX, Relaxed) == u64::MAX {
-            return;
+        if !is_due() {
+            return Ok(());
         }
+        let communities = self.communities.lock();
+        self.save_at.store(u64::MAX, Relaxed);
+        let had_unsaved_rights = self.has_unsaved_rights.swap(false, Relaxed);
         let listings = |each: &Community| (each.carried.owner, each.listings.clone());
-        let listings = self.communities.lock().iter().map(listings).collect();
-        let ledger = self.ledger.lock().extract();
-        if let Err(error) = (Saved { ledger, listings }).write(&self.data) {
-            tracing::warn!(%error, "cannot save the quotas");
-            self.save_at.fetch_min(unix_now() + SAVE_EVERY_S, Relaxed);
-        }
+        let listings = communities.iter().map(listings).collect();
+        drop(communities);
+        let ledger = self.ledger.lock();
+        let saved =
+            Saved { ledger: ledger.extract(), listings, counted_below: ledger.counted_below };
+        drop(ledger);
+        saved.write(&self.data).inspect_err(|_| {
+            self.has_unsaved_rights.fetch_or(had_unsaved_rights, Relaxed);
+            self.save_soon(unix_now());
+        })
     }
 
     /// Whether a listed community has lately been refused for want of room.

@@ -14,6 +14,7 @@ use super::held::Held;
 use super::output::Output;
 use super::{ConnectionKey, Shard, SubscriptionKey, SyncKey};
 use crate::files::{Ticket, Visit};
+use crate::filter::Asker;
 use crate::limits::Limits;
 use crate::listener::Seat;
 use crate::query::Reconciliation;
@@ -50,6 +51,7 @@ pub struct Connection {
     pub stream: TcpStream,
     /// The peer's, or what a trusted proxy gave as the client's.
     pub address: IpAddr,
+    pub asker: Asker,
     pub phase: Phase,
     pub output: Output,
     /// Present once it has used the feeds extension.
@@ -89,6 +91,7 @@ impl Connection {
         Self {
             stream,
             address,
+            asker: Asker::Anyone,
             phase: Phase::Http(vec![]),
             output: Output::new(round_trip.unwrap_or_default(), now),
             agenda: None,

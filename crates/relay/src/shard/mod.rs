@@ -299,11 +299,12 @@ impl<'a> Shard<'a> {
                 connection.output.queue.frames.0 = response.into();
                 self.begin_closing(key);
             }
-            Answer::Upgrade { response, length, client, seat } => {
+            Answer::Upgrade { response, length, client, asker, seat } => {
                 let early = received.split_off(length);
                 connection.output.queue.frames.0 = response.into();
                 connection.phase = Phase::Open(WebSocket::default());
                 (connection.address, connection.seat) = (client, Some(seat));
+                connection.asker = asker;
                 self.receive(key, &early);
             }
         }

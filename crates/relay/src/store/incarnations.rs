@@ -1,10 +1,9 @@
 //! The relay's starts, and the offsets that each gave out.
 
-use fjall::OwnedWriteBatch;
 use folkmoot_feeds::{Incarnation, Position as FeedPosition};
 
 use super::envelopes::BUFFER_WEIGHT;
-use super::{Tables, decoded, encoded};
+use super::{Batch, Tables, decoded, encoded};
 use crate::error::Error;
 use crate::event::Position;
 use crate::feeds::{Arrival, Compact};
@@ -13,11 +12,21 @@ use crate::feeds::{Arrival, Compact};
 const INCARNATIONS: &[u8] = b"i";
 const NEXT_OFFSET: &[u8] = b"o";
 const CREATED_AT: &[u8] = b"b";
+const IS_RESTORED: &[u8] = b"r";
 /// The positions of the envelopes in the last commit that had any, in order. A clean stop removes it.
 const IN_DOUBT: &[u8] = b"p";
 
 /// A reader whose position is older than this many starts lists everything again.
 const KEPT_INCARNATIONS: usize = 1_024;
+
+/// How a store began to serve under its name.
+#[derive(Debug, Clone, Copy)]
+pub struct Birth {
+    /// A Unix second.
+    pub created_at: u64,
+    /// It held events already, though not every one that a store before it may have acknowledged.
+    pub is_restored: bool,
+}
 
 /// Each start of the relay with the offset at which it began, oldest first. The last is the present one.
 #[derive(Debug)]
@@ -42,21 +51,56 @@ impl Incarnations {
 }
 
 impl Tables {
-    /// The Unix second at which the relay began to serve from nothing, which is `now` for a store that has had no incarnation.
-    /// One that was made by an import or a mirror has no date, since its operator offers it as a backup of an older one.
-    pub fn created_at(&self, now: u64) -> Result<Option<u64>, Error> {
-        if self.marks.get(INCARNATIONS)?.is_none() {
-            // It is synced with the first incarnation.
-            self.marks.insert(CREATED_AT, encoded(&now))?;
+    /// `None` for a store that an early release named.
+    pub fn birth(&self) -> Result<Option<Birth>, Error> {
+        let is_restored = self.marks.get(IS_RESTORED)?.map_or(Ok(false), |it| decoded(&it))?;
+        let created_at = self.marks.get(CREATED_AT)?.map(|bytes| decoded(&bytes)).transpose()?;
+        Ok(created_at.map(|created_at| Birth { created_at, is_restored }))
+    }
+
+    fn incarnations(&self) -> Result<Vec<FeedPosition>, Error> {
+        self.marks.get(INCARNATIONS)?.map_or(Ok(vec![]), |bytes| decoded(&bytes))
+    }
+
+    /// The last incarnation, if the store holds all that was acknowledged under the name that it begins with.
+    pub fn name(&self) -> Result<Option<Incarnation>, Error> {
+        let is_named = self.manifest()?.is_named();
+        Ok(self.incarnations()?.pop().filter(|_| is_named).map(|last| last.incarnation))
+    }
+
+    /// Has the next start take a new name.
+    pub fn forfeit_name(&self) -> Result<(), Error> {
+        Ok(self.manifest()?.set_named(false)?)
+    }
+
+    /// In the second format, a backup that had never been started had one incarnation and no date.
+    pub(super) fn served_an_earlier_release(&self) -> Result<bool, Error> {
+        let may_be_a_backup = self.format()? == 2 && self.birth()?.is_none();
+        Ok(self.incarnations()?.len() > usize::from(may_be_a_backup))
+    }
+
+    /// Begins the incarnation in which a relay serves. A store that has no name, or has forfeited it, gets a new one and this `birth`.
+    pub fn begin_serving(&self, birth: Birth) -> Result<Incarnations, Error> {
+        let (mut batch, name) = (self.batch(), self.name()?);
+        if name.is_none() {
+            batch.insert(&self.marks, CREATED_AT, encoded(&birth.created_at));
+            batch.insert(&self.marks, IS_RESTORED, encoded(&birth.is_restored));
         }
-        self.marks.get(CREATED_AT)?.map(|bytes| decoded(&bytes)).transpose()
+        let incarnations = self.begin(batch, name)?;
+        if name.is_none() {
+            self.manifest()?.set_named(true)?;
+        }
+        Ok(incarnations)
+    }
+
+    /// Begins one in which events are added, and nobody is served.
+    pub fn begin_filling(&self) -> Result<(), Error> {
+        self.begin(self.batch(), self.name()?).map(drop)
     }
 
     /// To be called before any offset is given out: the last run may have given out some that never reached the disk.
-    pub fn begin_incarnation(&self) -> Result<Incarnations, Error> {
-        let stored = self.marks.get(INCARNATIONS)?;
-        let mut all: Vec<FeedPosition> = stored.map_or(Ok(vec![]), |bytes| decoded(&bytes))?;
-        let (mut batch, end) = (self.database.batch(), self.next_offset()?);
+    fn begin(&self, mut batch: Batch, name: Option<Incarnation>) -> Result<Incarnations, Error> {
+        let (mut all, end) = (self.incarnations()?, self.next_offset()?);
         // The last commit before a power cut may be one whose sync failed. Readers have then passed its offsets and been told
         // that nothing was there. So its envelopes get new ones.
         let in_doubt = self.in_doubt()?;
@@ -65,10 +109,10 @@ impl Tables {
         let (renumbered, start) = (Vec::from_iter(renumbered), end + in_doubt.len() as u64);
         // An incarnation that nobody sees ends the old one before the new numbers.
         for offset in (end < start).then_some(end).into_iter().chain([start]) {
-            let mut name = [0; _];
-            getrandom::fill(&mut name).map_err(|error| std::io::Error::other(error.to_string()))?;
-            let random = Incarnation(name);
-            let incarnation = all.last().map_or(random, |last| random.on(last.incarnation.store()));
+            let mut random = Incarnation([0; _]);
+            getrandom::fill(&mut random.0)
+                .map_err(|error| std::io::Error::other(error.to_string()))?;
+            let incarnation = name.map_or(random, |name| random.on(name.store()));
             all.push(FeedPosition { incarnation, offset });
         }
         all.drain(..all.len().saturating_sub(KEPT_INCARNATIONS));
@@ -91,27 +135,23 @@ impl Tables {
     /// Ephemeral envelopes use up offsets without a commit. This lets a reader who saw one resume exactly after a clean stop.
     /// It also writes out all postings, so that the next start need not read the log.
     pub fn end_incarnation(&self, next_offset: u64) -> Result<(), Error> {
-        let mut batch = self.database.batch();
+        let mut batch = self.batch();
         self.settle(&mut batch, next_offset);
         self.commit_envelopes(batch, &[], &[], 0)
     }
 
     /// Has `batch` leave no envelope in doubt.
-    fn settle(&self, batch: &mut OwnedWriteBatch, next_offset: u64) {
+    fn settle(&self, batch: &mut Batch, next_offset: u64) {
         self.put_next_offset(batch, next_offset);
         batch.remove(&self.marks, IN_DOUBT);
     }
 
-    pub(super) fn put_in_doubt(
-        &self,
-        batch: &mut OwnedWriteBatch,
-        envelopes: &[(&Compact, Arrival)],
-    ) {
+    pub(super) fn put_in_doubt(&self, batch: &mut Batch, envelopes: &[(&Compact, Arrival)]) {
         let positions = envelopes.iter().flat_map(|(each, _)| each.summary.position().to_bytes());
         batch.insert(&self.marks, IN_DOUBT, Vec::from_iter(positions));
     }
 
-    pub(super) fn put_next_offset(&self, batch: &mut OwnedWriteBatch, next_offset: u64) {
+    pub(super) fn put_next_offset(&self, batch: &mut Batch, next_offset: u64) {
         batch.insert(&self.marks, NEXT_OFFSET, encoded(&next_offset));
     }
 }

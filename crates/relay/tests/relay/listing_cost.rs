@@ -174,10 +174,14 @@ fn a_feed_that_keeps_up_never_searches_the_log_and_one_that_is_far_behind_misses
     let filter = Filter::at((0..10).map(address));
     let mut reader = fixture.reader();
     reader.open(Request::Open { feed: 1, priority, form, interval_ms: 10_000, start, filter });
+    let mut all = vec![];
     let mut read = |count| {
         let sent = Draft { addresses: vec![3, 4], ..Draft::at(0) }.times(count);
         fixture.connect().publish_all(&Vec::from_iter(sent.iter().map(json)));
-        assert_eq!(reader.read(1), ids(&sent));
+        // The odd envelope waits for the store to say that it is new, and is overtaken.
+        let (got, sent) = (reader.read(1), ids(&sent));
+        assert!(got.len() == sent.len() && sent.iter().all(|id| got.contains(id)));
+        all.extend(got);
     };
     read(0);
     read(1_000);
@@ -187,6 +191,7 @@ fn a_feed_that_keeps_up_never_searches_the_log_and_one_that_is_far_behind_misses
     read(1_500);
     read(4_200);
     read(3);
+    assert!(reader.list(Form::IDS, EVERYTHING, &at(3)).iter().rev().eq(&all));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use folkmoot_feeds::{Form, Position, Range, Start};
-use folkmoot_relay::Limits;
+use folkmoot_relay::{Config, Error, Limits, Relay};
 use tempfile::TempDir;
 
 use crate::Fixture;
@@ -26,7 +26,7 @@ fn resume(fixture: &Fixture, position: Position) -> (u64, Vec<Got>) {
     (reader.open(open(1, Form::IDS, Start::At(position), at(0))).offset, reader.read(1))
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     std::fs::create_dir_all(to).unwrap();
     for entry in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
         match entry.file_type().unwrap().is_dir() {
@@ -100,8 +100,12 @@ fn a_wiped_relay_starts_readers_from_the_beginning() {
 
 /// What the relay's NIP-11 document says of its store.
 fn store(fixture: &Fixture) -> serde_json::Value {
+    store_at(&fixture.url())
+}
+
+pub fn store_at(url: &str) -> serde_json::Value {
     let request = "GET / HTTP/1.1\r\nAccept: application/nostr+json\r\n\r\n";
-    let response = http(&fixture.url(), request);
+    let response = http(url, request);
     let (_, body) = response.split_once("\r\n\r\n").unwrap();
     serde_json::from_str::<serde_json::Value>(body).unwrap()["store"].take()
 }
@@ -120,11 +124,69 @@ fn a_store_keeps_the_date_at_which_it_began_empty() {
 }
 
 #[test]
-fn a_store_that_was_made_by_an_import_has_no_date() {
-    let data = tempfile::tempdir().unwrap();
-    let line = Draft::at(0).sign().to_json().unwrap();
-    folkmoot_relay::import(data.path(), line.as_bytes()).unwrap();
-    assert!(store(&start(data)).is_null());
+fn a_restored_imported_mirrored_or_copied_relay_does_not_vouch() {
+    let fixture = Fixture::new();
+    let sent = Draft::at(0).times(1);
+    publish(&fixture.url(), &sent);
+    let [backups, restored, restored_again, imported, mirrored, copied] =
+        [(); 6].map(|()| tempfile::tempdir().unwrap());
+    let backup = backups.path().join("one");
+    folkmoot_relay::backup(fixture.data.path(), &backup).unwrap();
+    [&restored, &restored_again].iter().for_each(|to| copy(&backup, to.path()));
+    folkmoot_relay::import(imported.path(), sent[0].to_json().unwrap().as_bytes()).unwrap();
+    folkmoot_relay::mirror(mirrored.path(), &fixture.url(), &Limits::DEFAULT).unwrap();
+    copy(fixture.data.path(), copied.path());
+
+    let (mut names, made_at) = (vec![store(&fixture)["id"].take()], now());
+    wait_until("a second has passed", || now() > made_at);
+    for data in [restored, restored_again, imported, mirrored, copied] {
+        let fixture = start(data);
+        let first = store(&fixture);
+        assert!(
+            first["created_at"].as_u64() > Some(made_at) && first["restored"] == true,
+            "{first}"
+        );
+        assert!(!names.contains(&first["id"]));
+        names.push(first["id"].clone());
+        assert_eq!(store(&start(fixture.stop())), first);
+    }
+}
+
+#[test]
+fn a_failed_mirror_serves_as_a_new_store() {
+    let [source, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let allows_no_mirror = Relay::start(Config::new(source.path())).unwrap();
+    folkmoot_relay::mirror(data.path(), &allows_no_mirror.url(), &Limits::DEFAULT).unwrap_err();
+    let before = now();
+    assert!(store(&start(data))["created_at"].as_u64() >= Some(before));
+}
+
+#[test]
+fn a_store_that_has_served_keeps_its_name_when_events_are_added() {
+    let (fixture, other) = (Fixture::new(), Fixture::new());
+    publish(&other.url(), &Draft::at(0).times(1));
+    let (before, data) = (store(&fixture), fixture.stop());
+    folkmoot_relay::import(data.path(), Draft::at(0).sign().to_json().unwrap().as_bytes()).unwrap();
+    folkmoot_relay::mirror(data.path(), &other.url(), &Limits::DEFAULT).unwrap();
+    assert_eq!(store(&start(data)), before);
+}
+
+#[test]
+fn an_interrupted_conversion_does_not_empty_the_folder() {
+    let fixture = Fixture::new();
+    let sent = Draft::at(0).times(3);
+    publish(&fixture.url(), &sent);
+    let (before, data, mut lines) = (store(&fixture), fixture.stop(), vec![]);
+    folkmoot_relay::export(data.path(), &mut lines).unwrap();
+    std::fs::create_dir(data.path().join("unlogged")).unwrap();
+    std::fs::write(data.path().join("unlogged/1.jsonl"), lines).unwrap();
+    std::fs::write(data.path().join("discarding"), []).unwrap();
+
+    assert!(matches!(folkmoot_relay::export(data.path(), vec![]), Err(Error::Joining(_))));
+    let fixture = start(data);
+    assert_eq!(fixture.reader().list(Form::IDS, EVERYTHING, &at(0)).len(), 3);
+    assert_ne!(store(&fixture)["id"], before["id"]);
+    assert_eq!(folkmoot_relay::export(fixture.data.path(), vec![]).unwrap(), 3);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use folkmoot_relay::{Config, Limits, Relay};
 use tungstenite::client::IntoClientRequest;
 
 use crate::Fixture;
-use crate::client::{dial, http};
+use crate::client::{Client, dial, http};
 
 #[test]
 fn a_forwarded_address_is_read_however_the_proxy_writes_it() {
@@ -49,4 +49,17 @@ fn a_silent_connection_is_pinged_again_and_again() {
         Fixture::with(Limits { ping_after: Duration::from_millis(100), ..Limits::DEFAULT });
     let (mut socket, _) = tungstenite::client(fixture.url(), dial(&fixture.url())).unwrap();
     assert!((0..2).all(|_| socket.read().unwrap().is_ping()));
+}
+
+#[test]
+fn allowing_the_proxys_address_to_mirror_does_not_open_the_relay_to_all() {
+    let fixture = Fixture::new();
+    for (header, answer) in [("x-forwarded-for", "CLOSED"), ("via", "CLOSED"), ("x-other", "EOSE")]
+    {
+        let mut request = fixture.url().into_client_request().unwrap();
+        request.headers_mut().insert(header, "192.0.2.1".parse().unwrap());
+        let mut client = Client(tungstenite::client(request, dial(&fixture.url())).unwrap().0);
+        client.send(serde_json::json!(["REQ", "all", { "kinds": [4747] }]));
+        assert_eq!(client.receive()[0], answer);
+    }
 }

@@ -269,3 +269,28 @@ fn a_sweep_gets_past_more_of_the_log_in_one_second_than_it_looks_at_in_one_go() 
     wait_until("the chat has expired", || metric(&relay.url(), "expired_events_total") == 1);
     assert_eq!(metric(&relay.url(), "stored_bytes"), 5_000 * lines[0].len() as u64);
 }
+
+#[test]
+fn a_kill_does_not_forget_the_new_write_key() {
+    let [data, as_a_kill_leaves_it] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let relay = carrying(data.path(), Limits::DEFAULT);
+    list(&relay, OWNER, 1, &[], EPOCH);
+    list(&relay, OWNER, 2, &[], NEXT_EPOCH);
+    crate::positions::copy(data.path(), as_a_kill_leaves_it.path());
+    let relay = carrying(as_a_kill_leaves_it.path(), Limits::DEFAULT);
+    publish(&mut connect(&relay, MEMBER), &Draft::at(1).under(NEXT_EPOCH)).unwrap();
+    assert_eq!(metric(&relay.url(), "share_used_bytes{part=\"common\"}"), 0);
+}
+
+#[test]
+fn a_share_does_not_stay_full_after_expiry_is_switched_on() {
+    const DAY_S: u64 = 24 * 60 * 60;
+    let data = tempfile::tempdir().unwrap();
+    let relay = carrying(data.path(), Limits::DEFAULT);
+    let chat = |age_s| Draft { created_at: now() - age_s, ..by(OWNER).under(EPOCH) };
+    assert_eq!(fill(&mut list(&relay, OWNER, 1, &[], EPOCH), chat(10 * DAY_S)).1, SHARE_FULL);
+    relay.stop();
+    let retention = Some(Duration::from_secs(7 * DAY_S));
+    let relay = carrying(data.path(), Limits { retention, ..Limits::DEFAULT });
+    publish(&mut connect(&relay, MEMBER), &Draft { bytes: LARGE, ..chat(0) }).unwrap();
+}

@@ -1,6 +1,6 @@
 //! Import, export and mirroring.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
@@ -167,5 +167,18 @@ fn a_mirror_does_not_hold_a_whole_page_of_junk() {
             mirror(data.path(), &url, &Limits::DEFAULT).unwrap_err();
         });
         assert!(allocated.bytes_max < 100 << 20, "{allocated:?}");
+    });
+}
+
+#[test]
+fn a_paused_export_does_not_block_backups() {
+    let events = Vec::from_iter((0..100).map(|second| envelope("a", second, 50_000)));
+    let (fixture, backups) = (Fixture::open(seeded(&events), Limits::DEFAULT), tempdir().unwrap());
+    let data = fixture.data.path();
+    std::thread::scope(|scope| {
+        let (mut pager, output) = std::io::pipe().unwrap();
+        scope.spawn(move || export(data, output).unwrap_err());
+        pager.read_exact(&mut [0]).unwrap();
+        assert_eq!(folkmoot_relay::backup(data, &backups.path().join("one")).unwrap().stored, 100);
     });
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
-use fjall::{Keyspace, OwnedWriteBatch, Slice};
+use fjall::{Keyspace, Slice};
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use quick_cache::Weighter;
@@ -20,6 +20,7 @@ use super::posting::{ListKey, Posting};
 use crate::error::Error;
 use crate::feeds::{Arrival, Compact, Direction, SortKey};
 use crate::store::merge::{directed, merge};
+use crate::store::stamp::Batch;
 use crate::term::Term;
 
 /// About one block of the engine.
@@ -145,7 +146,7 @@ impl Index {
     /// Has `batch` take `removed` out of their lists, and write out lists until the buffer weighs at most `keep`.
     pub fn write(
         &self,
-        batch: &mut OwnedWriteBatch,
+        batch: &mut Batch,
         removed: &[(Compact, Arrival)],
         keep: usize,
     ) -> Result<Written, Error> {
@@ -176,7 +177,7 @@ impl Index {
     /// `None` removes what is at a place.
     fn write_list(
         &self,
-        batch: &mut OwnedWriteBatch,
+        batch: &mut Batch,
         list: ListKey,
         changes: BTreeMap<SortKey, Option<&Posting>>,
     ) -> Result<(), Error> {

@@ -14,14 +14,14 @@ mod tests;
 
 use std::ops::{Bound, RangeInclusive};
 
-use fjall::{Keyspace, OwnedWriteBatch, Slice};
+use fjall::{Keyspace, Slice};
 use folkmoot_feeds::{Envelope, KIND, NostrId, ShortId, encode};
 
 pub(super) use self::index::BUFFER_WEIGHT;
 use self::index::Index;
 pub use self::index::Places;
 pub use self::posting::{ListKey, Posting};
-use super::{Access, Entry, Tables, decoded};
+use super::{Access, Batch, Entry, Tables, decoded};
 use crate::error::Error;
 use crate::event::Position;
 use crate::feeds::{Arrival, Compact, Direction, Millis, SortKey, Topic};
@@ -116,7 +116,7 @@ impl Envelopes {
     }
 
     /// Leaves the posting lists to the caller.
-    pub(super) fn append(&self, batch: &mut OwnedWriteBatch, envelope: &Compact, arrival: Arrival) {
+    pub(super) fn append(&self, batch: &mut Batch, envelope: &Compact, arrival: Arrival) {
         let mut bytes = Vec::with_capacity(envelope.memory());
         encode(&arrival.offset, &mut bytes);
         batch.insert(&self.ids, id_key(envelope), &bytes[..]);
@@ -132,7 +132,7 @@ impl Tables {
     /// the order of offsets, and may have envelopes that are `removed` from a lower offset.
     pub(super) fn commit_envelopes(
         &self,
-        mut batch: OwnedWriteBatch,
+        mut batch: Batch,
         added: &[(&Compact, Arrival)],
         removed: &[(Compact, Arrival)],
         keep: usize,
@@ -166,7 +166,7 @@ impl Tables {
             let (envelope, arrival) = from_log(offset, &bytes)?;
             index.add(&[(&envelope, arrival)]);
             if access == Access::Write && index.weight() > 2 * BUFFER_WEIGHT {
-                self.commit_envelopes(self.database.batch(), &[], &[], 0)?;
+                self.commit_envelopes(self.batch(), &[], &[], 0)?;
             }
         }
         Ok(())
@@ -181,7 +181,7 @@ fn id_key(envelope: &Compact) -> [u8; Term::BYTES] {
     Term::short_id(&envelope.summary.id.short().0).to_bytes()
 }
 
-fn from_log(offset: u64, bytes: &[u8]) -> Result<(Compact, Arrival), Error> {
+pub(super) fn from_log(offset: u64, bytes: &[u8]) -> Result<(Compact, Arrival), Error> {
     let (at, id, envelope): (Millis, NostrId, Envelope) = decoded(bytes)?;
     Ok((Compact::new(id, envelope), Arrival { offset, at }))
 }

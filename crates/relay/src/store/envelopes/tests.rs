@@ -82,7 +82,7 @@ fn posting_lists_agree_with_a_model_through_removals_and_crashes() {
             model.extend(new);
 
             let tables = store.tables().unwrap();
-            tables.commit_envelopes(tables.database.batch(), &added, &removed, keep).unwrap();
+            tables.commit_envelopes(tables.batch(), &added, &removed, keep).unwrap();
             for (envelope, _) in &removed {
                 assert!(!tables.contains(&envelope.summary.position()).unwrap());
             }
@@ -126,7 +126,7 @@ fn a_message_costs_little_more_than_two_entries_and_a_kilobyte() {
     };
     for group in Vec::from_iter((0..MESSAGES).map(&mut message)).chunks(3_000) {
         let added = Vec::from_iter(group.iter().map(|(envelope, arrival)| (envelope, *arrival)));
-        tables.commit_envelopes(tables.database.batch(), &added, &[], BUFFER_WEIGHT).unwrap();
+        tables.commit_envelopes(tables.batch(), &added, &[], BUFFER_WEIGHT).unwrap();
     }
     tables.end_incarnation(MESSAGES).unwrap();
     let all = [

@@ -2,15 +2,17 @@
 
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpStream};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::client::http;
 
 const BROKER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/broker");
+const KAFKA: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.tools/kafka/*");
 /// Names a `moot` that was built with the feature `kafka`.
 const MOOT: &str = "MOOT_WITH_KAFKA";
 /// Brokers are slow to start on a busy machine.
@@ -19,11 +21,22 @@ const PATIENCE: Duration = Duration::from_secs(240);
 /// Dropping it is a SIGKILL.
 pub struct Process(Child);
 
+impl Process {
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+}
+
 impl Drop for Process {
     fn drop(&mut self) {
         _ = self.0.kill();
         _ = self.0.wait();
     }
+}
+
+/// All that has been logged by the runs on the folder `data`.
+pub fn said(data: &Path) -> String {
+    fs::read_to_string(data.with_extension("log")).unwrap_or_default()
 }
 
 pub struct Machines {
@@ -43,14 +56,32 @@ impl Machines {
         let (brokers, relays, options) = Default::default();
         let mut machines =
             Self { brokers, relays, options, hosts, folder: tempfile::tempdir().unwrap() };
-        let format = |index: usize| {
-            let mut format = Command::new(BROKER);
-            format.arg("format").arg(machines.broker_data(index)).arg((index + 1).to_string());
-            format.arg(machines.list()).spawn().unwrap()
-        };
+        let format = |index| machines.format(index);
         assert!([0, 1, 2].map(format).iter_mut().all(|each| each.wait().unwrap().success()));
         (0..3).for_each(|index| machines.start_broker(index));
         machines
+    }
+
+    fn format(&self, index: usize) -> Child {
+        let mut format = Command::new(BROKER);
+        format.arg("format").arg(self.broker_data(index)).arg((index + 1).to_string());
+        format.arg(self.list()).spawn().unwrap()
+    }
+
+    pub fn empty_broker(&self, index: usize) {
+        fs::remove_dir_all(self.broker_data(index)).unwrap();
+        assert!(self.format(index).wait().unwrap().success());
+    }
+
+    /// What the guide says to do when none leads.
+    pub fn elect(&mut self) {
+        self.until("a broker leads", |machines| {
+            let run =
+                |verb: &str| Command::new(BROKER).args([verb, &machines.list()]).output().unwrap();
+            run("elect");
+            let described = String::from_utf8(run("describe").stdout).unwrap();
+            described.contains("Leader:") && !described.contains("Leader: none")
+        });
     }
 
     fn list(&self) -> String {
@@ -111,6 +142,24 @@ impl Machines {
         command.args(["--listen", &self.urls()[index]["ws://".len()..], "--data"]);
         command.arg(self.relay_data(index)).args(&self.options);
         self.relays[index] = self.spawn(&mut command, self.relay_data(index));
+    }
+
+    /// What a relay process says when it will not start.
+    pub fn refusal_to_join(&mut self, index: usize) -> String {
+        self.start_relay(index);
+        let mut process = self.relays[index].take().unwrap();
+        self.until("it has ended", |_| process.0.try_wait().unwrap().is_some());
+        said(&self.relay_data(index)).lines().last().unwrap().into()
+    }
+
+    /// As an operator would, with Kafka's own tool.
+    pub fn make_topic(&mut self, options: &str) {
+        self.until("the topic is made", |machines| {
+            let mut command = Command::new("java");
+            command.args(["-cp", KAFKA, "org.apache.kafka.tools.TopicCommand", "--create"]);
+            command.args(["--bootstrap-server", &machines.list()]).args(options.split(' '));
+            command.output().unwrap().status.success()
+        });
     }
 
     /// Meanwhile it does as systemd would, and starts again any relay process that has ended by itself.

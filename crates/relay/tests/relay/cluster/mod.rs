@@ -2,6 +2,7 @@
 
 mod load;
 mod machines;
+mod operating;
 
 use std::collections::BTreeSet;
 use std::fs;

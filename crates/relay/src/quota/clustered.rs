@@ -1,0 +1,61 @@
+//! What the processes of a cluster tell each other through their log, so that together they keep to one set of shares.
+
+use folkmoot_feeds::{Envelope, Key, Listing, Pass};
+use serde::{Deserialize, Serialize};
+
+use super::community::Community;
+use super::ledger::{Account, Cost};
+use super::{Charge, Quotas};
+use crate::event::unix_now;
+
+/// What an event took from a share. It names no IP address, since the log is kept for good.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Spent(Account, Cost);
+
+impl Charge {
+    pub fn spent(&self) -> Option<Spent> {
+        let (_, account, cost) = self.spent.as_ref()?;
+        account.size.map(|_| Spent(Account::clone(account), Cost { client: None, ..*cost }))
+    }
+}
+
+impl Quotas {
+    /// Takes in a pass whose listing some process has taken.
+    pub fn take_logged_listing(&self, json: &str) {
+        if let Ok((_, envelope)) = Envelope::from_json(json)
+            && let Some(listing) = Pass::of(&envelope).and_then(|pass| pass.listing)
+        {
+            self.take_listing(envelope.author, &listing);
+        }
+    }
+
+    /// Each with its signer, in an order in which they can be taken.
+    pub fn listings(&self) -> Vec<(Key, Listing)> {
+        self.communities.lock().iter_mut().flat_map(Community::listings).collect()
+    }
+
+    /// Counts what another process charged for the record at `offset`, unless that has been read before.
+    pub fn count_logged(&self, offset: u64, Spent(account, cost): &Spent) {
+        let mut ledger = self.ledger.lock();
+        if offset >= ledger.counted_below {
+            ledger.record(account, *cost);
+            ledger.counted_below = offset + 1;
+            self.save_soon(unix_now());
+        }
+    }
+
+    /// Notes that this process charged for the record at `offset` itself.
+    pub fn pass_logged(&self, offset: u64) {
+        self.ledger.lock().counted_below = offset + 1;
+        self.save_soon(unix_now());
+    }
+
+    /// A log that has lost records gives their offsets to others.
+    pub fn rewind_log_to(&self, end: u64) {
+        let mut ledger = self.ledger.lock();
+        if end < ledger.counted_below {
+            ledger.counted_below = end;
+            self.save_soon(unix_now());
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Conversions, backups, imports and restores. Brokers are slow to start, so several stories share a set.
+
+use std::fs;
+use std::io::Write;
+
+use folkmoot_feeds::Key;
+use folkmoot_relay::{Config, Limits, Relay, backup, export, import};
+use nostr::Keys;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use super::load::CHAT;
+use super::machines::{Machines, said};
+use super::{copy, list, save};
+use crate::client::{Client, metric, now, sign, wait_until};
+use crate::feed_client::{self, Draft, EVERYTHING, keys};
+use crate::positions::store_at;
+use crate::shares;
+
+fn notes(count: usize) -> Vec<Value> {
+    (0..count).map(|_| sign(&Keys::generate(), 1, now(), &[], "")).collect()
+}
+
+fn notes_at(url: &str) -> usize {
+    Client::connect(url).query(json!({ "kinds": [1] })).len()
+}
+
+fn lines(events: &[Value]) -> String {
+    events.iter().map(|event| format!("{event}\n")).collect()
+}
+
+fn start(machines: &mut Machines, processes: &[usize]) {
+    processes.iter().for_each(|&index| machines.start_relay(index));
+    machines.until_healthy();
+}
+
+/// No process runs or has a folder.
+fn begin_anew(machines: &mut Machines, options: &str) -> [String; 3] {
+    machines.relays = Default::default();
+    for data in [0, 1, 2].map(|index| machines.relay_data(index)) {
+        _ = fs::remove_file(data.with_extension("log")).and_then(|()| fs::remove_dir_all(data));
+    }
+    machines.options = options.split(' ').map(Into::into).collect();
+    machines.urls()
+}
+
+#[test]
+#[ignore = "needs Kafka: make test-cluster"]
+fn an_operators_commands_lose_nothing() {
+    let machines = &mut Machines::new();
+    a_topic_with_one_replica_is_refused(machines);
+    a_large_event_does_not_wreck_a_conversion(machines);
+    a_converted_relay_serves_the_whole_under_its_name_with_its_listing_and_one_share(machines);
+    a_backup_has_what_other_processes_acknowledged(machines);
+    an_import_reaches_every_process(machines);
+    catching_up_does_not_undo_a_deletion(machines);
+}
+
+fn a_topic_with_one_replica_is_refused(machines: &mut Machines) {
+    begin_anew(machines, "--kafka-topic=lonely");
+    machines.make_topic(
+        "--topic=lonely --config=flush.messages=1 --config=retention.ms=-1 --config=message.timestamp.type=LogAppendTime",
+    );
+    assert!(machines.refusal_to_join(0).ends_with("the topic must have 3 replicas"));
+}
+
+fn a_large_event_does_not_wreck_a_conversion(machines: &mut Machines) {
+    let [url, ..] = begin_anew(machines, "--kafka-topic=narrow");
+    let large = sign(&Keys::generate(), 1, now(), &[], &"x".repeat(1_100_000));
+    import(&machines.relay_data(0), lines(&[large]).as_bytes()).unwrap();
+    assert!(machines.refusal_to_join(0).contains("max.message.bytes"));
+    assert_eq!(notes_at(&Relay::start(Config::new(machines.relay_data(0))).unwrap().url()), 1);
+    machines.options = vec!["--kafka-topic=wide".into(), "--max-event-bytes=2000000".into()];
+    start(machines, &[0]);
+    assert_eq!(notes_at(&url), 1);
+}
+
+fn a_converted_relay_serves_the_whole_under_its_name_with_its_listing_and_one_share(
+    machines: &mut Machines,
+) {
+    let owner =
+        hex_simd::encode_to_string(Key::from(&keys(shares::OWNER)).0, hex_simd::AsciiCase::Lower);
+    let urls = begin_anew(
+        machines,
+        &format!("--kafka-topic=converted --carry={owner}=1GB --url={}", shares::URL),
+    );
+    let (data, chat) = (machines.relay_data(0), Draft::at(CHAT).times(300));
+    let single = shares::carrying(&data, Limits::UNTHROTTLED);
+    let mut client = shares::list(&single, shares::OWNER, 1, &[], shares::EPOCH);
+    client.publish_all(&Vec::from_iter(chat.iter().map(feed_client::json)));
+    let name = store_at(&single.url());
+    drop((client, single));
+
+    // The conversion hangs where it opens this file, and is killed there.
+    let trap = data.join("unlogged.new");
+    nix::unistd::mkfifo(&trap, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    machines.start_relay(0);
+    machines.until("the conversion has begun", |_| data.join("unlogged").exists());
+    machines.start_relay(1);
+    machines.until("the other waits", |it| said(&it.relay_data(1)).contains("for another process"));
+    assert_eq!(machines.health(1), None);
+    machines.relays[0] = None;
+    fs::remove_file(trap).unwrap();
+    start(machines, &[0]);
+    for url in &urls[..2] {
+        assert_eq!((list(url, EVERYTHING).len(), store_at(url)), (chat.len(), name.clone()));
+        assert_eq!(metric(url, &format!("listed_members{{owner=\"{owner}\"}}")), 1);
+    }
+
+    let used = |url| metric(url, &format!("share_used_bytes{{owner=\"{owner}\",part=\"chat\"}}"));
+    let sent = [save(machines, 0, 10), save(machines, 1, 10)].concat();
+    start(machines, &[2]);
+    for url in &urls[1..] {
+        list(url, EVERYTHING);
+        assert_eq!(
+            used(url),
+            sent.iter().map(|it| it.to_json().unwrap().len() as u64).sum::<u64>()
+        );
+    }
+}
+
+fn a_backup_has_what_other_processes_acknowledged(machines: &mut Machines) {
+    let [url, ..] = begin_anew(machines, "--kafka-topic=backed-up");
+    start(machines, &[0, 1]);
+    let (name, [data, to]) = (store_at(&url), [1, 2].map(|index| machines.relay_data(index)));
+    machines.relays[1].as_ref().unwrap().signal(Signal::STOP);
+    save(machines, 0, 900);
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(backup(&data, &to).unwrap().stored, 900));
+        wait_until("the backup has begun", || data.join("export.pipe").exists());
+        machines.relays[1].as_ref().unwrap().signal(Signal::CONT);
+    });
+    // The log has lost nothing, so a process that starts on the backup changes nothing.
+    start(machines, &[2]);
+    assert_eq!(store_at(&machines.urls()[2]), name);
+}
+
+fn an_import_reaches_every_process(machines: &mut Machines) {
+    let urls = begin_anew(machines, "--kafka-topic=imported");
+    start(machines, &[0]);
+    save(machines, 0, 10);
+    assert_eq!(export(&machines.relay_data(0), vec![]).unwrap(), 10);
+    machines.relays[0] = None;
+    import(&machines.relay_data(0), lines(&notes(20)).as_bytes()).unwrap();
+    start(machines, &[0, 1]);
+    assert_eq!(notes_at(&urls[1]), 20);
+}
+
+fn catching_up_does_not_undo_a_deletion(machines: &mut Machines) {
+    let urls = begin_anew(machines, "--kafka-topic=deleted --max-deleted-entries=100000");
+    start(machines, &[0]);
+    let (author, values) = (Keys::generate(), Vec::from_iter((0..2_000).map(|it| it.to_string())));
+    let tags = Vec::from_iter(values.iter().map(|value| ["t", value]));
+    let heavy = Vec::from_iter((0..20).map(|age| sign(&author, 1, now() - age, &tags, "")));
+    let targets = Vec::from_iter(heavy.iter().map(|note| ["e", note["id"].as_str().unwrap()]));
+    publish(machines, &[&heavy[..], &[sign(&author, 5, now(), &targets, "")]].concat());
+    start(machines, &[1]);
+    assert_eq!(notes_at(&urls[1]), 0);
+}
+
+/// At the first process, which refuses events while the brokers elect a leader.
+fn publish(machines: &mut Machines, events: &[Value]) {
+    for event in events {
+        machines.until("it is saved", |it| Client::connect(&it.urls()[0]).publish(event).is_ok());
+    }
+}
+
+#[test]
+#[ignore = "needs Kafka: make test-cluster"]
+fn restored_torn_damaged_or_emptied_brokers_lose_nothing() {
+    let machines = &mut Machines::new();
+    let start_brokers =
+        |machines: &mut Machines| (0..3).for_each(|index| machines.start_broker(index));
+    // The first process, and the second with a log of its own.
+    let start_both = |machines: &mut Machines| {
+        for (index, topic) in [(1, "restored"), (0, "moot-relay")] {
+            machines.options = vec![format!("--kafka-topic={topic}")];
+            start(machines, &[index]);
+        }
+    };
+    let urls = machines.urls();
+    start_both(machines);
+    (0..2).for_each(|index| _ = save(machines, index, 10));
+    machines.leader();
+    (machines.relays, machines.brokers) = Default::default();
+    let earlier = [0, 1, 2].map(|index| machines.broker_data(index).with_extension("earlier"));
+    (0..3).for_each(|index| copy(&machines.broker_data(index), &earlier[index]));
+
+    // A torn write keeps no broker down.
+    let segments = [0, 1, 2]
+        .map(|index| machines.broker_data(index).join("log/moot-relay-0/00000000000000000000.log"));
+    for segment in &segments {
+        fs::File::options().append(true).open(segment).unwrap().write_all(&[0; 700]).unwrap();
+    }
+    start_brokers(machines);
+    start_both(machines);
+
+    // One log loses only what follows its last envelope. The other's process is restored from a newer backup.
+    publish(machines, &notes(20));
+    assert_eq!(notes_at(&urls[0]), 20);
+    save(machines, 1, 10);
+    let (names, backed_up) = (
+        [0, 1].map(|index| store_at(&urls[index])),
+        machines.relay_data(1).with_extension("backup"),
+    );
+    backup(&machines.relay_data(1), &backed_up).unwrap();
+    (machines.relays, machines.brokers) = Default::default();
+    (0..3).for_each(|index| copy(&earlier[index], &machines.broker_data(index)));
+    copy(&backed_up, &machines.relay_data(1));
+    start_brokers(machines);
+    start_both(machines);
+    start(machines, &[2]);
+    assert!((0..2).all(|index| store_at(&urls[index])["id"] != names[index]["id"]));
+    assert_eq!((notes_at(&urls[2]), list(&urls[1], EVERYTHING).len()), (20, 20));
+
+    // A flipped bit in a batch's length is damage.
+    let leader = machines.leader();
+    (machines.relays, machines.brokers) = Default::default();
+    let mut bytes = fs::read(&segments[leader]).unwrap();
+    bytes[9] ^= 16;
+    fs::write(&segments[leader], bytes).unwrap();
+    assert!(machines.refusal_to_start(leader).contains("is damaged"));
+
+    // The last leader is emptied and started first, and cuts no good copy.
+    machines.empty_broker(leader);
+    start_brokers(machines);
+    machines.elect();
+    machines.leader();
+    begin_anew(machines, "--kafka-topic=moot-relay");
+    start(machines, &[0]);
+    assert_eq!(notes_at(&urls[0]), 20);
+}
