@@ -131,7 +131,9 @@ def succession_spreads(f: Facts) -> Iterator[object]:
         starts = (s.saved + k for k in range(int(f.end.t - s.saved)))
         if start := next((start for start in starts if can_get(dev, start)), None):
             took = min((log.asked for log in f.of("log", dev) if s.id in log.verdicts), default=EVER) - start
-            yield took > DEADLINE + 0.5 and f"{dev} took {took:.1f} s to get the succession"
+            # An app that had it before then is no case, since it could not have failed.
+            if took > 0:
+                yield took > DEADLINE + 0.5 and f"{dev} took {took:.1f} s to get the succession"
 
 
 def thief_falls(f: Facts) -> Iterator[object]:

@@ -507,8 +507,9 @@ fn so_are_all_of_more_than_a_sync_takes() {
 
 /// Meg slowly builds up a burst that is dated ahead, and then adds to it every 2 s. Its rotations are signed, or only look so.
 /// Gives whether that cost Yul little, and no message after her second waited 10 s.
-fn is_unhindered_by_an_endless_burst(is_signed: bool, large: usize) -> bool {
+fn is_unhindered_by_an_endless_burst(is_signed: bool, large: usize, after_s: u64) -> bool {
     let mut moot = Moot::on(8, false);
+    moot.wait(after_s);
     only_run(&mut moot, &[YUL]);
     moot.members[YUL].line = Some(125_000);
     let (key, date) = (moot.secret_key(MEG), moot.unix_s() + 200);
@@ -540,13 +541,15 @@ fn is_unhindered_by_an_endless_burst(is_signed: bool, large: usize) -> bool {
 #[test]
 fn a_burst_that_never_ends_is_not_listed_again_and_again() {
     for (is_signed, large) in [(false, 0), (false, 10), (true, 0)] {
-        assert!(is_unhindered_by_an_endless_burst(is_signed, large), "{is_signed} {large}");
+        assert!(is_unhindered_by_an_endless_burst(is_signed, large, 0), "{is_signed} {large}");
     }
 }
 
 #[test]
 fn a_burst_of_large_rotations_holds_no_member_on_a_slow_line() {
-    known_bug("large-burst-holds-sends", is_unhindered_by_an_endless_burst(true, 10));
+    // One timing can hold by chance.
+    let held = (0..6).all(|after_s| is_unhindered_by_an_endless_burst(true, 10, after_s));
+    known_bug("large-burst-holds-sends", held);
 }
 
 #[test]
