@@ -1,6 +1,6 @@
 //! An undo takes away only what the undone gave, and says what it has not put back.
 
-use folkmoot_client::{Command, InviteTerms, Setting, StaffCommand};
+use folkmoot_client::{Command, InviteTerms, Outcome, Setting, StaffCommand, Succession, Theft};
 use folkmoot_protocol::control::{Action, Edit, Field, Permissions, Rank, Value};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_session::audit::{self, Late, Undo};
@@ -8,6 +8,7 @@ use folkmoot_session::{names, staff};
 
 use crate::member_roles::{give, role, view};
 use crate::moot::*;
+use crate::successions::{last_entry, paper, try_to_succeed};
 
 fn plan(moot: &Moot, by: usize) -> Undo {
     audit::undo(&moot.members[OWNER].client.view(), moot.key(by), 0, Late::Offered)
@@ -205,4 +206,72 @@ fn a_void_list_of_relays_or_servers_is_not_reissued_without_a_move() {
         let refusal = audit::reissue(&view(&moot, OWNER), void).unwrap_err().to_string();
         assert!(refusal.contains("history has to move"), "{refusal}");
     }
+}
+
+#[test]
+fn an_undo_keeps_the_ban_of_a_stolen_key() {
+    let mut moot = Moot::on(3, true);
+    moot.members[ANN].is_steward = true;
+    moot.restart_with_records(ANN);
+    let theft = last_entry(&moot).map(|last_good| Theft { last_good, bans: Vec::new() });
+    let succession = Succession { paper: paper(&moot), heir: moot.key(ANN), theft };
+    try_to_succeed(&mut moot, ANN, succession).unwrap();
+    let targets = vec![moot.key(OWNER)];
+    moot.order(MEG, StaffCommand::Ban { targets, purge: true, reason: String::new() });
+    moot.wait(2);
+    let undo = audit::undo(&view(&moot, ANN), moot.key(MEG), 0, Late::Offered);
+    undo.commands.into_iter().for_each(|command| _ = moot.order(ANN, command));
+    assert!(moot.fold(ANN).is_banned(moot.key(OWNER)));
+}
+
+#[test]
+fn an_undo_names_a_rogues_guests_and_the_appointees_who_acted() {
+    let mut moot = Moot::on(3, true);
+    let Outcome::Invite(invite) = moot.order(ANN, StaffCommand::Invite(InviteTerms::default()))
+    else {
+        panic!("no invite")
+    };
+    moot.order(ANN, grant(&moot, XAN, Rank::MODERATOR));
+    let guest = moot.arrive(&invite);
+    moot.wait(20);
+    moot.ban(XAN, moot.key(YUL));
+    moot.wait(2);
+    let name = |member| names::describe(&view(&moot, OWNER), moot.key(member));
+    let expected = [
+        format!("Came by an invite that they made or opened, and still in: {}.", name(guest)),
+        format!("Appointed by them, and did things that need an undo of their own: {}.", name(XAN)),
+    ];
+    assert_eq!(plan(&moot, ANN).remains, expected);
+}
+
+#[test]
+fn an_undo_from_outside_a_private_channel_lists_the_renaming_that_it_leaves() {
+    let mut moot = Moot::on(3, true);
+    moot.members[ANN].is_steward = true;
+    moot.restart_with_records(ANN);
+    let (channel, commands) =
+        staff::create_channel(&view(&moot, ANN), "den", true, &mut moot.rng, |_| Vec::new())
+            .unwrap();
+    commands.into_iter().for_each(|command| _ = moot.order(ANN, command));
+    moot.wait(10);
+    let since = moot.unix_s();
+    moot.set(ANN, Field::ChannelName(channel), Setting::Text("scabs".into()));
+    moot.wait(2);
+    let undo = audit::undo(&view(&moot, OWNER), moot.key(ANN), since, Late::Offered);
+    assert_eq!((undo.commands.len(), undo.left.len()), (0, 1));
+}
+
+#[test]
+fn an_undo_ends_a_purge_and_keeps_the_ban_from_before_it() {
+    let mut moot = Moot::on(3, true);
+    let xan = moot.key(XAN);
+    moot.ban(OWNER, xan);
+    moot.wait(2);
+    moot.order(MEG, StaffCommand::Ban { targets: vec![xan], purge: true, reason: String::new() });
+    moot.wait(2);
+    let by_a_junior = audit::undo(&view(&moot, ANN), moot.key(MEG), 0, Late::Offered);
+    assert_eq!((by_a_junior.commands.len(), by_a_junior.left.len()), (0, 1));
+    undo_all(&mut moot, MEG);
+    assert!(moot.fold(OWNER).is_banned(xan) && !view(&moot, OWNER).is_purged(xan));
+    assert_eq!(plan(&moot, MEG).commands, []);
 }

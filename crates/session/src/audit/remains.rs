@@ -2,14 +2,15 @@
 //!
 //! Lifting a ban admits nobody: some of the bans may have been deserved, and their targets have not asked to come back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use folkmoot_client::{Member, Role, Setting, View};
-use folkmoot_protocol::control::{Action, ControlEvent, Field, Rank};
+use folkmoot_protocol::control::{Action, ControlEvent, Field, Rank, Value};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 
 use super::admissions::since_last_removal;
-use super::{targets, words};
+use super::repair::is_reversible;
+use super::{counts, targets, words};
 use crate::{names, staff};
 
 /// Sentences on what is still amiss once `undone` are reversed, which makes `edits` and lifts the bans of `unbanned`,
@@ -81,6 +82,8 @@ pub(super) fn remains(
     for (what, mut keys) in [
         ("Still banned, by an entry that this does not undo", still_banned),
         ("Let in by them, and still in", admitted),
+        ("Came by an invite that they made or opened, and still in", guests(view, undone)),
+        ("Appointed by them, and did things that need an undo of their own", puppets(view, undone)),
         ("Said by them to have left, and still out", let_go),
     ] {
         keys.sort();
@@ -90,6 +93,45 @@ pub(super) fn remains(
         );
     }
     remains
+}
+
+/// The members whom any steward has admitted by an invite since `undone` made or opened it.
+fn guests(view: &View, undone: &[&ControlEvent]) -> Vec<MemberKey> {
+    let (log, mut opened) = (view.authority(), BTreeMap::new());
+    for event in undone {
+        let Action::Edit { edits } = event.action() else { continue };
+        for edit in edits {
+            if let (Field::InviteKey(id), _)
+            | (Field::InviteNeedsApproval(id) | Field::InviteRevoked(id), Value::Flag(false)) =
+                (edit.field, &edit.value)
+            {
+                opened.entry(id).or_insert((event.id(), event.signer()));
+            }
+        }
+    }
+    let admissions = log.events().filter(|event| match event.action() {
+        Action::Admit { invite: Some(invite), .. } => opened
+            .get(invite)
+            .is_some_and(|&(opening, by)| by != event.signer() && log.in_past(opening, event.id())),
+        _ => false,
+    });
+    let admitted = admissions
+        .flat_map(|event| targets(event.action()).into_iter().map(|key| (event.id(), key)));
+    let stays = |(id, key): &(EventId, MemberKey)| {
+        since_last_removal(log, Scope::Community, *key).first() == Some(id)
+    };
+    admitted.filter(stays).map(|(_, key)| key).collect()
+}
+
+/// Those who have used a term that `undone` granted for more than a steward's chores.
+fn puppets(view: &View, undone: &[&ControlEvent]) -> Vec<MemberKey> {
+    let grants = BTreeSet::from_iter(undone.iter().map(|event| event.id()));
+    let acts = view.authority().events().filter(|event| {
+        event.under().is_some_and(|term| grants.contains(&term))
+            && counts(view, event)
+            && (is_reversible(event.action()) || event.action().is_removal())
+    });
+    acts.map(|event| event.signer()).collect()
 }
 
 /// Whether an account was in `scope` until `ban`, and has not been since.
