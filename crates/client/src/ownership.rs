@@ -165,7 +165,9 @@ impl Client {
                 self.core.net.sync(&self.core.io);
                 Ok(Stage::Saved(id, self.core.io.now))
             }
-            Stage::Saved(id, since) if may_sign && self.core.has_read_since(since) => {
+            Stage::Saved(id, since)
+                if may_sign && self.core.has_read_since(since) && !self.epochs.is_busy() =>
+            {
                 let result = match is_overruled(&self.fold.authority, id) {
                     false => Ok(Outcome::Saved(vec![id])),
                     true => Err(Refusal::Invalid(OVERRULED.into())),
