@@ -278,7 +278,8 @@ fn is_left_without_key(core: &Core, fold: &Fold, epochs: &Epochs, scope: Scope) 
     })
 }
 
-fn can_mend_links(core: &Core, fold: &Fold, keys: &Keys, scope: Scope) -> bool {
+/// Whether a key of ours would link the channel to earlier epochs that its present one does not lead to.
+pub fn can_mend_links(core: &Core, fold: &Fold, keys: &Keys, scope: Scope) -> bool {
     let authority = &fold.authority;
     authority.epoch(scope).is_some_and(|current| {
         let has_earlier = || {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use folkmoot_protocol::authority::{Authority, Removal, Unsendable};
-use folkmoot_protocol::control::{Action, Field, Permissions};
+use folkmoot_protocol::control::{Action, ControlEvent, Field, Permissions};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::{Keyring, SignedHeader};
 
@@ -143,11 +143,17 @@ pub fn may_deal_in_bulk(authority: &Authority, scope: Scope) -> bool {
 }
 
 /// Nobody outside can tell whether one member dealt the others rubbish, or keys that do not lead back to the channel's name. So each
-/// of the others may deal once more, for each removal and each admission there.
+/// of the others may deal once more, for each removal and each admission there. The same goes for keys that lead nowhere because staff
+/// made them on joining.
 pub fn may_deal_again(authority: &Authority, scope: Scope, dealer: MemberKey) -> bool {
     let current = authority.epoch(scope).and_then(|epoch| authority.event(epoch));
-    current.is_some_and(|rotation| rotation.action().dealer().is_some_and(|by| by != dealer))
-        && !has_dealt_lately(authority, scope, dealer)
+    let is_by_new_staff = |rotation: &ControlEvent| {
+        authority.rotation_count(scope) > 1
+            && SignedHeader::of(rotation).is_ok_and(|signed| signed.header.links.is_empty())
+    };
+    current.is_some_and(|it| {
+        it.key_maker() != dealer && (it.action().dealer().is_some() || is_by_new_staff(it))
+    }) && !has_dealt_lately(authority, scope, dealer)
 }
 
 /// Since the last removal, or admission to the channel.

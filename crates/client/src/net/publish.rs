@@ -330,6 +330,12 @@ impl Net {
         }
     }
 
+    /// Has an envelope that is being published go out before all others.
+    pub fn put_first(&mut self, id: &NostrId) {
+        self.hurry(id, Priority::Rotation);
+        self.listed.iter().for_each(|relay| self.pool.move_ahead(&(*id).into(), relay));
+    }
+
     /// How many different relays have acknowledged.
     pub fn acks(&self, id: &NostrId) -> usize {
         self.publications.all.get(&(*id).into()).map_or(0, |each| (each.acks & self.listed).len())

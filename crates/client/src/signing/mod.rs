@@ -28,6 +28,7 @@ use crate::limits::*;
 use crate::log::Log;
 use crate::log::fold::Fold;
 use crate::log::relay_list::{RelayList, saving_relays};
+use crate::net::batching::is_throttled;
 use crate::record::Key;
 use crate::wake::{Change, Part};
 
@@ -211,9 +212,18 @@ impl Signer {
         }
         let may_publish = core.io.due(self.withheld_until) && !is_offline && !has_delayed;
         let may_be_polled = (core.net.all() - core.net.with_feeds()).len() > 1;
+        let last_removal = self.unsaved.iter().rposition(|each| each.event.action().is_removal());
         let last = self.unsaved.len().saturating_sub(1);
         for (index, (unsaved, priority)) in self.unsaved.iter_mut().zip(priorities).enumerate() {
             match unsaved.sent {
+                // On a slow line a rotation's pieces can take a minute. Under a rate limit they must not be starved.
+                Some((envelope, made))
+                    if Some(index) <= last_removal
+                        && !is_throttled(&core.net, core.io.now)
+                        && core.io.due(made + REMOVAL_WAITS) =>
+                {
+                    core.net.put_first(&envelope)
+                }
                 Some((envelope, _)) => core.net.hurry(&envelope, priority),
                 None if unsaved.is_suspended => {}
                 // Rotations are never polled for.

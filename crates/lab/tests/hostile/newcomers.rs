@@ -126,3 +126,23 @@ fn a_member_whose_admission_turns_void_opens_no_later_topic() {
     assert!(!moot.fold(ANN).is_member(VAULT.scope(), moot.key(nina)));
     assert!(!has_key(&moot));
 }
+
+#[test]
+fn an_admin_who_adds_herself_and_makes_a_key_gets_the_channels_name() {
+    for only_a_steward_can_link_it in [false, true] {
+        let mut moot = vault(true, false);
+        let name = Setting::Text("vault".into());
+        moot.set(ANN, Field::ChannelName(VAULT), name.clone());
+        moot.set(OWNER, Field::WithholdHistory, Setting::Flag(true));
+        stop(&mut moot, ANN..=YUL);
+        add(&mut moot, OWNER, OWNER);
+        moot.wait(3);
+        let returner = if only_a_steward_can_link_it { ANN } else { YUL };
+        set_steward(&mut moot, OWNER, !only_a_steward_can_link_it);
+        set_steward(&mut moot, returner, only_a_steward_can_link_it);
+        say(&mut moot, returner, VAULT, "after");
+        moot.wait(20);
+        assert_eq!(view(&moot, OWNER).setting(Field::ChannelName(VAULT)), Some(name));
+        assert_eq!(private_channels::readable_by(&moot, OWNER), ["after"]);
+    }
+}

@@ -9,6 +9,7 @@ use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::{Place, Received};
 use moot_lab::simulate::Relay;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 
 /// These acknowledge everything and store nothing.
@@ -252,4 +253,29 @@ fn a_plain_member_passes_the_rotators_grant_on_too() {
     moot.wait(20);
     yul_returns(&mut moot);
     assert!(!sealed_under(&moot, YUL).contains(&before));
+}
+
+/// Meg bans Xan and rotates. The owner's steward then reaches only the relays that missed that, and three that deny it.
+fn does_a_steward_give_xan_a_key(were_they_wiped: bool) -> bool {
+    let mut moot = Moot::on(8, true);
+    only_run(&mut moot, &[MEG]);
+    moot.discarding = LIARS.filter(|_| !were_they_wiped).collect();
+    let missed = stop(&mut moot, MISSED);
+    moot.ban(MEG, moot.key(XAN));
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    only_run(&mut moot, &[]);
+    start(&mut moot, missed);
+    let (before, rotation) = (moot.epoch(), moot.fold(MEG).epoch(Scope::Community).unwrap());
+    copy_to_missed(&mut moot, rotation);
+    LIARS.filter(|_| were_they_wiped).for_each(|relay| crate::refills::wipe(&mut moot, relay));
+    stop(&mut moot, HOLDERS);
+    moot.restart_with_records(OWNER);
+    moot.wait(60);
+    moot.epoch() != before && moot.fold(OWNER).in_audience(moot.epoch(), moot.key(XAN))
+}
+
+#[test]
+fn a_steward_rotates_past_a_ban_only_among_liars() {
+    assert!(!does_a_steward_give_xan_a_key(true));
+    known_bug("steward-rotates-past-a-ban", !does_a_steward_give_xan_a_key(false));
 }

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
 
+use folkmoot_client::{Command, StaffCommand};
 use folkmoot_protocol::control::{Action, Admission};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
@@ -14,7 +15,9 @@ use folkmoot_protocol::keys::{
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::{ControlKey, Payload, Place, Received};
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
+use crate::moves::stop;
 
 pub fn admit(moot: &mut Moot, count: usize) {
     let keys: BTreeSet<_> = (0..count).map(|_| SecretKey::random(&mut moot.rng).public()).collect();
@@ -235,4 +238,46 @@ fn a_forest_that_a_moderator_has_padded_is_dropped() {
     moot.wait(120);
     assert_eq!(pieces(&moot).len(), dealt);
     assert_ban_takes_under(10, &mut moot);
+}
+
+#[test]
+fn at_a_shift_change_a_steward_on_a_slow_line_waits_for_the_cohorts_and_builds_no_new_forest() {
+    let mut moot = crowded();
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    stop(&mut moot, [OWNER]);
+    let (before, dealt) = (moot.epoch(), pieces(&moot).len());
+    moot.ban(ANN, moot.key(XAN));
+    (moot.members[MEG].is_steward, moot.members[MEG].line) = (true, Some(30_000));
+    moot.restart_with_records(MEG);
+    moot.wait(45);
+    assert_ne!(moot.fold(YUL).epoch(Scope::Community), Some(before));
+    let more = pieces(&moot).len() - dealt;
+    assert!(more < 10, "{more}");
+}
+
+/// Each time that the steward has dealt the keys of one rotation, another of `banned` is banned before they are saved.
+fn are_all_left_out(banned: &[usize]) -> bool {
+    let mut moot = Moot::new();
+    let held = Rc::new(RefCell::new(Vec::new()));
+    let holding = held.clone();
+    answer_pieces(&mut moot, move |p| {
+        holding.borrow_mut().push((p.relay, p.frame));
+        Vec::new()
+    });
+    moot.command(OWNER, Command::Staff(StaffCommand::Rotate(Scope::Community)));
+    for member in banned.iter().map(Some).chain([None]) {
+        moot.wait(1);
+        member.into_iter().for_each(|&member| _ = moot.ban(ANN, moot.key(member)));
+        held.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, OWNER, frame));
+    }
+    moot.wait(1);
+    let fold = moot.fold(OWNER);
+    let rotation = fold.rotation_ids(Scope::Community).nth(1).unwrap();
+    banned.iter().all(|&member| !fold.in_audience(rotation, moot.key(member)))
+}
+
+#[test]
+fn dealt_keys_outlive_a_ban_only_in_a_wave() {
+    assert!(are_all_left_out(&[XAN]) && are_all_left_out(&[XAN, YUL]));
+    known_bug("dealt-keys-outlive-a-ban", are_all_left_out(&[XAN, YUL, MEG]));
 }
