@@ -209,8 +209,11 @@ impl Publications {
 
     /// Starts every publication afresh, on a new list of relays.
     pub fn retarget(&mut self, pool: &mut Pool, listed: RelaySet) {
-        let copies = self.all.iter().filter(|(_, each)| each.expires == Some(NEVER));
-        for id in copies.map(|(&id, _)| id).collect::<Vec<_>>() {
+        // A pass has no address. Any other relay could spend with it at the one that it names.
+        let ended = self.all.iter().filter(|(_, each)| {
+            each.expires == Some(NEVER) || each.envelope.compact().addresses.is_empty()
+        });
+        for id in ended.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.remove(&id);
         }
         (self.copies, self.rejections, self.rotation_acks, self.throttled) = Default::default();
