@@ -526,3 +526,41 @@ async fn server_only_says_it_has_a_file() {
     std::fs::remove_dir_all(new[0].folder(&file.blob)).expect("the change gave it the file");
     until("a refill has given it back", || new[0].has(&file.blob)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleting_one_post_takes_anothers_file_and_a_repost_is_saved_without_it() {
+    let world = World::new(0).await;
+    let file = world.upload(b"minutes").await.unwrap();
+    assert_eq!(world.owner.attach(file.clone()).await.unwrap(), file);
+    let first = world.post(std::slice::from_ref(&file)).await;
+    let second = world.owner.attach(file.clone()).await.unwrap();
+    // This device knows of no second post, just as another would not.
+    world.send(Body::Delete { of: first.id }).await;
+    until("the first is deleted", || !world.relay.has(&file.blob)).await;
+    assert_eq!(world.download(&second).await.unwrap(), b"minutes");
+    assert!(world.owner.attach(file).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn file_placed_only_on_expiring_relays() {
+    let (world, week) = (World::new(1).await, Some(Duration::from_secs(7 * 86_400)));
+    let brief = futures_util::future::join_all((0..5).map(|_| Server::keeping(week))).await;
+    world
+        .owner
+        .set_file_servers([urls(&world.servers), urls(&brief)].concat(), false)
+        .await
+        .unwrap();
+    for _ in 0..20 {
+        assert!(world.servers[0].has(&world.upload(b"x").await.unwrap().blob));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn move_to_servers_that_expire_files() {
+    let (world, retention) = (World::new(0).await, Duration::from_secs(5));
+    let brief = [Server::keeping(Some(retention)).await];
+    world.post(&[world.upload(b"x").await.unwrap()]).await;
+    sleep(retention + Duration::from_secs(2)).await;
+    let refusal = world.owner.set_file_servers(urls(&brief), false).await.unwrap_err().to_string();
+    assert!(refusal.contains("older ones would be lost"), "{refusal}");
+}

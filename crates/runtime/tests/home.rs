@@ -258,13 +258,13 @@ async fn of_two_moves_at_once_only_one_signs_a_list() -> Result<()> {
     let home = Home::create(folder.path().join("home"), "Ana", Identity::generate(), None)?;
     let owner = home.found("Commons", vec![old.url()], Duty::Steward).await?;
     owner.until(|status| status.unsaved == 0 && status.hold.is_none()).await?;
-    let before = owner.view().await?.authority().events().len();
+    let before = owner.view().await?.authority().all_edits(Field::Relays).count();
     let ended = tokio::join!(
         owner.set_relays(vec![old.url(), first.url()]),
         owner.set_relays(vec![old.url(), second.url()])
     );
     assert!(ended.0.is_ok() != ended.1.is_ok(), "{ended:?}");
-    assert_eq!(owner.view().await?.authority().events().len(), before + 1);
+    assert_eq!(owner.view().await?.authority().all_edits(Field::Relays).count(), before + 1);
     Ok(())
 }
 
@@ -281,5 +281,5 @@ async fn remove_leaves_only_forgetful_relays() -> Result<()> {
     let refusal = owner.set_relays(vec![brief.url()]).await.unwrap_err().to_string();
     assert!(refusal.contains("older messages would be lost"), "{refusal}");
     assert_eq!(owner.view().await?.relays().len(), 2);
-    owner.set_relays_anyway(vec![brief.url()]).await
+    owner.set_relays_anyway(vec![brief.url()]).await.map(drop)
 }

@@ -9,6 +9,9 @@ use crate::names;
 /// How many of a private channel's members are named as those who can copy it.
 const COPIERS_NAMED: usize = 5;
 
+pub const FILES_GIVEN_UP: &str = "Some files could not be copied, and go with the old servers. While those run, \
+    `moot servers copy` can still fetch the ones that you can read.";
+
 pub const DISK_BEHIND: &str =
     "the disk is full or has stalled, and changes to the community are not shown until it has them";
 
@@ -135,9 +138,12 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
 
 /// Says whose files a change is waiting for, and who can copy them.
 pub fn files_owed(view: &View, owed: &[Scope]) -> String {
-    let mut lines = vec!["only its members can find a private channel's files.".to_owned()];
+    let mut lines = vec!["only those who can read a post can find its files.".to_owned()];
     for &scope in owed {
-        let Scope::Channel(channel) = scope else { continue };
+        let Scope::Channel(channel) = scope else {
+            lines.push("- This device lacks early keys of the public channels, so one of the staff who can read all of them must run `moot servers copy`.".into());
+            continue;
+        };
         let (name, who) = private_scope(view, channel, true);
         lines.push(format!(
             "- {name} needs a member who has all its keys to open the app or run `moot servers copy`: {who}."

@@ -70,7 +70,11 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
         }
         ChatCall::Send { channel, text, reply_to, mentions, thread, files } => {
             let files = files.iter().flatten().map(|record| Uploaded::parse(record));
-            let files = &files.collect::<Result<Vec<_>, _>>()?;
+            let mut attached = Vec::new();
+            for file in files.collect::<Result<Vec<_>, _>>()? {
+                attached.push(seat.community.attach(file).await?);
+            }
+            let files = &attached;
             let mut mentions = bare(mentions);
             if text.contains('@') {
                 let view = seat.community.latest_view().await?;

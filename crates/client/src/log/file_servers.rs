@@ -7,6 +7,7 @@ use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Field, Value};
 use folkmoot_protocol::ids::EventId;
 
+use super::rules::ended_term;
 use super::urls;
 use crate::{RelayList, View};
 
@@ -32,10 +33,17 @@ impl View {
         former
     }
 
-    /// Every server and relay that an owner has listed.
+    /// Every server and relay that an owner has listed, though a succession may have undone that since.
     pub fn file_servers_ever(&self) -> Vec<String> {
-        let relays = RelayList::history(self.authority()).flat_map(|(_, list)| list.listed);
-        relays.chain(lists(self.authority()).flat_map(|(_, text)| servers(text))).collect()
+        let authority = self.authority();
+        let by_owners = |field| {
+            authority.all_edits(field).filter(|edit| {
+                authority.event_rank(edit.id()).is_some() || ended_term(authority, edit).is_some()
+            })
+        };
+        let relays = by_owners(Field::Relays).filter_map(|edit| RelayList::set_by(edit.action()));
+        let listed = by_owners(Field::FileServers).filter_map(text).flat_map(servers);
+        relays.flat_map(|list| list.listed).chain(listed).collect()
     }
 
     /// The change of servers or of relays whose files are still being copied.
@@ -62,13 +70,16 @@ fn open_edit(authority: &Authority) -> Option<EventId> {
 
 fn lists(authority: &Authority) -> impl Iterator<Item = (&ControlEvent, &str)> {
     let edits = authority.all_edits(Field::FileServers);
-    edits.filter(|event| authority.event_rank(event.id()).is_some()).filter_map(|event| {
-        let Action::Edit { edits } = event.action() else { return None };
-        match &edits.iter().find(|edit| edit.field == Field::FileServers)?.value {
-            Value::Plain(text) => Some((event, text.as_str())),
-            _ => None,
-        }
-    })
+    let counting = edits.filter(|event| authority.event_rank(event.id()).is_some());
+    counting.filter_map(|event| Some((event, text(event)?)))
+}
+
+fn text(event: &ControlEvent) -> Option<&str> {
+    let Action::Edit { edits } = event.action() else { return None };
+    match &edits.iter().find(|edit| edit.field == Field::FileServers)?.value {
+        Value::Plain(text) => Some(text),
+        _ => None,
+    }
 }
 
 fn servers(text: &str) -> Vec<String> {

@@ -1,6 +1,7 @@
 //! A member's word that the files of a private channel are on the listed servers.
 //!
-//! The owner cannot read the posts that name those files, so she has to take it. The copying itself is the driver's work.
+//! The owner cannot read the posts that name those files, so she has to take it. If she lacks early keys of the public channels, she takes the staff's for those.
+//! The copying itself is the driver's work.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -32,12 +33,15 @@ pub struct Readable {
 }
 
 pub fn readable(fold: &Fold, keys: &Keys) -> Vec<Readable> {
-    let is_linked = |scope| keys.keyring.unlinked(&fold.authority, scope).is_empty();
-    let has_the_communitys = is_linked(Scope::Community);
+    let is_open = |scope| {
+        let mut counting = fold.authority.rotations(scope).filter(|it| it.verdict.counts());
+        counting.all(|it| keys.keyring.secret(it.event.id()).is_some())
+    };
+    let has_the_communitys = is_open(Scope::Community);
     let describe = |&scope| Readable {
         scope,
         channels: rules::channels_ever(&fold.authority, scope),
-        has_all_keys: has_the_communitys && is_linked(scope),
+        has_all_keys: has_the_communitys && is_open(scope),
     };
     fold.scopes.iter().map(describe).collect()
 }
@@ -81,7 +85,9 @@ impl FileReceipts {
     pub fn receive(&mut self, core: &Core, fold: &Fold, event: &Received) -> bool {
         let Some(member) = self.signers.signer(event.pubkey) else { return false };
         if let Ok(Payload::Receipt { scope, .. }) = core.address.control.open(&event.content)
-            && (member == core.owner(fold) || fold.authority.is_member(scope, member))
+            && (member == core.owner(fold)
+                || fold.authority.is_member(scope, member)
+                    && (scope != Scope::Community || rules::is_staff(&fold.authority, member)))
         {
             self.copied.insert(scope);
         }
@@ -129,9 +135,10 @@ impl FileReceipts {
                 searches.push((core.at(place), scope));
             }
         }
-        let members = searches
-            .iter()
-            .flat_map(|&(_, scope)| fold.authority.members(scope).chain([core.owner(fold)]));
+        let members = searches.iter().flat_map(|&(_, scope)| match scope {
+            Scope::Community => Vec::from_iter(fold.authority.staff().into_iter().map(|it| it.0)),
+            _ => fold.authority.members(scope).chain([core.owner(fold)]).collect(),
+        });
         let (members, addresses) = (members.collect(), searches.iter().map(|it| it.0).collect());
         let searches = self.signers.search_at(core, name(change, None), addresses, members);
         Exchange { unsaved, searches, until: core.io.now + CONTROL_LIFETIME }
@@ -140,7 +147,7 @@ impl FileReceipts {
     fn owed(&self, core: &Core, fold: &Fold, change: EventId) -> Vec<Scope> {
         let mut scopes = copyable(core, fold);
         scopes.retain(|&scope| {
-            scope != Scope::Community
+            (scope != Scope::Community || rules::is_staff(&fold.authority, core.key()))
                 && !self.copied.contains(&scope)
                 && has_history(fold, change, scope)
         });

@@ -12,6 +12,7 @@ use folkmoot_protocol::limits::MAX_ATTACHMENTS;
 use folkmoot_runtime::Error;
 use folkmoot_runtime::files::{Copied, FileError, NewFile, Spool, Transferred, Watcher};
 use folkmoot_session::files::fit;
+use folkmoot_session::status::FILES_GIVEN_UP;
 use futures_util::TryStreamExt;
 use futures_util::future::{join, join_all};
 use serde_json::json;
@@ -193,7 +194,7 @@ async fn servers(session: &Session<'_>, change: Option<Change>) -> Result<()> {
             community.status().await?.caught_up,
             "too few relays are in reach to know of every file"
         );
-        let Copied { checked, copied, lost } = match change {
+        let Copied { checked, copied, lost, gave_up } = match change {
             Change::Set { urls, anyway } => community.set_file_servers(urls, anyway).await?,
             Change::Copy { anyway: true } => community.copy_files_anyway().await?,
             Change::Copy { anyway: false } => match community.copy_files().await {
@@ -204,6 +205,7 @@ async fn servers(session: &Session<'_>, change: Option<Change>) -> Result<()> {
             },
         };
         note(format_args!("Checked {checked} files and thumbnails, and copied {copied}."));
+        warn_if_given_up(gave_up);
         if lost > 0 {
             note(format_args!("warning: no server in use has {lost} of them"));
         }
@@ -218,6 +220,12 @@ async fn servers(session: &Session<'_>, change: Option<Change>) -> Result<()> {
         note("No servers are listed, so files go to those of the relays that take them.");
     }
     session.answer(&servers, servers.join("\n"))
+}
+
+pub fn warn_if_given_up(gave_up: bool) {
+    if gave_up {
+        note(format_args!("warning: {FILES_GIVEN_UP}"));
+    }
 }
 
 /// Does at the end of a command what a client that stays online does unasked, and says what is left.

@@ -11,6 +11,7 @@ use folkmoot_session::status::{COPY_UNFINISHED, RESCUE_RISK, still_owed};
 use tokio::time::timeout;
 
 use super::Session;
+use super::files::warn_if_given_up;
 use super::output::note;
 
 /// How long a change may be between two of its steps before it is taken to be stuck.
@@ -61,7 +62,9 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
             set(session, relays, anyway).await?;
         }
         Some(Change::Rescue { relays: Urls { urls }, yes }) => rescue(session, urls, yes).await?,
-        Some(Change::Retire) => finish(session, community.retire_former_relays(anyway)).await?,
+        Some(Change::Retire) => {
+            warn_if_given_up(finish(session, community.retire_former_relays(anyway)).await?)
+        }
         Some(Change::Copy) => copy(session).await?,
         Some(Change::Key) => return key(session).await,
         None => {}
@@ -99,7 +102,7 @@ async fn set(session: &Session<'_>, relays: Vec<String>, anyway: bool) -> Result
         }
     }
     match anyway {
-        true => finish(session, community.set_relays_anyway(relays)).await,
+        true => finish(session, community.set_relays_anyway(relays)).await.map(warn_if_given_up),
         false => finish(session, community.set_relays(relays)).await,
     }
 }

@@ -158,3 +158,103 @@ fn download_replaces_a_pipe() {
     assert!(!pipe.is_file());
     assert_eq!(reader.join().unwrap(), b"minutes");
 }
+
+#[test]
+fn heirs_move_drops_earlier_files() {
+    let world = World::on(Kind::Ours, 1);
+    let (paper, olive) = (crate::owner::found(&world), &world.owner);
+    let [ana] = world.admit(["ana"]);
+    post(&ana, ["send", "general"]);
+    let (hal, steward) = (world.home("hal").init(), olive.steward());
+    hal.ok(["join", &olive.invite(["--no-history"])]);
+    hal.say("hey");
+    drop(steward);
+    crate::owner::with_paper(olive, ["owner", "give", &hal.key()], &paper, 0);
+    hal.ok(["grant", &ana.key(), "moderator"]);
+    let new = world.spare_relay("new");
+    hal.fails(["servers", "set", &as_server(&new)], "lacks early keys");
+    ana.ok(["servers", "copy"]);
+    hal.ok(["servers", "set", &as_server(&new)]);
+    assert_eq!(new.files(), 1);
+}
+
+#[test]
+fn take_strands_files_on_a_voided_list() {
+    let world = World::on(Kind::Ours, 1);
+    let (paper, olive, server) =
+        (crate::owner::found(&world), &world.owner, world.spare_relay("s"));
+    let [ana, hal] = world.admit(["ana", "hal"]);
+    let made = olive.json(["channel", "create", "docs"]);
+    olive.ok(["servers", "set", &as_server(&server)]);
+    post(&ana, ["send", "general"]);
+    let take = ["owner", "take", "--stolen-after", made["events"][0].as_str().unwrap()];
+    crate::owner::with_paper(&hal, take, &paper, 0);
+    hal.ok(["servers", "copy"]);
+    assert_eq!(world.relays[0].files(), 1);
+}
+
+#[test]
+fn rescue_copies_no_files_and_retiring_swallows_refusals() {
+    let mut world = World::on(Kind::Ours, 2);
+    let ([ana], olive) = (world.admit(["ana"]), world.owner.clone());
+    post(&ana, ["send", "general"]);
+    ana.ok(["send", "general", "--file", &write(&ana, "large", &[0; 50_000])]);
+    let mut new = world.spare_relay("new");
+    new.restart_with(&["--file-storage-bytes", "30000"]);
+    world.only([0]);
+    olive.ok(["relays", "rescue", "--yes", new.url()]);
+    assert_eq!(new.files(), 1);
+    olive.fails(["relays", "retire"], "no room for this file");
+    olive.start(["relays", "retire", "--anyway"]).exits(0).prints("Some files could not be copied");
+}
+
+#[test]
+fn moved_file_outlives_its_deletion_and_a_closed_store_keeps_it() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ana], mut new) = (world.admit(["ana"]), world.spare_relay("new"));
+    let id = post(&ana, ["send", "general"]);
+    world.owner.ok(["relays", "set", new.url()]);
+    new.restart_with(&["--file-storage-bytes", "0"]);
+    assert_eq!((ana.read().len(), new.files()), (1, 1));
+    ana.ok(["delete", &id]);
+    assert_eq!(new.files(), 0);
+}
+
+#[test]
+fn restore_brings_back_a_deleted_file() {
+    let mut world = World::on(Kind::Ours, 3);
+    let olive = world.owner.clone();
+    let id = post(&olive, ["send", "general"]);
+    let (events, backup) = (world.relays[0].events(), world.relays[0].back_up());
+    olive.ok(["delete", &id]);
+    world.relays[0].restore(&events);
+    let files = world.relays[0].data().join("files");
+    _ = std::fs::remove_dir_all(&files);
+    std::fs::rename(backup.join("files"), files).unwrap();
+    assert_eq!(world.relays[0].files(), 1);
+    let _steward = olive.steward();
+    until("it is deleted again", || world.relays[0].files() == 0);
+}
+
+#[test]
+fn takedown_blocks_moves() {
+    let world = World::on(Kind::Ours, 2);
+    post(&world.owner, ["send", "general"]);
+    let only = |folder: &std::path::Path| folder.read_dir().unwrap().map(|it| it.unwrap().path());
+    let folder =
+        only(&world.relays[0].data().join("files")).flat_map(|it| only(&it)).next().unwrap();
+    std::fs::remove_dir_all(&folder).unwrap();
+    std::fs::write(&folder, "").unwrap();
+    world.owner.ok(["servers", "copy"]);
+    assert!(folder.is_file());
+}
+
+#[test]
+fn steward_misses_lost_files() {
+    let mut world = World::on(Kind::Ours, 2);
+    let [ana] = world.admit(["ana"]);
+    post(&ana, ["send", "general"]);
+    world.relays[0].lose_files();
+    let _steward = world.owner.steward();
+    until("the file is back", || world.relays[0].files() == 1);
+}

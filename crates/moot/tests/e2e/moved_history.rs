@@ -31,3 +31,13 @@ fn dropping_a_dead_relay_whose_history_the_others_have_marks_nothing() {
     phone.ok(["recover", &olive.field(["address"], "address")]);
     assert_eq!(phone.read(), ["on the first"]);
 }
+
+#[test]
+fn adding_relays_hangs_beside_failing_ones() {
+    let world = World::on(Kind::Ours, 3);
+    world.admit(["ada"]);
+    world.owner.ok(["grant", "ada", "admin"]);
+    world.relays[..2].iter().for_each(|relay| relay.fail_writes());
+    let [a, b] = ["a", "b"].map(|name| world.spare_relay(name));
+    world.owner.fails(["relays", "add", a.url(), b.url(), "--timeout", "5s"], "is unfinished");
+}

@@ -3,12 +3,12 @@
 use crate::harness::{Kind, Member, World, until};
 
 /// Founds another community on the world's relays, and gives its recovery key.
-fn found(world: &World) -> String {
+pub fn found(world: &World) -> String {
     let relays = world.owner.ok(["relays"]).trim().replace('\n', ",");
     world.owner.field(["create", "Harbour", "--relay", &relays], "recovery_key")
 }
 
-fn with_paper<'a>(
+pub fn with_paper<'a>(
     member: &Member,
     arguments: impl IntoIterator<Item = &'a str>,
     paper: &str,

@@ -86,7 +86,9 @@ impl Exchange<'_> {
 
     async fn download(&self, hash: Hash, headers: &HeaderMap) -> Result<Response, Denial> {
         let (files, shelf) = (&self.shared.files, self.shared.files.shelf.clone());
-        let (path, size) = blocking(move || shelf.find(&hash)).await?.ok_or(Denial::Missing)?;
+        let Some((path, size)) = blocking(move || shelf.find(&hash)).await? else {
+            return self.check_not_taken_down(hash).await.and(Err(Denial::Missing));
+        };
         let range = text(headers, "range").and_then(|range| byte_range(range, size));
         let bytes = range.clone().unwrap_or(0..size);
         if range.as_ref().is_some_and(Range::is_empty) {
@@ -112,6 +114,12 @@ impl Exchange<'_> {
         *response.body_mut() =
             StreamBody::new(stream::try_unfold((path, bytes), block)).boxed_unsync();
         Ok(response)
+    }
+
+    async fn check_not_taken_down(&self, hash: Hash) -> Result<(), Denial> {
+        let shelf = self.shared.files.shelf.clone();
+        let is_down = blocking(move || Ok(shelf.is_taken_down(&hash))).await?;
+        if is_down { Err(Denial::TakenDown) } else { Ok(()) }
     }
 
     async fn delete(&self, hash: Hash, headers: &HeaderMap) -> Result<Response, Denial> {
@@ -172,6 +180,7 @@ impl Exchange<'_> {
             return Err(Denial::WrongHash);
         }
         token.covers(&hash)?;
+        self.check_not_taken_down(hash).await?;
         // Only now, so that a member whose connection keeps breaking does not use up their day.
         files.allowances.spend(
             self.client,

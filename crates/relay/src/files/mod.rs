@@ -64,6 +64,8 @@ impl Target {
 enum Denial {
     #[error("there is no such file")]
     Missing,
+    #[error("the relay's operator has taken this file down")]
+    TakenDown,
     #[error("the token {0}")]
     Token(&'static str),
     #[error("only the uploader can delete a file")]
@@ -96,6 +98,7 @@ impl Denial {
     fn status(&self) -> StatusCode {
         match self {
             Self::Missing => StatusCode::NOT_FOUND,
+            Self::TakenDown => StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS,
             Self::Token(_) => StatusCode::UNAUTHORIZED,
             Self::NotYours | Self::Off | Self::NotCarried => StatusCode::FORBIDDEN,
             Self::Method => StatusCode::METHOD_NOT_ALLOWED,

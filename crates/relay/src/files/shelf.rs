@@ -66,6 +66,11 @@ impl Shelf {
         self.root.join(to_hex(&hash[..1])).join(to_hex(hash))
     }
 
+    /// Whether the operator has put a plain file in the place of its folder.
+    pub fn is_taken_down(&self, hash: &Hash) -> bool {
+        self.folder(hash).is_file()
+    }
+
     /// The newest copy, and its size. Uploading a file again thus mends one that the disk has damaged.
     pub fn find(&self, hash: &Hash) -> io::Result<Option<(PathBuf, u64)>> {
         let copies = entries(&self.folder(hash))?.into_iter();

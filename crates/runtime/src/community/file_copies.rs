@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use folkmoot_client::View;
 use folkmoot_protocol::file::Blob;
+use folkmoot_protocol::ids::MemberKey;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 
@@ -70,6 +71,7 @@ impl<'a> Copying<'a> {
             checked: self.fates.len(),
             copied: count(|fate| matches!(fate, Fate::Copied)),
             lost: count(|fate| matches!(fate, Fate::Lost | Fate::Stranded(_))),
+            gave_up: false,
         }
     }
 
@@ -77,7 +79,7 @@ impl<'a> Copying<'a> {
     pub async fn copy_posted(&mut self, all: &[PostedBlob]) -> Result<()> {
         let mut outcome = Ok(());
         for some in all.chunks(COPIES_PER_NOTE) {
-            let blobs = some.iter().map(|posted| posted.blob.clone()).collect();
+            let blobs = some.iter().map(|posted| (posted.blob.clone(), posted.author)).collect();
             outcome = outcome.and(self.copy(blobs).await);
             for PostedBlob { blob, post, .. } in some {
                 // One that failed may have reached some server.
@@ -89,11 +91,13 @@ impl<'a> Copying<'a> {
         outcome
     }
 
-    /// One file's failure does not stop the others.
-    pub async fn copy(&mut self, mut blobs: Vec<Blob>) -> Result<()> {
+    /// Takes each with its author. One file's failure does not stop the others.
+    pub async fn copy(&mut self, mut blobs: Vec<(Blob, MemberKey)>) -> Result<()> {
         let (mut listed, this) = (BTreeSet::new(), &*self);
-        blobs.retain(|blob| !this.has_settled(blob) && listed.insert(blob.id()));
-        let each = blobs.into_iter().map(|blob| async { (blob.id(), this.copy_one(blob).await) });
+        blobs.retain(|(blob, _)| !this.has_settled(blob) && listed.insert(blob.id()));
+        let each = blobs
+            .into_iter()
+            .map(|(blob, by)| async move { (blob.id(), this.copy_one(blob, by).await) });
         let fates = stream::iter(Vec::from_iter(each)).buffer_unordered(COPIES_AT_ONCE);
         let (fates, mut outcome) = (fates.collect::<Vec<_>>().await, Ok(()));
         for (id, fate) in fates {
@@ -108,14 +112,16 @@ impl<'a> Copying<'a> {
         outcome
     }
 
-    async fn copy_one(&self, blob: Blob) -> Result<Fate> {
+    async fn copy_one(&self, blob: Blob, author: MemberKey) -> Result<Fate> {
         let blossom = &self.community.0.blossom;
         let asked = self.to.iter().map(|server| blossom.holds(server, &blob, self.proof));
         let answers = join_all(Vec::from_iter(asked)).await;
         let serving = answers.iter().flatten().count();
         let holders = self.to.iter().zip(answers).filter(|(_, holds)| *holds == Some(true));
         let holders = Vec::from_iter(holders.map(|(server, _)| server));
-        if holders.len() >= serving.clamp(1, COPIES) {
+        if holders.len() >= serving.clamp(1, COPIES)
+            && blossom.outlasting(&self.to, &holders).await.is_empty()
+        {
             return Ok(Fate::InPlace);
         }
         let from = [&self.in_use[..], &self.retired];
@@ -123,7 +129,7 @@ impl<'a> Copying<'a> {
             Err(Error::Files(FileError::Unavailable(faults))) => return self.judge(faults).await,
             sealed => sealed?,
         };
-        let signer = self.community.signer().await?;
+        let signer = self.community.signer().await?.shared_with(author);
         blossom.put(&(blob, sealed), &signer, &self.to, &holders, |_| ()).await?;
         Ok(Fate::Copied)
     }

@@ -79,7 +79,9 @@ impl Inventory {
         let extents: Vec<_> = extents.try_collect().await?;
         let mut scopes = BTreeMap::from_iter(readable.iter().map(|it| (it.scope, Extent::Whole)));
         for (channel, extent) in extents {
-            scopes.entry(channels[&channel].0).and_modify(|worst| *worst = extent.max(*worst));
+            if extent == Extent::Unread || view.conversation(channel).is_none() {
+                scopes.entry(channels[&channel].0).and_modify(|worst| *worst = extent.max(*worst));
+            }
             if extent != Extent::Unread {
                 self.read.insert(channel, (now_s, extent));
             }
@@ -118,8 +120,11 @@ impl Inventory {
             until = fetched.next.filter(|&next| next >= since);
             if until.is_none() {
                 let gaps = community.gaps(channel).await?.within(&(since..=u64::MAX));
-                let firm = gaps.iter().filter(|gap| gap.is_firm());
-                return Ok((channel, firm.map(|gap| self.leaves(gap)).fold(extent, Extent::max)));
+                let left = gaps.iter().filter(|gap| gap.is_firm()).map(|gap| self.leaves(gap));
+                // What is left then is doubt about rotations that do not count, which no receipt could end.
+                let is_the_most = has_all_keys && !channel.is_private();
+                let left = left.filter(|&left| left != Extent::LacksKeys || !is_the_most);
+                return Ok((channel, left.fold(extent, Extent::max)));
             }
         }
     }

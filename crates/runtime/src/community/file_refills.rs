@@ -16,7 +16,8 @@ use super::file_inventory::Inventory;
 use super::{Community, Inner};
 use crate::files::{
     COPIES_AT_ONCE, FILE_SAMPLE, MEMBER_SAMPLES_EVERY, Proof, REFILL_REST, SAMPLE_FETCH_TIME,
-    SPOT_CHECK_BYTES, STEWARD_SAMPLES_EVERY, Server, Silence, TENDING_INTERVAL,
+    SAMPLES_PER_FETCH, SPOT_CHECK_BYTES, STEWARD_SAMPLES_EVERY, Server, Silence, TENDING_INTERVAL,
+    UNFINISHED_MOVE,
 };
 use crate::host::{Instant, sleep};
 use crate::store::{PostedBlob, Reader, read_file, write_file};
@@ -34,11 +35,12 @@ struct Standing {
 }
 
 impl Standing {
-    /// Nothing while it is behind, or while a change of relays copies the files anyway.
-    fn of(client: &Client) -> Option<Self> {
+    /// Nothing while it is behind, or while a change of relays that has just begun copies the files anyway.
+    fn of(client: &Client, now_s: u64) -> Option<Self> {
         let view = client.view();
         let (place, relay_losses) = (client.place_among_stewards(), client.relay_losses());
-        let is_moving = view.file_servers().is_empty() && !view.former_relays().is_empty();
+        let is_moving = view.file_move().is_some()
+            && now_s.abs_diff(view.last_file_move_at()) < UNFINISHED_MOVE.as_secs();
         (client.status().caught_up && !is_moving).then_some(Self { view, place, relay_losses })
     }
 
@@ -56,6 +58,7 @@ struct Watch {
     /// The part of the interval that the next sample waits, so that members who start together do not ask together.
     share: f32,
     failures: u32,
+    samples: u32,
     /// A steward keeps it from one refill to the next, or a lying server could have her fetch all history again and again.
     inventory: Option<Inventory>,
 }
@@ -63,7 +66,8 @@ struct Watch {
 impl Watch {
     /// Gives how long to rest.
     async fn turn(&mut self, community: &Community) -> Result<Duration> {
-        let Some(standing) = community.0.handle.call(|client, _| Standing::of(client)).await?
+        let Some(standing) =
+            community.0.handle.call(|client, now| Standing::of(client, now.unix_ms / 1000)).await?
         else {
             return Ok(Duration::ZERO);
         };
@@ -102,8 +106,12 @@ impl Watch {
         }
         let only_own = standing.place.is_none();
         let sample = || community.read(move |reader| reader.sample_of_blobs(only_own));
-        // A steward may follow no channel, and nothing but a file shows that such a server has lost its disk.
-        if standing.place == Some(0) && !is_on_relays && sample().await?.len() < FILE_SAMPLE {
+        // A steward may follow no channel, and nothing but a file shows that a server has lost its files. A relay's wipe does show, so there she looks ever less often.
+        self.samples += 1;
+        let is_due = !is_on_relays
+            || self.samples.is_power_of_two()
+            || self.samples.is_multiple_of(SAMPLES_PER_FETCH);
+        if standing.place == Some(0) && is_due && sample().await?.len() < FILE_SAMPLE {
             community.fetch_unsearched(None, sleep(SAMPLE_FETCH_TIME)).await?;
         }
         let sample = sample().await?;
@@ -124,7 +132,8 @@ pub(super) async fn watch(community: Weak<Inner>) -> Option<()> {
     let is_owed = blocking(move || Ok(read_file(path).is_ok_and(|note| !note.is_empty())));
     let owed = is_owed.await.ok()?.then(Instant::now);
     let (sampled, share) = (Instant::now(), rand::rng().random());
-    let mut watch = Watch { owed, relay_losses: 0, sampled, share, failures: 0, inventory: None };
+    let mut watch =
+        Watch { owed, relay_losses: 0, sampled, share, failures: 0, samples: 0, inventory: None };
     let mut rest = Duration::ZERO;
     loop {
         sleep(rest.max(TENDING_INTERVAL)).await;

@@ -24,6 +24,8 @@ struct Sweep<'a> {
     copying: Copying<'a>,
     /// The scopes of which the last run left nothing behind.
     whole: BTreeSet<Scope>,
+    /// The Unix millisecond of the oldest post with a file.
+    oldest_ms: Option<u64>,
     _is_copying: Arc<()>,
 }
 
@@ -34,6 +36,7 @@ impl<'a> Sweep<'a> {
             inventory: Inventory::new(community, drained.to_vec()),
             copying: Copying::new(community, view, to, Proof::FirstChunk),
             whole: BTreeSet::new(),
+            oldest_ms: None,
             _is_copying: community.0.copying_files.clone(),
         }
     }
@@ -41,6 +44,7 @@ impl<'a> Sweep<'a> {
     async fn run(&mut self, wanted: impl Fn(Scope) -> bool) -> Result<Listing> {
         self.whole.clear();
         let listing = self.inventory.take(self.community, wanted).await?;
+        self.oldest_ms = listing.blobs.iter().map(|posted| posted.at_ms).min();
         let copied = self.copying.copy_posted(&listing.blobs).await;
         let read = listing.scopes.iter().filter(|(_, extent)| **extent == Extent::Whole);
         self.whole.extend(read.map(|(&scope, _)| scope));
@@ -50,13 +54,31 @@ impl<'a> Sweep<'a> {
         copied.and(listing.check_read()).and(Ok(listing))
     }
 
+    /// Fails if a server that goes keeps files as old as the oldest, and none that stays does.
+    async fn check_retention(&self, staying: &[Server], going: &[Server]) -> Result<()> {
+        let Some(oldest_ms) = self.oldest_ms else { return Ok(()) };
+        let age_s = self.community.signer().await?.now_s.saturating_sub(oldest_ms / 1000);
+        let longest = async |servers: &[Server]| {
+            let all = self.community.0.blossom.retentions(&Vec::from_iter(servers)).await;
+            all.into_iter().map(|(kept_s, _)| kept_s).max()
+        };
+        match longest(staying).await.filter(|&kept_s| kept_s < age_s) {
+            Some(kept_s) if longest(going).await > Some(kept_s) => Err(FileError::NotCopied(format!(
+                "those that stay keep files for only {} days, so older ones would be lost. List one that keeps \
+                 more, or give them up with --anyway",
+                kept_s / 86_400
+            )).into()),
+            _ => Ok(()),
+        }
+    }
+
     /// Publishes receipts for what is whole, and gives the scopes that still have none.
     async fn report(&self, change: Option<EventId>) -> Result<Vec<Scope>> {
         self.community.file_receipts(change, self.whole.iter().copied().collect()).await
     }
 
-    /// Fails unless every private scope gets a receipt. Members who are online began when we did, so they get a little time.
-    async fn await_receipts(&self, view: &View, going: &[Server]) -> Result<()> {
+    /// Fails unless every scope gets a receipt. Members who are online began when we did, so they get a little time.
+    async fn await_receipts(&self, view: &View, going: &[Server], waits: bool) -> Result<()> {
         let (mut fewest, mut since) = (usize::MAX, Instant::now());
         if !self.community.0.blossom.may_have_files(going).await {
             return Ok(());
@@ -65,9 +87,9 @@ impl<'a> Sweep<'a> {
             let owed = self.report(view.file_move()).await?;
             if owed.is_empty() {
                 return Ok(());
-            } else if owed.len() < fewest {
+            } else if waits && owed.len() < fewest {
                 (fewest, since) = (owed.len(), Instant::now());
-            } else if since.elapsed() >= FILE_RECEIPTS_WAIT {
+            } else if !waits || since.elapsed() >= FILE_RECEIPTS_WAIT {
                 return Err(FileError::NotCopied(files_owed(view, &owed)).into());
             }
             sleep(FILE_RECEIPTS_AGAIN).await;
@@ -103,23 +125,24 @@ impl Community {
         if !anyway {
             self.0.blossom.try_out(&to, &self.signer().await?).await?;
         }
-        let leaves_some = Server::read(&view).iter().any(|server| !to.contains(server));
-        let mut sweep = Sweep::new(self, &view, to, &[]);
-        excuse(anyway, sweep.run(|_| true).await.and_then(check_public_keys))?;
+        let mut going = Server::read(&view);
+        going.retain(|server| !to.contains(server));
+        let mut sweep = Sweep::new(self, &view, to.clone(), &[]);
+        let copied = sweep.run(|_| true).await.map(drop);
+        excuse(anyway, copied.and(sweep.check_retention(&to, &going).await))?;
         if view.file_servers() != urls {
-            self.list_file_servers(&view, format!("{text}{}", if leaves_some { "\n" } else { "" }))
-                .await?;
+            let end = if going.is_empty() { "" } else { "\n" };
+            self.list_file_servers(&view, format!("{text}{end}")).await?;
         }
         // Members went on uploading to the old servers meanwhile.
         let view = self.latest_view().await?;
-        excuse(anyway, sweep.run(|_| true).await.and_then(check_public_keys))?;
+        let mut given_up = excuse(anyway, sweep.run(|_| true).await.map(drop))?;
         if !view.former_file_servers().is_empty() {
-            if !anyway {
-                sweep.await_receipts(&view, &Server::former(&view)).await?;
-            }
+            let receipts = sweep.await_receipts(&view, &Server::former(&view), !anyway).await;
+            given_up = given_up.or(excuse(anyway, receipts)?);
             self.list_file_servers(&view, text).await?;
         }
-        Ok(sweep.copying.tally())
+        Ok(Copied { gave_up: given_up.is_some(), ..sweep.copying.tally() })
     }
 
     async fn list_file_servers(&self, before: &View, text: String) -> Result<()> {
@@ -172,7 +195,12 @@ impl Community {
 
     pub(super) async fn files_owed(&self, view: &View) -> Result<Vec<Scope>> {
         let may_have_files = self.0.blossom.may_have_files(&Server::former(view)).await;
-        self.file_receipts(view.file_move().filter(|_| may_have_files), Vec::new()).await
+        let change = view.file_move().filter(|_| may_have_files);
+        let mut owed = self.file_receipts(change, Vec::new()).await?;
+        owed.retain(|&scope| {
+            scope != Scope::Community || view.authority().owner() == Some(self.me())
+        });
+        Ok(owed)
     }
 
     async fn file_receipts(
@@ -192,24 +220,21 @@ impl Community {
         Arc::strong_count(&self.0.copying_files) > 1
     }
 
-    /// Fails while any file may be on these former relays alone.
-    pub(super) async fn copy_files_off_relays(&self, going: &[String], anyway: bool) -> Result<()> {
-        let (view, servers) = (self.latest_view().await?, Server::all(going));
+    /// Fails while any file may be on these former relays alone. `drained` are those of them whose chat has been copied.
+    pub(super) async fn copy_files_off_relays(
+        &self,
+        going: &[String],
+        drained: &[String],
+        waits: bool,
+    ) -> Result<()> {
+        let (view, going) = (self.latest_view().await?, Server::all(going));
         if !view.file_servers().is_empty() {
-            return excuse(anyway, check_not_servers(&view, servers));
+            return check_not_servers(&view, going);
         }
-        let mut sweep = Sweep::new(self, &view, Server::listed(&view), going);
-        excuse(anyway, sweep.run(|_| true).await.map(drop))?;
-        if anyway { Ok(()) } else { sweep.await_receipts(&view, &servers).await }
-    }
-}
-
-/// Nobody gives a receipt for the public channels. In a change of relays, their messages are owed for the same reason.
-fn check_public_keys(listing: Listing) -> Result<()> {
-    let why = "a key of the public channels has not arrived, so some posts could not be read";
-    match listing.scopes.get(&Scope::Community) {
-        Some(Extent::Whole) => Ok(()),
-        _ => Err(FileError::NotCopied(why.into()).into()),
+        let mut sweep = Sweep::new(self, &view, Server::listed(&view), drained);
+        sweep.run(|_| true).await?;
+        sweep.check_retention(&Server::listed(&view), &going).await?;
+        sweep.await_receipts(&view, &going, waits).await
     }
 }
 
@@ -227,13 +252,11 @@ fn check_not_servers(view: &View, mut relays: Vec<Server>) -> Result<()> {
     .into())
 }
 
-fn excuse(anyway: bool, outcome: Result<()>) -> Result<()> {
+/// With `anyway`, gives why files are given up.
+pub(super) fn excuse(anyway: bool, outcome: Result<()>) -> Result<Option<FileError>> {
     match outcome {
-        Err(Error::Files(error)) if anyway => {
-            tracing::warn!("giving up what could not be copied: {error}");
-            Ok(())
-        }
-        outcome => outcome,
+        Err(Error::Files(error)) if anyway => Ok(Some(error)),
+        outcome => outcome.map(|()| None),
     }
 }
 

@@ -11,10 +11,11 @@ use super::file_copies::Copying;
 use super::file_servers::names;
 use super::{Community, Duty, Inner};
 use crate::files::{
-    DRAFT_LIFETIME_S, FILE_MOVE_DELAY, FILE_MOVE_TURN, OWNERS_HEAD_START, POSTS_PER_TENDING_NOTE,
-    Proof, SHORT_COMMAND, Server, TENDING_INTERVAL, TENDING_RETRY,
+    DRAFT_LIFETIME_S, FILE_MOVE_DELAY, FILE_MOVE_TURN, MEMBER_SAMPLES_EVERY, OWNERS_HEAD_START,
+    POSTS_PER_TENDING_NOTE, Proof, SHORT_COMMAND, Server, TENDING_INTERVAL, TENDING_RETRY,
+    UNFINISHED_MOVE,
 };
-use crate::host::sleep;
+use crate::host::{Instant, sleep};
 use crate::store::{PostedBlob, Reader, read_file, write_file};
 use crate::{Error, Result, blocking, lock};
 
@@ -61,7 +62,8 @@ impl Community {
         if done == Some(first) && posted.is_empty() && last - first < POSTS_PER_TENDING_NOTE {
             return Ok(());
         }
-        copying.copy(unsent.clone()).await.and(copying.copy_posted(&posted).await)?;
+        let own = unsent.iter().map(|blob| (blob.clone(), self.me())).collect();
+        copying.copy(own).await.and(copying.copy_posted(&posted).await)?;
         if !gives_up {
             let now_s = self.signer().await?.now_s;
             let posted = posted.iter().map(|posted| (&posted.blob, posted.age_s(now_s)));
@@ -110,15 +112,20 @@ fn next_pause(pause: Duration, is_done: bool) -> Duration {
 /// Looks after the member's own files until the community is closed.
 pub(super) async fn tend(community: Weak<Inner>, duty: Duty) -> Option<()> {
     let mut pause = if duty == Duty::StandIn { SHORT_COMMAND } else { TENDING_INTERVAL };
-    let mut followed = None;
+    let (mut followed, mut stores) = (None, Vec::new());
     loop {
         sleep(pause).await;
         let community = Community(community.upgrade()?);
         let work = async {
             let Some(view) = community.view_if_caught_up().await? else { return Ok(true) };
             // This runs in every idle client, so it writes nothing unless there is work.
-            let is_done = community.read(Reader::own_deleted_files).await?.is_empty()
+            let present = community.relay_stores().await?;
+            let is_done = stores == present
+                && community.read(Reader::own_deleted_files).await?.is_empty()
                 || community.discard_deleted_files().await?;
+            if is_done {
+                stores = present;
+            }
             let present = Some((Server::listed(&view), community.last_serial().await?));
             if followed != present {
                 community.follow_file_servers().await?;
@@ -130,20 +137,24 @@ pub(super) async fn tend(community: Weak<Inner>, duty: Duty) -> Option<()> {
     }
 }
 
-/// Copies the files of the member's private channels after each change, unless somebody else does first.
+/// Copies the files of the member's private channels, and for the owner of the public ones, after each change, unless somebody else does first.
 pub(super) async fn help_moves(weak: Weak<Inner>) -> Option<()> {
     let (mut helped, mut pause) = (None, TENDING_INTERVAL);
+    let mut next_try = (None, Instant::now());
     loop {
-        sleep(pause).await;
+        sleep(TENDING_INTERVAL).await;
         let view = Community(weak.upgrade()?).latest_view().await.ok()?;
-        let change = view.file_move().filter(|_| view.authority().owner() != Some(view.me()));
-        if change.is_none() || change == helped {
-            pause = TENDING_INTERVAL;
+        let change = view.file_move();
+        if change != next_try.0 {
+            (next_try, pause) = ((change, Instant::now()), TENDING_INTERVAL);
+        }
+        if change.is_none() || change == helped || Instant::now() < next_try.1 {
             continue;
         }
         let (authority, me) = (view.authority(), view.me());
         let scopes = authority.private_channels().map(|channel| channel.scope());
-        let ours = scopes.filter(|&scope| authority.is_member(scope, me));
+        let public = (authority.owner() == Some(me)).then_some(Scope::Community);
+        let ours = scopes.filter(|&scope| authority.is_member(scope, me)).chain(public);
         let mut turns = Vec::from_iter(ours.map(|scope| (turn(&view, scope), scope)));
         turns.sort();
         let (mut waited, mut is_done) = (Duration::ZERO, true);
@@ -152,7 +163,9 @@ pub(super) async fn help_moves(weak: Weak<Inner>) -> Option<()> {
             let community = Community(weak.upgrade()?);
             let work = async {
                 let view = community.view_if_caught_up().await?;
-                let Some(view) = view.filter(|view| view.file_move() == change) else {
+                let Some(view) =
+                    view.filter(|view| view.file_move() == change && !community.is_copying_files())
+                else {
                     return Ok(false);
                 };
                 if community.files_owed(&view).await?.contains(&scope) {
@@ -162,12 +175,17 @@ pub(super) async fn help_moves(weak: Weak<Inner>) -> Option<()> {
             };
             is_done &= attempt(&community, work).await?;
         }
-        (helped, pause) = (change.filter(|_| is_done), next_pause(pause, is_done));
+        // Each try reads the history again.
+        (helped, pause) = (change.filter(|_| is_done), MEMBER_SAMPLES_EVERY.min(4 * pause));
+        next_try = (change, Instant::now() + pause);
     }
 }
 
 fn turn(view: &View, scope: Scope) -> Duration {
     let authority = view.authority();
+    if authority.owner() == Some(view.me()) {
+        return UNFINISHED_MOVE;
+    }
     let rivals = authority.member_count(scope).saturating_sub(1) as u32;
     let has_owner = authority.owner().is_some_and(|owner| authority.is_member(scope, owner));
     FILE_MOVE_DELAY

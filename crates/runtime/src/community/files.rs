@@ -3,15 +3,15 @@
 use folkmoot_client::{Membership, Refusal};
 use folkmoot_protocol::file::{Attachment, Blob};
 use folkmoot_protocol::limits::MAX_THUMBNAIL_BYTES;
-use futures_util::future::{join, join_all, try_join, try_join_all};
+use futures_util::future::try_join;
 
 use super::Community;
 use crate::files::{
-    Deletion, FileError, Format, Keep, NewFile, Prepared, REMEMBERED_UPLOADS, Server, Signer,
-    Spool, SpoolWriter, TIDYING_PATIENCE, Watcher, prepare, sniff,
+    FileError, Format, Keep, NewFile, Prepared, REMEMBERED_UPLOADS, Server, Signer, Spool,
+    SpoolWriter, TIDYING_PATIENCE, Watcher, prepare, sniff,
 };
 use crate::host::{Instant, UNIX_EPOCH, timeout};
-use crate::store::{Job, Reader};
+use crate::store::Reader;
 use crate::{Result, blocking, lock};
 
 /// A PNG, JPEG, WebP or GIF by its own bytes, with few enough pixels to decode.
@@ -85,53 +85,35 @@ impl Community {
         self.0.blossom.get(blob, &[&listed, &former], Keep::Plaintext, watch).await
     }
 
-    /// Has the servers delete what this member uploaded and will not send, unless a post has it. Says whether all did.
-    pub async fn discard(&self, file: &Attachment) -> Result<bool> {
-        Ok(self.delete(file).await? == Deletion::Gone)
-    }
-
-    async fn delete(&self, file: &Attachment) -> Result<Deletion> {
-        let hash = file.blob.hash;
-        if self.queued_blobs().await?.iter().any(|blob| blob.hash == hash)
-            || self.read_stored(move |reader| reader.has_own_file(hash)).await?
+    /// What to put in a new post for `file`. If another post has it, it is uploaded afresh, since any of the member's devices deletes
+    /// a post's files with it. It fails for one that has been deleted.
+    pub async fn attach(&self, file: Attachment) -> Result<Attachment> {
+        let (blossom, hash) = (&self.0.blossom, file.blob.hash);
+        let (is_recent, was_attached) = {
+            let (uploaded, mut attached) = (lock(&blossom.uploaded), lock(&blossom.attached));
+            let was_attached = attached.contains(&hash);
+            attached.retain(|it| *it != hash && uploaded.iter().any(|blob| blob.hash == *it));
+            attached.push(hash);
+            (uploaded.contains(&file.blob), was_attached)
+        };
+        if is_recent && !was_attached {
+            return Ok(file);
+        } else if self.has_deleted(hash).await? {
+            return Err(
+                Refusal::Invalid("that file has been deleted, so upload it again".into()).into()
+            );
+        } else if !self.queued_blobs().await?.contains(&file.blob)
+            && !self.read_stored(move |reader| reader.has_file(hash)).await?
         {
-            return Ok(Deletion::Gone);
+            return Ok(file);
         }
-        lock(&self.0.blossom.uploaded).retain(|blob| file.blobs().all(|gone| gone != blob));
-        let view = self.latest_view().await?;
-        // The relays have the files from before any server was listed.
-        let relays = Server::all([view.relays(), view.former_relays()].concat());
-        let (mut in_use, retired): (Vec<_>, Vec<_>) =
-            Server::earlier(&view).into_iter().partition(|server| relays.contains(server));
-        in_use.extend(Server::read(&view));
-        let signer = self.signer().await?;
-        let anonymous = Signer { write_key: None, member: signer.member.clone(), ..signer };
-        // Most of the retired ones have been switched off, so they are only told.
-        let told = timeout(TIDYING_PATIENCE, self.delete_from(&retired, file, &anonymous));
-        Ok(join(self.delete_from(&in_use, file, &signer), told).await.0)
-    }
-
-    async fn delete_from(&self, servers: &[Server], file: &Attachment, by: &Signer) -> Deletion {
-        let all = servers.iter().flat_map(|server| file.blobs().map(move |blob| (server, blob)));
-        let all = all.map(|(server, blob)| self.0.blossom.delete(server, blob, by));
-        join_all(Vec::from_iter(all)).await.into_iter().max().unwrap_or(Deletion::Gone)
-    }
-
-    /// The same for what this member uploaded or copied for posts that are now deleted. A client that stays online does it unasked.
-    ///
-    /// A server that has not answered is asked again by the next call. One that has refused is not.
-    pub async fn discard_deleted_files(&self) -> Result<bool> {
-        let mut is_done = true;
-        for (post, is_own, files) in self.read_stored(Reader::own_deleted_files).await? {
-            let each = Vec::from_iter(files.iter().map(|file| self.delete(file)));
-            let worst = try_join_all(each).await?.into_iter().max().unwrap_or(Deletion::Gone);
-            if worst != Deletion::Unanswered {
-                self.0.dispatch.store.message_writer.store(Job::FilesDiscarded(post)).await?;
-            }
-            // Whoever has only made a copy cannot delete the author's.
-            is_done &= worst <= if is_own { Deletion::Gone } else { Deletion::Forbidden };
-        }
-        Ok(is_done)
+        let (contents, Attachment { name, media_type, .. }) =
+            (self.download(&file, |_| ()).await?, file);
+        let fresh = self
+            .upload(NewFile { name, media_type, contents, keep_metadata: true }, |_| ())
+            .await?;
+        lock(&blossom.attached).push(fresh.blob.hash);
+        Ok(fresh)
     }
 
     /// Ask for these before the stored ones, or a post that is saved meanwhile is among neither.

@@ -87,6 +87,8 @@ pub const STEWARD_SAMPLES_EVERY: Duration = Duration::from_secs(30);
 pub const MEMBER_SAMPLES_EVERY: Duration = Duration::from_secs(4 * 3_600);
 /// How long a steward who knows too few files for a sample looks for more in history.
 pub const SAMPLE_FETCH_TIME: Duration = Duration::from_secs(2);
+/// If the relays keep the files, she does that for her first, second and fourth sample and so on, and at last for one in so many.
+pub const SAMPLES_PER_FETCH: u32 = 32;
 /// After a refill a client rests so many times as long as it took, since a lying server can ask for one after another.
 pub const REFILL_REST: u32 = 4;
 
@@ -106,9 +108,19 @@ pub const FILE_MOVE_DELAY: Duration = Duration::from_secs(8);
 pub const FILE_MOVE_TURN: Duration = Duration::from_millis(250);
 /// They wait this much longer if the owner is one of them.
 pub const OWNERS_HEAD_START: Duration = Duration::from_secs(10);
+/// After so long, any running client of the owner's takes up the files of a change that has not ended.
+pub const UNFINISHED_MOVE: Duration = Duration::from_secs(120);
 /// How long the owner waits for a further receipt, and how often she looks.
 pub const FILE_RECEIPTS_WAIT: Duration = Duration::from_secs(20);
 pub const FILE_RECEIPTS_AGAIN: Duration = Duration::from_secs(1);
 
 /// How many stored posts are gone through again for the member's own files, before the note of how far that has got is rewritten.
 pub const POSTS_PER_TENDING_NOTE: u64 = 1_000;
+
+/// For a server to say how long it keeps files.
+pub const RETENTION_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The members whose copies an author tries to delete, when a server says that its copy is another's.
+pub const COPIERS_TRIED: usize = 32;
+/// The deletions that are repeated on a relay that has been put back to a backup. Each takes 64 bytes.
+pub const DELETIONS_REMEMBERED: usize = 2_000;

@@ -33,7 +33,7 @@ pub(crate) use self::picture::{Format, sniff};
 pub(crate) use self::platform::clear_scratch;
 pub use self::platform::{Spool, SpoolWriter};
 pub(crate) use self::prepare::{Prepared, prepare};
-pub(crate) use self::servers::{Blossom, Deletion, Signer, Silence};
+pub(crate) use self::servers::{Blossom, Deletion, Owned, Signer, Silence};
 
 /// A file to upload.
 #[derive(Debug, Clone)]
@@ -66,6 +66,8 @@ pub struct Copied {
     pub copied: usize,
     /// No server in use has them, and no earlier one gave them.
     pub lost: usize,
+    /// Others may not have been copied, and the change was made anyway.
+    pub gave_up: bool,
 }
 
 /// What each server that failed did.

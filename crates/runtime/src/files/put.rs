@@ -21,9 +21,9 @@ impl Blossom {
         let trials = servers.iter().map(|server| async move {
             self.upload_to(server, blob, sealed, signer, Meter::default()).await?;
             let read = self.read_back(server, blob, Proof::Whole).await;
-            let deletion = self.delete(server, blob, signer).await;
+            let deletion = self.delete(server, &signer.owning(blob), signer).await;
             read.map_err(|fault| Fault::Unreadable(fault.to_string()))?;
-            (deletion == Deletion::Gone).then_some(()).ok_or(Fault::Undeletable)
+            (deletion == Deletion::Done).then_some(()).ok_or(Fault::Undeletable)
         });
         let trials = trials
             .map(|trial| timeout(LEAST_PACE.grace, trial).unwrap_or_else(|_| Err(Fault::Slow)));
@@ -40,24 +40,59 @@ impl Blossom {
     }
 
     /// Returns once [`COPIES`] of `servers` have it, or all of fewer. The `holders` among them have it already.
+    ///
+    /// If all of those let it expire, it is also offered to the servers that keep it longest.
     pub async fn put(
         &self,
-        (blob, sealed): &(Blob, Spool),
+        file: &(Blob, Spool),
         signer: &Signer,
         servers: &[Server],
         holders: &[&Server],
         watch: impl Watcher,
     ) -> Result<()> {
+        let holders = self.spread(file, signer, servers, holders, watch).await?;
+        let lasting = self.outlasting(servers, &holders).await;
+        if !lasting.is_empty()
+            && let Err(error) = self.spread(file, signer, &lasting, &[], |_| ()).await
+        {
+            tracing::warn!("too few of the servers that keep a file longest took it: {error}");
+        }
+        Ok(())
+    }
+
+    /// Those of `servers` that keep files longest, if that is longer than any of the `holders` does.
+    pub async fn outlasting(&self, servers: &[Server], holders: &[&Server]) -> Vec<Server> {
+        let others = Vec::from_iter(servers.iter().filter(|server| !holders.contains(server)));
+        if others.is_empty() {
+            return Vec::new();
+        }
+        let held = self.retentions(holders).await.into_iter().map(|it| it.0).max();
+        let Some(held) = held.filter(|&held| held < u64::MAX) else { return Vec::new() };
+        let others = self.retentions(&others).await;
+        let longest = others.iter().map(|it| it.0).max().filter(|&longest| longest > held);
+        others.into_iter().filter(|it| Some(it.0) == longest).map(|it| it.1.clone()).collect()
+    }
+
+    /// Gives all that have it then.
+    async fn spread<'a>(
+        &self,
+        (blob, sealed): &(Blob, Spool),
+        signer: &Signer,
+        servers: &'a [Server],
+        holders: &[&'a Server],
+        watch: impl Watcher,
+    ) -> Result<Vec<&'a Server>> {
+        let mut all = holders.to_vec();
         let mut untried = in_order(blob, servers).filter(|server| !holders.contains(server));
-        let (mut stored, mut serving) = (holders.len(), servers.len());
+        let mut serving = servers.len();
         let (mut race, mut faults, mut head_start) =
             (Race::new(BRISK_UPLOAD), Faults::default(), None);
         loop {
-            let needed = serving.min(COPIES);
+            let (stored, needed) = (all.len(), serving.min(COPIES));
             if needed == 0 {
                 return Err(FileError::NoServers.into());
             } else if stored >= needed {
-                return Ok(());
+                return Ok(all);
             }
             let keeps_up = |runner: &&Runner<'_, ()>| {
                 !runner.lags() && head_start.is_none_or(|most| runner.began.elapsed() < most)
@@ -85,7 +120,7 @@ impl Blossom {
             let Some((runner, outcome)) = race.next().await else { continue };
             match outcome? {
                 Ok(()) => {
-                    stored += 1;
+                    all.extend(servers.iter().find(|server| *server == runner.server));
                     let took = Instant::now() - runner.began;
                     head_start.get_or_insert(took + took.max(LEAST_HEAD_START));
                 }

@@ -6,13 +6,14 @@ use std::sync::Mutex;
 
 use foldhash::HashMap;
 use folkmoot_protocol::crypto::SecretKey;
-use folkmoot_protocol::file::{Blob, Verb, authorization};
+use folkmoot_protocol::file::{Blob, FileHash, Verb, authorization};
+use folkmoot_protocol::ids::MemberKey;
 use futures_util::future::join_all;
 use http::Method;
 
 use super::limits::{
     ASK_FIRST_BYTES, COPIES, DISTRUST, DRAFT_LIFETIME_S, HUNG_SERVER_REST, MAX_DESCRIPTOR_BYTES,
-    RELAY_OFFER_LIFETIME, SERVER_PATIENCE,
+    RELAY_OFFER_LIFETIME, RETENTION_PATIENCE, SERVER_PATIENCE,
 };
 use super::lists::{Server, in_order};
 use super::platform::{Reply, exchange};
@@ -24,9 +25,11 @@ use crate::lock;
 
 pub(super) type HttpError = Box<dyn std::error::Error + Send + Sync>;
 
+const TAKEN_DOWN: u16 = 451;
 const OPAQUE: &str = "application/octet-stream";
 
 /// Signs a member's tokens.
+#[derive(Clone)]
 pub(crate) struct Signer {
     pub member: SecretKey,
     /// Shown only to the community's relays, which know it anyway.
@@ -36,21 +39,38 @@ pub(crate) struct Signer {
 }
 
 impl Signer {
-    fn token(&self, verb: Verb, blob: &Blob, server: &Server) -> (&'static str, String) {
-        let (key, now_s) =
-            (blob.uploader(&self.member), self.now_s + self.since.elapsed().as_secs());
-        (
-            "authorization",
-            authorization(
-                &key,
-                verb,
-                blob.hash,
-                self.write_key.as_ref().filter(|_| server.relay.is_some()),
-                now_s,
-            ),
-        )
+    /// The one that `other` has too. Copies of their files are made by it, so that either can delete those.
+    pub fn shared_with(&self, other: MemberKey) -> Self {
+        let shared = self.member.agree(&other).ok().filter(|_| other != self.member.public());
+        let key = shared.map(|it| SecretKey::from_seed(&it.derive("folkmoot/1/copier", &[])));
+        Self { member: key.unwrap_or_else(|| self.member.clone()), ..self.clone() }
+    }
+
+    pub fn owning(&self, blob: &Blob) -> Owned {
+        Owned { hash: blob.hash, uploader: blob.uploader(&self.member) }
+    }
+
+    fn token(&self, verb: Verb, file: &Owned, server: &Server) -> (&'static str, String) {
+        let write_key = self.write_key.as_ref().filter(|_| server.relay.is_some());
+        let now_s = self.now_s + self.since.elapsed().as_secs();
+        ("authorization", authorization(&file.uploader, verb, file.hash, write_key, now_s))
     }
 }
+
+/// What it takes to delete a copy. It does not open one.
+#[derive(Clone)]
+pub(crate) struct Owned {
+    pub hash: FileHash,
+    uploader: SecretKey,
+}
+
+impl PartialEq for Owned {
+    fn eq(&self, other: &Self) -> bool {
+        self.hash == other.hash && self.uploader.public() == other.uploader.public()
+    }
+}
+
+folkmoot_protocol::codec_struct!(Owned { hash, uploader });
 
 /// What to make of a server that should have a file, and does not answer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -63,6 +83,8 @@ pub(crate) enum Silence {
 /// How a deletion ended. Of several, the greatest counts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Deletion {
+    /// The server has deleted our copy, and may have another's.
+    Done,
     Gone,
     /// The server's copy is another member's, or it lets nobody delete.
     Forbidden,
@@ -75,6 +97,8 @@ pub(crate) enum Deletion {
 #[derive(Debug, Clone, Copy)]
 struct Offer {
     takes_files: bool,
+    /// Our relay goes on serving its files when it takes no more.
+    is_ours: bool,
     retention_s: Option<u64>,
     at: Instant,
 }
@@ -98,12 +122,14 @@ pub(crate) struct Blossom {
     caught: Mutex<HashMap<String, (Instant, Proof)>>,
     /// What this process has uploaded lately. A post may yet name it, so a change of servers must copy it.
     pub uploaded: Mutex<VecDeque<Blob>>,
+    /// Those of them that a post has been given.
+    pub attached: Mutex<Vec<FileHash>>,
 }
 
 impl Blossom {
     pub fn new(sockets: WebSockets, folder: PathBuf) -> Self {
-        let (offers, hung, caught, uploaded) = Default::default();
-        Self { sockets, folder, offers, hung, caught, uploaded }
+        let (offers, hung, caught, uploaded, attached) = Default::default();
+        Self { sockets, folder, offers, hung, caught, uploaded, attached }
     }
 
     async fn ask(
@@ -128,6 +154,28 @@ impl Blossom {
         }
     }
 
+    /// The same for one that has none either.
+    async fn check_may_hold(&self, server: &Server) -> Result<(), Fault> {
+        let is_ours = || lock(&self.offers).get(&server.url).is_some_and(|offer| offer.is_ours);
+        match self.check_offer(server).await {
+            Err(Fault::NotAServer) if is_ours() => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// For how many seconds each says that it keeps files. Those that take none, or do not answer soon, are left out.
+    pub async fn retentions<'a>(&self, servers: &[&'a Server]) -> Vec<(u64, &'a Server)> {
+        let ask = |&server: &&'a Server| async move {
+            match timeout(RETENTION_PATIENCE, self.offer(server)).await.ok()? {
+                Ok(offer) if server.relay.is_some() && !offer.takes_files => None,
+                Ok(offer) => Some((offer.retention_s.unwrap_or(u64::MAX), server)),
+                // A server that is no relay need have no document.
+                Err(_) => server.relay.is_none().then_some((u64::MAX, server)),
+            }
+        };
+        join_all(Vec::from_iter(servers.iter().map(ask))).await.into_iter().flatten().collect()
+    }
+
     async fn offer(&self, server: &Server) -> Result<Offer, Fault> {
         let known = lock(&self.offers).get(&server.url).copied();
         if let Some(offer) = known.filter(|offer| offer.at.elapsed() < RELAY_OFFER_LIFETIME) {
@@ -144,6 +192,7 @@ impl Blossom {
         let extensions = document["supported_extensions"].as_array();
         let offer = Offer {
             takes_files: extensions.is_some_and(|all| all.contains(&"blossom".into())),
+            is_ours: document["software"] == "folkmoot",
             retention_s: document["file_retention"].as_u64(),
             at: Instant::now(),
         };
@@ -161,15 +210,15 @@ impl Blossom {
         }
     }
 
-    /// Whether any of them takes files, or has not said.
+    /// Whether any of them may hold files, or has not said.
     pub async fn may_have_files(&self, servers: &[Server]) -> bool {
-        let offers = join_all(Vec::from_iter(servers.iter().map(|one| self.check_offer(one))));
+        let offers = join_all(Vec::from_iter(servers.iter().map(|one| self.check_may_hold(one))));
         offers.await.iter().any(|offer| *offer != Err(Fault::NotAServer))
     }
 
     /// Fails if a 404 may have come from a proxy, which says that to everything while the server behind it is down.
     pub async fn confirm_missing(&self, server: &Server) -> Result<(), Fault> {
-        self.check_offer(server).await?;
+        self.check_may_hold(server).await?;
         for method in [Method::HEAD, Method::OPTIONS] {
             match self.ask(method, server.at("upload"), &[]).await? {
                 Reply { status: 404 | 410, .. } => {}
@@ -210,7 +259,7 @@ impl Blossom {
         lacking > 0 && (holding > 0 || silent > 0 && silence == Silence::IsLoss)
     }
 
-    /// A server that has let the file expire is [`Fault::NotAServer`] for it. One that has hung is left alone for a while.
+    /// A server that has let the file expire, or taken it down, is [`Fault::NotAServer`] for it. One that has hung is left alone for a while.
     async fn ask_after(&self, server: &Server, blob: &Blob, age_s: u64) -> Result<(), Fault> {
         let hung = lock(&self.hung).get(&server.url).copied();
         if hung.is_some_and(|at| at.elapsed() < HUNG_SERVER_REST) {
@@ -223,6 +272,7 @@ impl Blossom {
                     return self.prove(server, blob, self.proof_owed_by(server)).await;
                 }
                 Reply { status: 404 | 410, .. } => {}
+                Reply { status: TAKEN_DOWN, .. } => return Err(Fault::NotAServer),
                 reply => return Err(refusal(&reply)),
             }
             let has_expired = self.offer(server).await.is_ok_and(|offer| !offer.keeps(age_s));
@@ -245,7 +295,8 @@ impl Blossom {
     ) -> Result<(), Fault> {
         self.check_offer(server).await?;
         let (url, hash) = (server.at("upload"), blob.hash.to_string());
-        let common = [signer.token(Verb::Upload, blob, server), ("x-sha-256", hash.clone())];
+        let common =
+            [signer.token(Verb::Upload, &signer.owning(blob), server), ("x-sha-256", hash.clone())];
         if sealed.size() > ASK_FIRST_BYTES {
             let about = [
                 ("x-content-length", sealed.size().to_string()),
@@ -261,6 +312,7 @@ impl Blossom {
         let headers = [&common[..], &[("content-type", OPAQUE.into())]].concat();
         let reply = exchange(&self.sockets, Method::PUT, &url, &headers, Some((sealed, meter)));
         match reply.await.map_err(unreachable)? {
+            Reply { status: TAKEN_DOWN, .. } => Err(Fault::NotAServer),
             reply if !matches!(reply.status, 200 | 201) => Err(refusal(&reply)),
             reply => match json(reply).await?["sha256"].as_str() {
                 Some(stored) if stored == hash => Ok(()),
@@ -272,7 +324,9 @@ impl Blossom {
     pub(super) async fn open(&self, server: &Server, blob: &Blob) -> Result<Reply, Fault> {
         let fault = match self.ask(Method::GET, server.at(blob.hash), &[]).await {
             Ok(reply) if reply.status == 200 => return Ok(reply),
-            Ok(reply) if matches!(reply.status, 404 | 410) => return Err(Fault::Missing),
+            Ok(reply) if matches!(reply.status, 404 | 410 | TAKEN_DOWN) => {
+                return Err(Fault::Missing);
+            }
             Ok(reply) => refusal(&reply),
             Err(Fault::Slow) => return Err(Fault::Slow),
             Err(fault) => fault,
@@ -286,10 +340,14 @@ impl Blossom {
         if let Err(fault) = self.check_offer(server).await {
             return (fault != Fault::NotAServer).then_some(false);
         }
-        let reply = self.ask(Method::HEAD, server.at(blob.hash), &[]).await;
         let proof = proof.max(self.proof_owed_by(server));
-        let says_so = reply.is_ok_and(|reply| reply.status == 200);
-        Some(says_so && self.prove(server, blob, proof).await.is_ok())
+        Some(self.lists(server, blob).await && self.prove(server, blob, proof).await.is_ok())
+    }
+
+    /// Whether it says that it has a file.
+    pub async fn lists(&self, server: &Server, blob: &Blob) -> bool {
+        let reply = self.ask(Method::HEAD, server.at(blob.hash), &[]).await;
+        reply.is_ok_and(|reply| reply.status == 200)
     }
 
     fn proof_owed_by(&self, server: &Server) -> Proof {
@@ -332,13 +390,13 @@ impl Blossom {
         }
     }
 
-    pub async fn delete(&self, server: &Server, blob: &Blob, signer: &Signer) -> Deletion {
-        let token = [signer.token(Verb::Delete, blob, server)];
+    pub async fn delete(&self, server: &Server, file: &Owned, signer: &Signer) -> Deletion {
+        let token = [signer.token(Verb::Delete, file, server)];
         let deletion = async {
-            self.check_offer(server).await?;
-            let status = self.ask(Method::DELETE, server.at(blob.hash), &token).await?.status;
+            self.check_may_hold(server).await?;
+            let status = self.ask(Method::DELETE, server.at(file.hash), &token).await?.status;
             match status {
-                200..300 => Ok(Deletion::Gone),
+                200..300 => Ok(Deletion::Done),
                 404 | 410 => self.confirm_missing(server).await.map(|()| Deletion::Gone),
                 403 => Ok(Deletion::Forbidden),
                 401 | 408 | 429 | 500 | 502.. => Ok(Deletion::Unanswered),

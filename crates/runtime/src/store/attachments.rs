@@ -28,6 +28,14 @@ pub(crate) struct PostedBlob {
     pub at_ms: u64,
 }
 
+/// A deleted post whose files the member has uploaded or copied.
+pub(crate) struct DeletedPost {
+    pub id: MessageId,
+    pub channel: ChannelId,
+    pub author: MemberKey,
+    pub files: Vec<Attachment>,
+}
+
 impl PostedBlob {
     pub fn age_s(&self, now_s: u64) -> u64 {
         now_s.saturating_sub(self.at_ms / 1000)
@@ -114,11 +122,19 @@ impl Reader {
         Ok(self.archive.database.prepare_cached(sql)?.exists(params![self.archive.me.0, hash.0])?)
     }
 
-    /// With whether the post itself is the member's.
-    pub fn own_deleted_files(&self) -> Result<Vec<(MessageId, bool, Vec<Attachment>)>> {
-        let sql = "SELECT id, author = ?, files FROM posts WHERE files NOT NULL AND deleted = 1";
-        let rows = self.rows(sql, [self.archive.me.0], |row| row.try_into())?.into_iter();
-        rows.map(|(id, is_own, files)| Ok((MessageId(id), is_own, decode(files)?))).collect()
+    pub fn has_file(&self, hash: FileHash) -> Result<bool> {
+        let sql = "SELECT 1 FROM posts WHERE files NOT NULL AND instr(files, ?)";
+        Ok(self.archive.database.prepare_cached(sql)?.exists([hash.0])?)
+    }
+
+    pub fn own_deleted_files(&self) -> Result<Vec<DeletedPost>> {
+        let sql =
+            "SELECT id, channel, author, files FROM posts WHERE files NOT NULL AND deleted = 1";
+        let post = |(id, channel, author, files)| {
+            let (id, channel, author) = (MessageId(id), ChannelId(channel), PublicKey(author));
+            Ok(DeletedPost { id, channel, author, files: decode(files)? })
+        };
+        self.rows(sql, [], |row| row.try_into())?.into_iter().map(post).collect()
     }
 }
 

@@ -198,6 +198,14 @@ impl Relay {
         self.start();
     }
 
+    /// No file of its can grow from now on.
+    pub fn fail_writes(&self) {
+        use rustix::process::{Resource, Rlimit, prlimit};
+        let Some(Server::Process(child)) = &self.server else { panic!("it is no process") };
+        let limit = Rlimit { current: Some(1), maximum: None };
+        prlimit(Some(Pid::from_child(child)), Resource::Fsize, limit).unwrap();
+    }
+
     pub fn signal(&self, signal: Signal) {
         let Some(Server::Process(child)) = &self.server else {
             panic!("{} is no process", self.url)
