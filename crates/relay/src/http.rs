@@ -20,7 +20,14 @@ pub enum Answer {
     /// The request is not all there yet.
     Wait,
     /// Send `response`. What follows the request's `length` bytes is WebSocket frames.
-    Upgrade { response: String, length: usize, client: IpAddr, asker: Asker, seat: Seat },
+    Upgrade {
+        response: String,
+        length: usize,
+        client: IpAddr,
+        asker: Asker,
+        is_proxied: bool,
+        seat: Seat,
+    },
     /// Hand the connection to the server of files.
     File(files::Ticket),
     /// Send this and close.
@@ -62,10 +69,11 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
             derive_accept_key(key.as_bytes()),
             httpdate::fmt_http_date(SystemTime::now()),
         );
-        let is_the_proxy = forwarded.and_then(forwarded_address).is_none()
-            && (forwarded.is_some() || PROXY_HEADERS.into_iter().any(has_header));
+        let is_forwarded = forwarded.is_some() || PROXY_HEADERS.into_iter().any(has_header);
+        let is_proxied = is_forwarded || shared.config.client_address_header.is_some();
+        let is_the_proxy = is_forwarded && forwarded.and_then(forwarded_address).is_none();
         let asker = if is_the_proxy { Asker::Anyone } else { shared.config.asker(client) };
-        return Answer::Upgrade { response, length, client, asker, seat };
+        return Answer::Upgrade { response, length, client, asker, is_proxied, seat };
     }
 
     let path = request.path.and_then(|target| target.split('?').next());

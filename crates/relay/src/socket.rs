@@ -42,6 +42,7 @@ impl Write for Buffers<'_, '_> {
 pub enum Received {
     Text(Utf8Bytes),
     Binary(Bytes),
+    Pong(Bytes),
     /// The input is used up.
     Nothing,
     /// The closing frame is in the output, and nothing may follow it.
@@ -129,6 +130,7 @@ impl WebSocket {
             let (code, reason) = match result {
                 Ok(Message::Text(text)) => return Received::Text(text),
                 Ok(Message::Binary(records)) => return Received::Binary(records),
+                Ok(Message::Pong(payload)) => return Received::Pong(payload),
                 Ok(_) => continue,
                 Err(Error::Io(_)) => return Received::Nothing,
                 Err(Error::ConnectionClosed | Error::AlreadyClosed) => return Received::Closed,
@@ -179,7 +181,7 @@ pub fn close_frame(output: &mut Frames, code: CloseCode, reason: &'static str) {
     frame.format(&mut output.0).expect("a Vec takes any write");
 }
 
-pub fn ping_frame(output: &mut Frames) {
-    let frame = tungstenite::protocol::frame::Frame::ping(Bytes::new());
+pub fn ping_frame(output: &mut Frames, payload: &[u8]) {
+    let frame = tungstenite::protocol::frame::Frame::ping(payload.to_vec());
     frame.format(&mut output.0).expect("a Vec takes any write");
 }

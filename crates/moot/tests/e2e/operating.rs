@@ -259,8 +259,30 @@ fn a_backup_of_a_busy_relay_has_all_that_it_had_acknowledged_and_a_community_run
     let held = world.relays[0].events();
     assert!(early.iter().all(|event| held.contains(event)));
     assert_eq!(metric(&world.relays[0], "listed_members"), 1);
+    // The backup could lack a ban, so only the owner can say that the community goes on from it.
+    ana.start(["address"]).exits(4);
+    let _steward = world.owner.steward();
+    until("the owner has vouched for the store", || ana.start(["address"]).wait().success());
     let phone = ana.second_device("phone");
     phone.ok(["recover", &ana.field(["address"], "address")]);
     phone.say("on the backup");
     assert_eq!(phone.read(), ["backed up", "on the backup"]);
+}
+
+#[path = "../../../lab/tests/hostile/known_bug.rs"]
+mod known_bug;
+
+#[test]
+fn the_share_goes_to_a_new_owner() {
+    let mut world = World::on(Kind::Ours, 1);
+    let (olive, url) = (world.owner.clone(), world.relays[0].url().to_owned());
+    let paper = olive.field(["create", "Harbour", "--relay", &url], "recovery_key");
+    world.relays[0].restart_with(&[&carrying(&olive, "4MB")]);
+    let [ana] = world.admit(["ana"]);
+    olive.start(["owner", "give", "ana"]).input(&paper).exits(0);
+    ana.ok(["ban", "olive"]);
+    let common = || metric(&world.relays[0], "share_used_bytes{part=\"common\"}");
+    let before = common();
+    ana.say("on our own share");
+    known_bug::known_bug("stolen-key-keeps-the-share", common() == before);
 }

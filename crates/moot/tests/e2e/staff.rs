@@ -169,6 +169,7 @@ fn a_ban_that_raced_a_demotion_is_void_and_can_be_reissued() {
     let with_both = [world.relays[0].events(), with_ban].concat();
     world.relays[0].restore(&with_both);
     let _steward = olive.steward();
+    until("the owner has vouched for the store", || ana.start(["address"]).wait().success());
 
     until("the ban is known to be void", || {
         ana.list(["log", "--void"], "kind").contains(&"ban".into())

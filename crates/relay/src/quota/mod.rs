@@ -97,11 +97,20 @@ pub struct Charge {
 impl Charge {
     /// To be called before the publisher is answered, or its next event could be refused for room that nothing takes.
     pub fn settle(&self, is_stored: bool) {
+        self.settle_less(if is_stored { 0 } else { u64::MAX });
+    }
+
+    /// The same for an event that has taken the place of another, and pays only for what it adds.
+    pub fn settle_replacing(&self, replaced: &Event) {
+        self.settle_less(bytes_of(replaced));
+    }
+
+    fn settle_less(&self, bytes: u64) {
         if let Some((ledger, account, cost)) = &self.spent
             && !self.is_settled.swap(true, Relaxed)
-            && !is_stored
+            && bytes > 0
         {
-            ledger.lock().refund(account, *cost);
+            ledger.lock().refund(account, Cost { bytes: bytes.min(cost.bytes), ..*cost });
         }
     }
 }
@@ -325,9 +334,8 @@ impl Quotas {
     }
 
     fn cost_of(&self, event: &Event, now: u64) -> Cost {
-        let bytes = event.json.len() + ENTRY_BYTES * event.entries().saturating_sub(FREE_ENTRIES);
         let dated = event.expires.then(|| self.end_of_step(event.position.created_at(), now));
-        Cost { bytes: bytes as u64, dated, client: None }
+        Cost { bytes: bytes_of(event), dated, client: None }
     }
 
     fn end_of_step(&self, date: u64, now: u64) -> u64 {
@@ -447,6 +455,10 @@ fn accounts_of<'a>(
         .into_iter()
         .flatten()
         .map(move |account| (account, matches!(right, Right::Staff { .. })))
+}
+
+fn bytes_of(event: &Event) -> u64 {
+    (event.json.len() + ENTRY_BYTES * event.entries().saturating_sub(FREE_ENTRIES)) as u64
 }
 
 fn is_of_a_log(event: &Event) -> bool {

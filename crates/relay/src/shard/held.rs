@@ -34,7 +34,7 @@ fn size(message: &Received) -> usize {
     match message {
         Received::Text(text) => text.len(),
         Received::Binary(records) => records.len(),
-        Received::Nothing | Received::Closed => 0,
+        Received::Pong(_) | Received::Nothing | Received::Closed => 0,
     }
 }
 
@@ -46,7 +46,7 @@ fn may_go_ahead(message: &Received) -> bool {
             records.first() == Some(&FETCH)
                 && decode(records).all(|each| matches!(each, Ok(Request::Fetch { .. })))
         }
-        Received::Nothing | Received::Closed => true,
+        Received::Pong(_) | Received::Nothing | Received::Closed => true,
     }
 }
 
@@ -92,7 +92,7 @@ impl Shard<'_> {
         match message {
             Received::Text(text) => self.serve(key, text),
             Received::Binary(records) => self.serve_records(key, records),
-            Received::Nothing | Received::Closed => {}
+            Received::Pong(_) | Received::Nothing | Received::Closed => {}
         }
     }
 

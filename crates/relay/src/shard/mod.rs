@@ -12,6 +12,7 @@ mod feeds;
 mod gate;
 mod held;
 mod output;
+mod proxied;
 mod rota;
 mod serve;
 mod subscriptions;
@@ -279,6 +280,12 @@ impl<'a> Shard<'a> {
                         message @ (Received::Text(_) | Received::Binary(_)) => {
                             self.take_message(key, message)
                         }
+                        Received::Pong(payload) => {
+                            if let Some(far_end) = &mut connection.output.far_end {
+                                far_end.take_pong(&payload, self.now);
+                                self.schedule.unblock(key, &mut connection.output);
+                            }
+                        }
                         Received::Nothing => return,
                         Received::Closed => return self.begin_closing(key),
                     }
@@ -299,12 +306,13 @@ impl<'a> Shard<'a> {
                 connection.output.queue.frames.0 = response.into();
                 self.begin_closing(key);
             }
-            Answer::Upgrade { response, length, client, asker, seat } => {
+            Answer::Upgrade { response, length, client, asker, is_proxied, seat } => {
                 let early = received.split_off(length);
                 connection.output.queue.frames.0 = response.into();
                 connection.phase = Phase::Open(WebSocket::default());
                 (connection.address, connection.seat) = (client, Some(seat));
                 connection.asker = asker;
+                connection.output.far_end = is_proxied.then(Box::default);
                 self.receive(key, &early);
             }
         }
@@ -371,7 +379,7 @@ impl<'a> Shard<'a> {
                         && connection.output.unsent() == 0
                         && connection.output.since_write(self.now) > ping_after =>
                 {
-                    ping_frame(&mut connection.output.queue.frames);
+                    ping_frame(&mut connection.output.queue.frames, &[]);
                     pinged.push(key);
                 }
                 Phase::Open(_) => {}

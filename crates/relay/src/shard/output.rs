@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant};
 
+use super::proxied::FarEnd;
 use super::unsent::Unsent;
 use super::{ConnectionKey, Shard};
 use crate::config::Config;
@@ -30,6 +31,7 @@ pub enum Wait {
     Nothing,
     Tick,
     EndOfTurn,
+    /// Or for the client beyond a proxy.
     Socket,
     /// Too much has piled up, and the connection is dropped at the end of the turn.
     Overflow,
@@ -62,6 +64,8 @@ pub struct Output {
     /// As the kernel was last told.
     pub window: Option<Window>,
     pub next_probe: Instant,
+    /// Present if the peer is a proxy.
+    pub far_end: Option<Box<FarEnd>>,
 }
 
 impl Output {
@@ -79,6 +83,7 @@ impl Output {
             round_trip,
             window: None,
             next_probe: now,
+            far_end: None,
         }
     }
 

@@ -144,7 +144,8 @@ impl Reader {
     /// `None` once the connection has ended.
     pub fn try_next(&mut self) -> Option<Reply> {
         if self.unread.is_empty() {
-            let Ok(Message::Binary(message)) = self.client.0.read() else { return None };
+            let mut messages = std::iter::from_fn(|| self.client.0.read().ok());
+            let Message::Binary(message) = messages.find(|it| !it.is_ping())? else { return None };
             self.unread = decode(&message).collect::<Result<_, _>>().unwrap();
         }
         let reply = self.unread.pop_front().expect("no message is empty");

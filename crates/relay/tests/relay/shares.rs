@@ -294,3 +294,24 @@ fn a_share_does_not_stay_full_after_expiry_is_switched_on() {
     let relay = carrying(data.path(), Limits { retention, ..Limits::DEFAULT });
     publish(&mut connect(&relay, MEMBER), &Draft { bytes: LARGE, ..chat(0) }).unwrap();
 }
+
+#[test]
+fn rewritten_notes_do_not_fill_the_common_share() {
+    let (data, author, first) = (tempfile::tempdir().unwrap(), nostr::Keys::generate(), now());
+    let relay = carrying(data.path(), Limits::DEFAULT);
+    let mut client = connect(&relay, MEMBER);
+    for version in 0..10 {
+        let note = sign(
+            &author,
+            30_078,
+            first + version,
+            &[["d", "marks"]],
+            &"x".repeat(version as usize),
+        );
+        client.publish(&note).unwrap();
+        assert_eq!(
+            metric(&relay.url(), "share_used_bytes{part=\"common\"}"),
+            note.to_string().len() as u64
+        );
+    }
+}
