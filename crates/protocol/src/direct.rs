@@ -2,7 +2,7 @@
 
 use rand::CryptoRng;
 
-use crate::codec::{Codec, DecodeError};
+use crate::codec::{Codec, DecodeError, Reader};
 use crate::crypto::{self, CryptoError, Secret, SecretKey, Signature};
 use crate::ids::{ChannelId, CommunityId, EventId, MemberKey, PublicKey};
 use crate::message::{Content, EpochRef, KeyRef};
@@ -158,10 +158,29 @@ codec_enum!(Stance { 0 => Closed, 1 => Open, 2 => Blocked });
 pub struct Choice {
     pub peer: MemberKey,
     pub stance: Stance,
+    /// Its place among the choices about `peer`. A block takes the time, and so overrules all that was decided without knowing of it.
     pub at_ms: u64,
+    /// When it was made. For a closing, the date of the other's last post that the device had.
+    pub as_of_ms: u64,
 }
 
-codec_struct!(Choice { peer, stance, at_ms });
+impl Codec for Choice {
+    fn encode(&self, out: &mut Vec<u8>) {
+        ((self.peer, self.stance), self.at_ms).encode(out);
+        if self.as_of_ms != self.at_ms {
+            self.as_of_ms.encode(out);
+        }
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let ((peer, stance), at_ms) = input.read()?;
+        let as_of_ms = (!input.rest().is_empty()).then(|| input.read()).transpose()?;
+        if as_of_ms == Some(at_ms) {
+            return Err(DecodeError::NotCanonical("a choice"));
+        }
+        Ok(Self { peer, stance, at_ms, as_of_ms: as_of_ms.unwrap_or(at_ms) })
+    }
+}
 
 impl Choice {
     /// Nobody's key. As `peer`, it says that the relays have all the choices that were left behind by `at_ms`.
@@ -176,7 +195,9 @@ impl Choice {
     }
 
     pub fn overrules(&self, other: &Self) -> bool {
-        (self.at_ms, self.stance) > (other.at_ms, other.stance)
+        let hides =
+            |it: &Self| if it.stance == Stance::Blocked { !it.as_of_ms } else { it.as_of_ms };
+        (self.at_ms, self.stance, hides(self)) > (other.at_ms, other.stance, hides(other))
     }
 
     pub fn seal(&self, me: &SecretKey, rng: &mut impl CryptoRng) -> Vec<u8> {
@@ -267,7 +288,8 @@ mod tests {
 
     #[test]
     fn the_latest_choice_wins_and_at_one_time_a_block() {
-        let choice = |at_ms, stance| Choice { peer: PublicKey([1; 32]), stance, at_ms };
+        let choice =
+            |at_ms, stance| Choice { peer: PublicKey([1; 32]), stance, at_ms, as_of_ms: at_ms };
         assert!(choice(2, Stance::Closed).overrules(&choice(1, Stance::Blocked)));
         assert!(choice(1, Stance::Blocked).overrules(&choice(1, Stance::Open)));
         assert!(!choice(1, Stance::Open).overrules(&choice(1, Stance::Open)));

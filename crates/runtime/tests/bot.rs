@@ -74,3 +74,54 @@ async fn story() -> Result<()> {
 async fn a_restarted_bot_hears_what_it_missed_and_nothing_twice() {
     tokio::time::timeout(Duration::from_secs(120), story()).await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn what_would_have_no_effect_is_refused_and_an_edit_follows_another_devices() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
+    let home = |name, identity| Home::create(folder.path().join(name), name, identity, None);
+    let owner = home("owner", Identity::generate())?;
+    let owner = owner.found("Commons", vec![relay.url().to_string()], Duty::Steward).await?;
+    let Outcome::Invite(invite) = owner.staff(StaffCommand::Invite(InviteTerms::default())).await?
+    else {
+        panic!("no invite");
+    };
+    let (general, identity) =
+        (names::channel(&owner.view().await?, "general")?.id, Identity::generate());
+    let device = async |name| {
+        let device = home(name, identity.clone())?.join((*invite).clone(), Duty::Member).await?;
+        device.until(|status| status.hold.is_none()).await.map(|_| device)
+    };
+    let (laptop, phone) = (device("laptop").await?, device("phone").await?);
+    let mut updates = [owner.updates(), phone.updates()];
+    owner.follow(general).await?;
+    phone.follow(general).await?;
+    let of = laptop.send(general, Body::text("v1")).await?;
+    for updates in &mut updates {
+        posts_until(updates, |update| matches!(update, Update::Posted { .. })).await;
+    }
+    phone.unfollow(general).await?;
+
+    let edit = |text: &str| Body::Edit { of, text: text.into() };
+    for (device, body) in [
+        (&owner, Body::Delete { of }),
+        (&owner, edit("mine")),
+        (&phone, edit(" ")),
+        (&phone, Body::text("")),
+    ] {
+        assert!(matches!(device.send(general, body).await, Err(Error::Refused(_))));
+    }
+    assert!(owner.ensure_written_by(of, owner.me()).await.is_err());
+
+    // As if it had been written offline, by a clock that is far ahead.
+    laptop.send_tracked(general, edit("v2")).await?.saved().await?;
+    laptop.flush_messages().await?;
+    let store = folder.path().join(format!("laptop/communities/{}/messages.db", laptop.id()));
+    rusqlite::Connection::open(store)?.execute("UPDATE amendments SET written_ms = 1 << 50", [])?;
+    laptop.send_tracked(general, edit("v2")).await?.saved().await?;
+    phone.send_tracked(general, edit("v3")).await?.saved().await?;
+    say(&phone, general, "done").await?;
+    posts_until(&mut updates[0], |update| matches!(update, Update::Posted { .. })).await;
+    assert_eq!(owner.post(of).await?.unwrap().text, "v3");
+    Ok(())
+}

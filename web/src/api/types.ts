@@ -619,7 +619,15 @@ export type Conversations = {
 /**
  * The last used first.
  */
-all: Array<Conversation>, takesRequests: boolean, };
+all: Array<Conversation>, takesRequests: boolean, 
+/**
+ * Conversations and blocks from before a change or a wipe of the relays may be on the member's other devices alone.
+ */
+mayLackEarlier: boolean, 
+/**
+ * Some request is not listed until a lockdown, or its sender's timeout, is over.
+ */
+withholdsRequests: boolean, };
 
 export type Conversation = { 
 /**

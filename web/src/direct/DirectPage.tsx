@@ -18,7 +18,7 @@ import { NewConversationDialog } from "./DirectList";
 
 export function DirectPage() {
   const ask = useAsk();
-  const { all, takesRequests } = useSeat((seat) => seat.conversations);
+  const { all, takesRequests, mayLackEarlier, withholdsRequests } = useSeat((seat) => seat.conversations);
   const { request, open, blocked } = Object.groupBy(all, ({ state }) => state);
   const begin = (
     <Button tone="primary" icon={Plus} onPress={() => openDialog(<NewConversationDialog />)}>
@@ -31,6 +31,17 @@ export function DirectPage() {
       <Banner />
       {/* biome-ignore lint/a11y/noNoninteractiveTabindex: the keyboard must be able to scroll it */}
       <div className="page" tabIndex={0} ref={steadyRows}>
+        {mayLackEarlier && (
+          <p className="note waiting" role="status">
+            The relays have changed or lost data, so earlier conversations and blocks may be missing until one of your
+            earlier devices has been online. If there is none, block again whom you had, and switch requests off and on.
+          </p>
+        )}
+        {withholdsRequests && (
+          <p className="note waiting" role="status">
+            Some requests are not shown until a lockdown, or their sender's timeout, is over.
+          </p>
+        )}
         {request && (
           <Section title="Requests" about="You can read one before you decide. Its sender sees only your answer.">
             <Rows conversations={request} />

@@ -6,11 +6,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::direct::{Choice, Stance};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::wire::{Envelope, KIND, NostrId, Received};
 
 use super::table::{Table, chosen};
+use crate::chat::dates::is_plausible;
 use crate::chat::following::enough_in_reach;
 use crate::core::Core;
 use crate::keys::Keys;
@@ -78,9 +80,31 @@ impl Choices {
         stance: Stance,
     ) {
         let after_ms = chosen(core, fold, peer).map_or(0, |before| before.at_ms.saturating_add(1));
-        let choice = Choice { peer, stance, at_ms: core.io.unix_ms().max(after_ms) };
-        core.io.put(Key::UntoldChoice(peer), &choice);
+        let now_ms = core.io.unix_ms();
+        let (at_ms, as_of_ms) = match (stance, fold.conversations.with(peer)) {
+            (Stance::Open, Some(_)) => (after_ms, now_ms),
+            (Stance::Closed, Some(entry)) => {
+                (after_ms, entry.activity.heard_ms.max(entry.closed_ms()))
+            }
+            _ => (now_ms.max(after_ms), now_ms.max(after_ms)),
+        };
+        self.take_up(core, fold, table, Choice { peer, stance, at_ms, as_of_ms });
+    }
+
+    pub fn take_up(&mut self, core: &mut Core, fold: &mut Fold, table: &mut Table, choice: Choice) {
+        core.io.put(Key::UntoldChoice(choice.peer), &choice);
         self.hear_of_untold(core, fold, table, choice);
+    }
+
+    /// A block that was made offline by a fast clock must not wait for its date.
+    pub fn correct_blocks(&mut self, core: &mut Core, fold: &mut Fold, table: &mut Table) {
+        let now_ms = core.io.unix_ms();
+        let untold = self.untold.keys().filter_map(|&peer| fold.conversations.with(peer)?.choice);
+        let ahead =
+            untold.filter(|it| it.stance == Stance::Blocked && !is_plausible(it.as_of_ms, now_ms));
+        for block in Vec::from_iter(ahead) {
+            self.take_up(core, fold, table, Choice { as_of_ms: now_ms, ..block });
+        }
     }
 
     /// Returns whether it is news.
@@ -188,9 +212,14 @@ impl Choices {
                 None => {}
             }
             let expires = core.io.now + CONTROL_LIFETIME;
-            let envelope =
-                chosen(core, fold, peer).and_then(|choice| seal(core, fold, keys, choice));
-            *telling = envelope.map(|it| (core.net.publish(Priority::Admission, it), expires));
+            *telling = chosen(core, fold, peer).zip(keys.newest_write_key(fold)).map(
+                |(choice, write_key)| {
+                    let [lasting, prompt] = seal(core, [None, Some(&write_key)], choice);
+                    // It goes first, so a relay that has acknowledged the other has been offered this.
+                    core.net.post(Priority::Admission, lasting, core.net.all(), expires);
+                    (core.net.publish(Priority::Admission, prompt), expires)
+                },
+            );
             core.io.wake_at(expires);
             let watched_until =
                 self.sealed.get(&peer).map_or(now + CHOICE_AGAIN, |it| it.watched_until);
@@ -201,13 +230,16 @@ impl Choices {
     }
 }
 
-/// `None` while we have no write key.
-pub fn seal(core: &mut Core, fold: &Fold, keys: &Keys, choice: Choice) -> Option<Envelope> {
-    let (write_key, address) = (keys.newest_write_key(fold)?, Choice::address(&core.me));
-    let sealed = choice.seal(&core.me, &mut core.io.rng);
-    Some(core.anonymously(|by, _| {
-        Envelope::under(Some(&write_key), by.key, KIND, by.date, &[address], &sealed)
-    }))
+/// With a write key it expires as chat does. Without one it does not pass a stream that has been narrowed against junk.
+pub fn seal<const N: usize>(
+    core: &mut Core,
+    write_keys: [Option<&SecretKey>; N],
+    choice: Choice,
+) -> [Envelope; N] {
+    let (address, sealed) = (Choice::address(&core.me), choice.seal(&core.me, &mut core.io.rng));
+    core.anonymously(|by, _| {
+        write_keys.map(|key| Envelope::under(key, by.key, KIND, by.date, &[address], &sealed))
+    })
 }
 
 /// All that the member has decided.

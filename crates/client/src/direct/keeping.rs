@@ -41,6 +41,7 @@ struct Fetch {
     search: SearchId,
     /// Otherwise it only finds messages, and keeps nothing.
     was_open: bool,
+    was_closed: bool,
     /// The Unix second from which more has turned up since it began.
     more: Option<u64>,
 }
@@ -67,6 +68,10 @@ impl Default for Keeping {
 impl Keeping {
     pub fn is_fetching(&self) -> bool {
         !self.fetching.is_empty()
+    }
+
+    pub fn may_find_a_request(&self) -> bool {
+        self.fetching.values().any(|fetch| fetch.was_closed)
     }
 
     /// Returns whether its envelope has yet to be kept.
@@ -112,7 +117,7 @@ impl Keeping {
     }
 
     pub fn drive(&mut self, core: &mut Core, fold: &mut Fold, table: &mut Table) {
-        self.fetching.retain(|&channel, &mut Fetch { search, was_open, more }| {
+        self.fetching.retain(|&channel, &mut Fetch { search, was_open, more, .. }| {
             if core.net.was_dropped(search) {
                 return false;
             }
@@ -145,7 +150,9 @@ impl Keeping {
             {
                 let search = Search::new(Purpose::Direct, vec![entry.address]).since(since);
                 let search = core.net.search(search, &core.io);
-                self.fetching.insert(entry.channel, Fetch { search, was_open, more: None });
+                let was_closed = entry.state() == ConversationState::Closed;
+                self.fetching
+                    .insert(entry.channel, Fetch { search, was_open, was_closed, more: None });
             }
         }
     }

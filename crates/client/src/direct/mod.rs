@@ -132,6 +132,9 @@ impl Direct {
         self.table
             .ensure(core, fold, peer)
             .ok_or(Refusal::Invalid("that is nobody's key".into()))?;
+        // A second block would show what the first has hidden.
+        let stance =
+            stance.filter(|&it| (state, it) != (Some(ConversationState::Blocked), Stance::Blocked));
         stance.into_iter().for_each(|it| self.choices.make(core, fold, &mut self.table, peer, it));
         Ok(())
     }
@@ -223,7 +226,7 @@ impl Direct {
 
     /// Whether the member's list and notes have been read, so that no conversation or block is yet to be heard of.
     pub fn knows_all(&self) -> bool {
-        self.choices.are_read() && !self.notes.is_digging()
+        self.choices.are_read() && !self.notes.is_digging() && !self.keeping.may_find_a_request()
     }
 
     /// The Unix second that the mentions' mark may not pass, since a note from then is only in memory.
@@ -243,6 +246,7 @@ impl Direct {
             self.choices.may_have_missed = true;
             self.notes.note_buried(core, fold, keys);
         }
+        self.choices.correct_blocks(core, fold, &mut self.table);
         self.choices.drive(core, fold, keys);
         if fold.is_settled() {
             self.assess(core, fold);
@@ -323,9 +327,8 @@ impl Direct {
         if at_ms > all.carried.map_or(0, |choice| choice.at_ms)
             && self.departures.as_ref().is_some_and(|of| spared(of) < all.left_until)
         {
-            let choice = Choice { peer, stance: Stance::Closed, at_ms };
-            core.io.put(Key::UntoldChoice(peer), &choice);
-            self.choices.hear_of_untold(core, fold, &mut self.table, choice);
+            let choice = Choice { peer, stance: Stance::Closed, at_ms, as_of_ms: at_ms };
+            self.choices.take_up(core, fold, &mut self.table, choice);
         }
     }
 }

@@ -13,7 +13,9 @@ use super::keeping::Keeping;
 use super::table::Table;
 use crate::core::Core;
 use crate::keys::Keys;
-use crate::limits::{BURIED_NOTES_APART, BURIED_NOTES_READ, MARK_HELD, NOTES_WAITING};
+use crate::limits::{
+    BURIED_NOTES_APART, BURIED_NOTES_READ, CLOCK_SPREAD_MS, MARK_HELD, NOTES_WAITING,
+};
 use crate::log::conversations::bar_to_beginning;
 use crate::log::fold::Fold;
 use crate::net::{Found, Purpose, Search, SearchId};
@@ -67,12 +69,14 @@ impl Notes {
         if self.waiting.len() >= NOTES_WAITING {
             self.waiting.retain(|key, _| is_member(key));
         }
-        let (sent_ms, date) = (sent_ms.clamp(1, core.io.unix_ms().max(1)), event.created_at);
+        let (sent_ms, date) =
+            (sent_ms.clamp(1, core.io.unix_ms() + CLOCK_SPREAD_MS), event.created_at);
         let fresh = Waiting { first_ms: sent_ms, last_ms: sent_ms, date, arrived: core.io.now };
         let all = self.waiting.entry(from).or_insert(fresh);
         (all.first_ms, all.last_ms) = (all.first_ms.min(sent_ms), all.last_ms.max(sent_ms));
         all.date = all.date.min(date);
-        let is_sound = !fold.is_informed() || is_member(&from);
+        let is_sound = !fold.is_informed()
+            || may_have_written(fold, from, date) && !fold.authority.is_banned(from);
         core.io.raise(Change::Progress(Part::Direct));
         is_sound
     }
@@ -127,7 +131,7 @@ impl Notes {
     ) {
         self.dig(core);
         for (from, waiting) in std::mem::take(&mut self.waiting) {
-            if fold.authority.is_member(Scope::Community, from) {
+            if may_have_written(fold, from, waiting.date) {
                 judge(core, fold, table, keeping, from, waiting);
             } else if !core.io.due(waiting.arrived + MARK_HELD) {
                 // Its admission may be on the way.
@@ -138,6 +142,15 @@ impl Notes {
             end_deferrals(core, fold, table);
         }
     }
+}
+
+/// Whether an account is a member, or has been one until the Unix second `date`.
+fn may_have_written(fold: &Fold, from: MemberKey, date: u64) -> bool {
+    let (authority, scope) = (&fold.authority, Scope::Community);
+    authority.is_member(scope, from)
+        || !authority.admissions(scope, from).is_empty()
+            && (authority.removals(scope, from).iter())
+                .any(|removal| date <= removal.event.at().saturating_add(CLOCK_SPREAD_MS / 1000))
 }
 
 fn judge(

@@ -43,7 +43,7 @@ impl Restored {
 
     fn stands(&self, core: &Core, relay: RelayId) -> bool {
         let now = Self::now(core, relay);
-        // The list would expire as chat does, so it is looked at several times in the span that the relay keeps.
+        // A relay may have a choice only in the copy that expires, so the list is looked at several times in the span that the relay keeps.
         let age = now.at.saturating_sub(self.at);
         let is_ageing = core.net.expired_at(now.at.saturating_sub(age.saturating_mul(4)), now.at);
         (self.list, self.incarnation) == (now.list, now.incarnation) && !is_ageing.contains(relay)
@@ -157,11 +157,11 @@ impl Restoring {
     pub fn receive(&mut self, core: &Core, Incoming { event, receipt, .. }: &Incoming) {
         let Some(lacking) = self.lacking(receipt.relay) else { return };
         lacking.envelopes.remove(&event.id.short());
-        let (now, date) = (core.io.unix_s(), event.created_at);
-        let half_spent = core.net.expired_at(date.saturating_sub(now.saturating_sub(date)), now);
+        let will_expire = event.write_key().is_some()
+            && core.net.expired_at(0, core.io.unix_s()).contains(receipt.relay);
         if let Ok(shown) = Choice::open(&event.content, &core.me)
             && lacking.choices.get(&shown.peer).is_some_and(|ours| !ours.overrules(&shown))
-            && !half_spent.contains(receipt.relay)
+            && !will_expire
         {
             lacking.choices.remove(&shown.peer);
         }
@@ -338,7 +338,7 @@ impl Restoring {
                 envelope.inspect_err(|error| warn!(%error, "a kept envelope is damaged")).ok()
             }
             Gift::Note { peer, sent_ms } => notes::seal(core, fold, keys, peer, sent_ms),
-            Gift::Choice(choice) => choices::seal(core, fold, keys, choice),
+            Gift::Choice(choice) => choices::seal(core, [None], choice).into_iter().next(),
         }
     }
 }

@@ -121,18 +121,38 @@ impl Table {
             return false;
         }
         core.io.put(Key::Choice(choice.peer), &choice);
+        if choice.peer == core.key() && before.is_some_and(|it| it.stance == Stance::Blocked) {
+            self.owe_closed(core, fold);
+        }
         let Some(channel) = fold.conversations.with(choice.peer).map(|entry| entry.channel) else {
             return true;
         };
-        self.note_begun(core, fold, channel, choice.at_ms / 1000);
+        if choice.as_of_ms > 0 {
+            self.note_begun(core, fold, channel, choice.as_of_ms / 1000);
+        }
         let was = |stance| before.filter(|before| before.stance == stance);
         if choice.stance == Stance::Open && was(Stance::Open).is_none() {
             self.update(core, fold, channel, |activity| activity.unkept_from = Some(0));
         }
         if let Some(block) = was(Stance::Blocked).filter(|_| choice.stance != Stance::Blocked) {
-            core.io.emit(Event::skipped(Some(channel), block.at_ms / 1000, core.io.unix_s()));
+            core.io.emit(Event::skipped(Some(channel), block.as_of_ms / 1000, core.io.unix_s()));
         }
         true
+    }
+
+    /// Nobody listens to a closed conversation while requests are off, and its other end may have sent no note.
+    fn owe_closed(&mut self, core: &mut Core, fold: &mut Fold) {
+        let closed = fold
+            .conversations
+            .iter()
+            .filter(|it| it.choice.is_some_and(|it| it.stance == Stance::Closed));
+        for (channel, from) in Vec::from_iter(closed.map(|it| (it.channel, it.closed_ms() / 1000)))
+        {
+            self.update(core, fold, channel, |activity| {
+                activity.unkept_from =
+                    Some(activity.unkept_from.map_or(from, |known| known.min(from)))
+            });
+        }
     }
 
     /// Forgets the oldest conversations that the member has decided nothing about, and first those of the removed.

@@ -89,16 +89,21 @@ pub struct Entry {
 impl Entry {
     pub fn state(&self) -> ConversationState {
         let Activity { heard_ms, is_deferred, .. } = self.activity;
-        match self.choice.map_or((Stance::Closed, 0), |choice| (choice.stance, choice.at_ms)) {
-            (Stance::Open, _) => ConversationState::Open,
-            (Stance::Blocked, _) => ConversationState::Blocked,
-            (_, closed_ms) if heard_ms > closed_ms && !is_deferred => ConversationState::Request,
+        match self.choice.map(|choice| choice.stance) {
+            Some(Stance::Open) => ConversationState::Open,
+            Some(Stance::Blocked) => ConversationState::Blocked,
+            _ if heard_ms > self.closed_ms() && !is_deferred => ConversationState::Request,
             _ => ConversationState::Closed,
         }
     }
 
+    /// The date of the other's last post that the member has closed it on, or 0.
+    pub fn closed_ms(&self) -> u64 {
+        self.choice.filter(|choice| choice.stance == Stance::Closed).map_or(0, |it| it.as_of_ms)
+    }
+
     pub fn used_ms(&self) -> u64 {
-        let decided_ms = self.choice.map_or(0, |choice| choice.at_ms);
+        let decided_ms = self.choice.map_or(0, |choice| choice.as_of_ms);
         self.activity.heard_ms.max(self.activity.written_ms).max(decided_ms)
     }
 
@@ -114,7 +119,7 @@ impl Entry {
     /// The Unix millisecond since which `author` is blocked here.
     pub fn blocked_since(&self, author: MemberKey) -> Option<u64> {
         let block = self.choice.filter(|choice| choice.stance == Stance::Blocked)?;
-        (block.peer == author).then_some(block.at_ms)
+        (block.peer == author).then_some(block.as_of_ms)
     }
 
     /// Why `me` may not send this at the Unix second `now`.
@@ -231,10 +236,10 @@ impl Conversations {
     /// Those to listen to. A closed one is among them, so that the other's next post brings it back.
     pub fn worth_hearing(&self, authority: &Authority, now_ms: u64) -> BTreeSet<ChannelId> {
         let mut wanted = Vec::from_iter(self.iter().filter(|entry| match entry.state() {
-            // What the other said just before leaving may be yet to come.
             ConversationState::Open => true,
             ConversationState::Blocked => false,
-            _ if entry.has_ended(authority) => false,
+            // What the other said just before leaving may be yet to come.
+            _ if authority.is_banned(entry.pair.peer()) => false,
             ConversationState::Request => true,
             ConversationState::Closed => entry.choice.is_some() && self.takes_requests(),
         }));
@@ -257,7 +262,9 @@ impl View {
         let has_ended = entry.has_ended(self.authority());
         let state = match entry.state() {
             // So that a ban clears up after a spammer.
-            ConversationState::Request if has_ended => ConversationState::Closed,
+            ConversationState::Request if self.authority().is_banned(entry.pair.peer()) => {
+                ConversationState::Closed
+            }
             state => state,
         };
         let (channel, peer, used_ms) = (entry.channel, entry.pair.peer(), entry.used_ms());
@@ -288,6 +295,16 @@ impl View {
     /// Whether conversations and blocks from before a change or a wipe of the relays may be on the member's other devices alone.
     pub fn may_lack_conversations(&self) -> bool {
         self.conversations.lacks_choices
+    }
+
+    /// Whether some request is not shown until its sender's timeout, or a lockdown, is over.
+    pub fn withholds_requests(&self) -> bool {
+        let is_withheld = |it: &Entry| {
+            it.activity.is_deferred
+                && it.state() == ConversationState::Closed
+                && !it.has_ended(self.authority())
+        };
+        self.takes_requests() && self.conversations.iter().any(is_withheld)
     }
 
     /// Whether an account is among those who read and write in a channel or a conversation now.

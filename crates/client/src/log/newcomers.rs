@@ -19,7 +19,18 @@ pub fn has_any_left_out(authority: &Authority, scope: Scope) -> bool {
     leaves_out(authority, scope, authority.admissions_since_epoch(scope))
 }
 
-/// The same, of those whom `events` let in.
+/// Whether a member can read nothing of the community until its next epoch.
+pub fn awaits_epoch(authority: &Authority, member: MemberKey) -> bool {
+    let (scope, epoch) = (Scope::Community, authority.epoch(Scope::Community));
+    let admissions = authority.admissions(scope, member);
+    let is_since = |event: &&Arc<ControlEvent>| {
+        epoch.is_some_and(|epoch| !authority.in_past(event.id(), epoch))
+    };
+    (admissions.len() > 1 || !gets_history(authority, member))
+        && leaves_out(authority, scope, admissions.into_iter().filter(is_since))
+}
+
+/// The same as [`has_any_left_out`], of those whom `events` let in.
 pub fn leaves_out<'a>(
     authority: &Authority,
     scope: Scope,

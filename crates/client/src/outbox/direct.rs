@@ -1,7 +1,7 @@
 //! What a direct message needs on its way that a channel's does not: a note to its recipient, and a copy of its envelope.
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::{Message, Sealing};
 use folkmoot_protocol::wire::{Envelope, NostrId};
 
@@ -14,6 +14,7 @@ use crate::io::{Notice, Said};
 use crate::keys::Keys;
 use crate::limits::CHAT_LIFETIME;
 use crate::log::fold::Fold;
+use crate::log::newcomers;
 
 #[derive(Debug)]
 pub struct DirectFlight {
@@ -57,8 +58,11 @@ impl Outbox {
         })
     }
 
-    /// Messages wait for the note that an earlier one has taken, so that a burst sends only one.
-    pub(super) fn direct_hold(&self, channel: ChannelId) -> Option<Hold> {
+    /// Messages wait for a key that their recipient gets. And for the note that an earlier one has taken, so that a burst sends only one.
+    pub(super) fn direct_hold(&self, fold: &Fold, channel: ChannelId) -> Option<Hold> {
+        if newcomers::awaits_epoch(&fold.authority, fold.conversations.get(channel)?.pair.peer()) {
+            return Some(Hold::AwaitingRotation);
+        }
         let unsaved =
             self.flight_with_note(channel).filter(|flight| flight.intent.acks().is_none());
         unsaved.map(|_| Hold::EarlierMessages)
@@ -75,12 +79,15 @@ impl Outbox {
         is_sealed_again: bool,
     ) -> Option<DirectFlight> {
         let conversation = fold.conversations.get(content.channel)?;
+        let peer = conversation.pair.peer();
+        // A note from before either of the two came back may have been dropped, or be under a key that the other is not given.
+        let removals = [core.key(), peer].map(|key| fold.authority.removals(Scope::Community, key));
+        let lost_until = (removals.iter().flatten().map(|removal| removal.event.at()))
+            .fold(fold.conversations.left_until, u64::max);
         // The last note may have gone to the address of an epoch that has turned out void.
         let needs_note = content.body.is_post()
-            && (conversation.needs_note(*sent_ms, fold.conversations.left_until)
-                || is_sealed_again)
+            && (conversation.needs_note(*sent_ms, lost_until) || is_sealed_again)
             && self.flight_with_note(content.channel).is_none();
-        let peer = conversation.pair.peer();
         let note = needs_note.then(|| notes::seal(core, fold, keys, peer, *sent_ms)).flatten();
         let note = note.map(|note| core.net.publish(Priority::Chat, note));
         Some(DirectFlight { envelope: envelope.clone(), note })

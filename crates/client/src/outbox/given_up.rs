@@ -72,6 +72,10 @@ impl GivenUp {
         }
     }
 
+    pub fn never_left(&self, id: MessageId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| !entry.unconfirmed)
+    }
+
     pub fn count(&self) -> usize {
         self.entries.len()
     }

@@ -11,7 +11,7 @@ use crate::old_decisions::{laptop_that_signed, set_steward};
 use crate::private_channels::{self, vault};
 use crate::successions::{paper, readable_by, try_to_succeed};
 
-fn invite_without_history(moot: &mut Moot, by: usize, needs_approval: bool) -> Invite {
+pub fn invite_without_history(moot: &mut Moot, by: usize, needs_approval: bool) -> Invite {
     let terms = InviteTerms { withholds_history: true, needs_approval, ..InviteTerms::default() };
     let Outcome::Invite(invite) = moot.order(by, StaffCommand::Invite(terms)) else { panic!() };
     *invite

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Hold, Progress, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{MessageId, Scope};
 use folkmoot_protocol::message::Body;
 
 use crate::moot::*;
@@ -111,4 +111,61 @@ fn dating_each_post_before_the_last_gets_only_two_announced() {
     let is_news = |event: &&Event| matches!(event, Event::Message(post) if post.live && post.hidden.is_none());
     assert_eq!(moot.members[YUL].events.iter().filter(is_news).count(), 2);
     assert_eq!(moot.shown(YUL).last(), Some(&"19"));
+}
+
+/// Queues a post behind slow mode, and then what `amend` makes of its id.
+fn amend_a_waiting_post(amend: impl Fn(MessageId) -> Vec<Body>) -> (Moot, MessageId) {
+    let (mut moot, _) = in_slow_mode(true);
+    let channel = moot.general();
+    moot.command(MEG, Command::Unfollow(channel));
+    say(&mut moot, XAN, "first");
+    moot.wait(5);
+    let body = Body::Post { text: "code".into(), reply_to: None, mentions: vec![moot.key(MEG)] };
+    moot.command(XAN, Command::Send { channel, body });
+    let post = moot.members[XAN].client.outbox()[0].0.id();
+    for body in amend(post) {
+        moot.command(XAN, Command::Amend { channel, body, mentioned: Vec::new() });
+    }
+    moot.wait(5);
+    (moot, post)
+}
+
+fn edit(of: MessageId) -> Body {
+    Body::Edit { of, text: "another code".into() }
+}
+
+fn received(moot: &Moot, member: usize) -> Vec<&Body> {
+    let bodies = moot.members[member].events.iter().filter_map(|event| match event {
+        Event::Message(arrival) => Some(&arrival.message.content.body),
+        _ => None,
+    });
+    bodies.filter(|body| **body != Body::text("first")).collect()
+}
+
+#[test]
+fn an_edit_waits_for_its_post_and_reaches_whom_that_mentions() {
+    let (mut moot, post) = amend_a_waiting_post(|post| vec![edit(post)]);
+    assert!(received(&moot, YUL).is_empty());
+    moot.wait(INTERVAL_S + 10);
+    for member in [YUL, MEG] {
+        assert_eq!(received(&moot, member)[1..], [&edit(post)]);
+    }
+}
+
+#[test]
+fn a_deletion_cancels_a_post_that_waits_and_its_edits() {
+    let (mut moot, of) = amend_a_waiting_post(|of| vec![edit(of), Body::Delete { of }]);
+    moot.wait(INTERVAL_S + 10);
+    assert_eq!((received(&moot, YUL), received(&moot, MEG)), (vec![&Body::Delete { of }], vec![]));
+}
+
+#[test]
+fn a_cancelled_posts_edit_never_goes_out() {
+    let (mut moot, post) = amend_a_waiting_post(|post| vec![edit(post)]);
+    moot.command(XAN, Command::Cancel(post));
+    moot.wait(INTERVAL_S + 10);
+    assert!(received(&moot, YUL).is_empty() && outbox(&moot, XAN).is_empty());
+    let (now, channel) = (moot.now(), moot.general());
+    let later = Command::Amend { channel, body: edit(post), mentioned: Vec::new() };
+    assert!(moot.members[XAN].client.handle_command(now, later).is_err());
 }

@@ -109,7 +109,7 @@ impl Command {
             }
             Self::Dm { who, words } => {
                 return words
-                    .send(session, super::direct::conversation(session, &who).await?)
+                    .send(session, super::direct::addressed_to(session, &who).await?)
                     .await;
             }
             Self::Reply { message, text, attach, thread } => {

@@ -1,9 +1,10 @@
 //! Direct conversations: finding the one with a member, listing them, and deciding on them.
 
 use anyhow::{Result, ensure};
-use folkmoot_client::{Command as Order, ConversationState, Status};
+use folkmoot_client::{Command as Order, ConversationState, Member, Status};
 use folkmoot_protocol::direct::Stance;
 use folkmoot_protocol::ids::{ChannelId, MemberKey};
+use folkmoot_runtime::Error;
 use folkmoot_session::api;
 use serde_json::json;
 
@@ -58,6 +59,11 @@ impl Args {
             !accepts || !is_blocked,
             "you have blocked that member. `moot dms unblock` ends that"
         );
+        if stance == Stance::Closed {
+            // It closes the conversation only on what this home has.
+            let has_all = |status: &Status| !status.has_backlog || status.hold.is_some();
+            session.until(session.patience(), has_all).await?;
+        }
         session.community.decide(peer, stance).await?;
         let label = session.community.describe(peer).await?;
         session.options.show(json!({ "key": peer }), format_args!("{done} {label}."));
@@ -65,8 +71,8 @@ impl Args {
     }
 }
 
-/// A member, or a former one with whom there is a conversation. It first waits for what the member's other devices have decided.
-async fn account(session: &Session<'_>, who: &str) -> Result<MemberKey> {
+/// The members, and the former ones with whom there is a conversation. It first waits for what the member's other devices have decided.
+async fn accounts(session: &Session<'_>) -> Result<Vec<Member>> {
     let community = &session.community;
     session
         .wait(session.patience(), community.until_conversations_are_known())
@@ -75,7 +81,26 @@ async fn account(session: &Session<'_>, who: &str) -> Result<MemberKey> {
     let view = community.latest_view().await?;
     let mut accounts = view.members();
     accounts.extend(view.accounts(view.conversations().iter().map(|each| each.peer)));
-    Ok(community.resolve_stored("member", &accounts, &[who.into()]).await?[0])
+    Ok(accounts)
+}
+
+async fn account(session: &Session<'_>, who: &str) -> Result<MemberKey> {
+    let accounts = accounts(session).await?;
+    Ok(session.community.resolve_stored("member", &accounts, &[who.into()]).await?[0])
+}
+
+/// The conversation to write in. A name may have changed hands, so one that cannot be checked only continues a conversation.
+pub async fn addressed_to(session: &Session<'_>, who: &str) -> Result<ChannelId> {
+    let (community, accounts) = (&session.community, accounts(session).await?);
+    let peer = match community.resolve("member", &accounts, &[who.into()]).await {
+        Err(unchecked @ Error::NameUnchecked { .. }) => {
+            let peer = community.resolve_stored("member", &accounts, &[who.into()]).await?[0];
+            let known = community.latest_view().await?.conversation_with(peer);
+            known.filter(|known| known.used_ms > 0).ok_or(unchecked)?.peer
+        }
+        keys => keys?[0],
+    };
+    Ok(community.conversation(peer).await?)
 }
 
 pub async fn conversation(session: &Session<'_>, who: &str) -> Result<ChannelId> {
@@ -113,6 +138,11 @@ async fn list(session: &Session<'_>) -> Result<()> {
             "channel": each.channel, "key": each.peer, "label": label, "ended": each.has_ended,
             "state": api::ConversationState::from(each.state), "unread": unread, "used_ms": each.used_ms,
         }));
+    }
+    if view.withholds_requests() {
+        session.doubt(
+            "some requests are not shown until a lockdown, or their sender's timeout, is over",
+        );
     }
     if !view.takes_requests() {
         note("You get no new requests. `moot dms requests on` changes that.");

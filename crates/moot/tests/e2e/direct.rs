@@ -100,3 +100,14 @@ fn a_new_device_gets_blocks_and_conversations_from_retired_relays_that_still_run
         world.only([]);
     }
 }
+
+#[test]
+fn a_message_never_goes_to_a_names_former_holder() {
+    let world = World::on(Kind::Ours, 1);
+    let [sam, kim, bo] = world.admit(["sam", "kim", "bo"]);
+    for (member, name) in [(&sam, "samuel"), (&kim, "sam")] {
+        member.ok(["name", name]);
+        member.say("hi");
+    }
+    bo.fails(["dm", "sam", "for your eyes only"], &format!("{:.8}", kim.key()));
+}

@@ -13,6 +13,10 @@ pub struct Conversations {
     /// The last used first.
     pub all: Vec<Conversation>,
     pub takes_requests: bool,
+    /// Conversations and blocks from before a change or a wipe of the relays may be on the member's other devices alone.
+    pub may_lack_earlier: bool,
+    /// Some request is not listed until a lockdown, or its sender's timeout, is over.
+    pub withholds_requests: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, TS)]

@@ -1,0 +1,148 @@
+//! A saved direct message is listed for its recipient, and a block holds, whichever device knew what when.
+
+use folkmoot_client::ConversationState::{Blocked, Closed, Open, Request};
+use folkmoot_client::{Act, Command, StaffCommand};
+use folkmoot_protocol::direct::{Choice, Stance};
+use folkmoot_protocol::wire::Received;
+
+use crate::direct::{conversation, decide, dm, got, state};
+use crate::moot::*;
+use crate::moves::stop;
+
+fn in_conversation() -> Moot {
+    let mut moot = Moot::on(3, true);
+    dm(&mut moot, YUL, XAN, "1");
+    dm(&mut moot, XAN, YUL, "2");
+    moot
+}
+
+fn come_back(moot: &mut Moot, device: usize) {
+    (0..3).for_each(|relay| moot.reconnect(device, relay));
+    moot.wake(device);
+    moot.wait(15);
+}
+
+fn hides_from_yul(moot: &mut Moot, at_ms: u64) -> bool {
+    let channel = conversation(moot, YUL, XAN);
+    moot.members[YUL].client.view().rules_out(moot.key(XAN), channel, Act::Write, at_ms)
+}
+
+#[test]
+fn a_message_from_one_who_has_left_comes() {
+    let mut moot = in_conversation();
+    decide(&mut moot, YUL, XAN, Stance::Closed);
+    stop(&mut moot, [MEG, YUL]);
+    [MEG, YUL].into_iter().for_each(|to| dm(&mut moot, XAN, to, "goodbye"));
+    moot.command(XAN, Command::Leave);
+    moot.wait(120);
+    for to in [MEG, YUL] {
+        moot.restart_with_records(to);
+        moot.wait(15);
+        let listed = moot.members[to].client.view().conversation_with(moot.key(XAN)).unwrap();
+        assert!(listed.state == Request && listed.has_ended && got(&moot, to).contains(&"goodbye"));
+    }
+}
+
+#[test]
+fn a_post_in_a_closed_conversation_waits_while_requests_are_off() {
+    let mut moot = in_conversation();
+    decide(&mut moot, YUL, XAN, Stance::Closed);
+    moot.command(YUL, Command::TakeRequests(false));
+    moot.wait(60);
+    dm(&mut moot, XAN, YUL, "urgent");
+    for _ in 0..2 {
+        moot.wait(300);
+        moot.restart_with_records(YUL);
+    }
+    moot.wait(10);
+    assert_eq!(state(&moot, YUL, XAN), Some(Closed));
+    moot.command(YUL, Command::TakeRequests(true));
+    moot.wait(10);
+    assert!(state(&moot, YUL, XAN) == Some(Request) && got(&moot, YUL).contains(&"urgent"));
+}
+
+#[test]
+fn an_offline_close_hides_no_unseen_message_whatever_the_clock() {
+    for fast_ms in [0, 3_600_000] {
+        let mut moot = in_conversation();
+        stop(&mut moot, [YUL]);
+        dm(&mut moot, XAN, YUL, "urgent");
+        moot.members[YUL].fast_ms = fast_ms;
+        decide(&mut moot, YUL, XAN, Stance::Closed);
+        come_back(&mut moot, YUL);
+        assert_eq!(state(&moot, YUL, XAN), Some(Request));
+        decide(&mut moot, YUL, XAN, Stance::Closed);
+        let phone = moot.second_device(YUL);
+        moot.wait(15);
+        assert_eq!([YUL, phone].map(|it| state(&moot, it, XAN)), [Some(Closed); 2]);
+    }
+}
+
+#[test]
+fn only_a_device_that_knows_of_a_block_can_lift_it() {
+    for replies in [true, false] {
+        let mut moot = Moot::on(3, true);
+        let phone = moot.second_device(YUL);
+        dm(&mut moot, XAN, YUL, "hello");
+        stop(&mut moot, [phone]);
+        decide(&mut moot, YUL, XAN, Stance::Blocked);
+        match replies {
+            true => dm(&mut moot, phone, XAN, "go away"),
+            false => decide(&mut moot, phone, XAN, Stance::Closed),
+        }
+        come_back(&mut moot, phone);
+        assert_eq!([YUL, phone].map(|it| state(&moot, it, XAN)), [Some(Blocked); 2]);
+        decide(&mut moot, phone, XAN, Stance::Open);
+        assert_eq!(state(&moot, YUL, XAN), Some(Open));
+    }
+}
+
+#[test]
+fn neither_a_fast_clock_nor_a_second_block_shows_what_came_after_the_first() {
+    for fast_ms in [0, 3_600_000] {
+        let mut moot = in_conversation();
+        stop(&mut moot, [YUL]);
+        moot.members[YUL].fast_ms = fast_ms;
+        decide(&mut moot, YUL, XAN, Stance::Blocked);
+        come_back(&mut moot, YUL);
+        let abuse_ms = moot.now().unix_ms;
+        moot.wait(5);
+        decide(&mut moot, YUL, XAN, Stance::Blocked);
+        assert!(hides_from_yul(&mut moot, abuse_ms));
+    }
+}
+
+/// Relays expire all that has a write key.
+#[test]
+fn a_block_does_not_expire_with_chat() {
+    let mut moot = in_conversation();
+    decide(&mut moot, YUL, XAN, Stance::Blocked);
+    for relay in moot.relays.iter().flatten() {
+        let lasting = relay
+            .events()
+            .map(|it| Received::parse(it).unwrap())
+            .filter(|it| it.write_key().is_none());
+        let mut choices =
+            lasting.filter_map(|it| Choice::open(&it.content, &moot.secret_key(YUL)).ok());
+        assert!(choices.any(|choice| choice.stance == Stance::Blocked));
+    }
+}
+
+#[test]
+fn a_welcome_waits_for_a_key_that_the_newcomer_gets() {
+    let mut moot = Moot::on(3, true);
+    let invite = crate::newcomers::invite_without_history(&mut moot, OWNER, true);
+    let nina = moot.arrive(&invite);
+    moot.wait(10);
+    let (before, asked) = (moot.epoch(), moot.unix_s());
+    moot.command(ANN, Command::Staff(StaffCommand::Approve(vec![moot.key(nina)])));
+    while moot.members[YUL].client.view().member(moot.key(nina)).is_none() {
+        assert!(moot.unix_s() < asked + 30);
+        moot.tick();
+    }
+    assert_eq!(moot.epoch(), before);
+    stop(&mut moot, [OWNER, ANN, MEG]);
+    dm(&mut moot, YUL, nina, "welcome");
+    [OWNER, ANN, MEG].into_iter().for_each(|staff| come_back(&mut moot, staff));
+    assert_eq!(got(&moot, nina), ["welcome"]);
+}

@@ -1,0 +1,61 @@
+//! Refusing what the relays would save and every reader would ignore.
+
+use folkmoot_client::{Hold, Refusal, Status};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
+use folkmoot_protocol::message::Body;
+use folkmoot_session::timeline::Post;
+
+use super::Community;
+use crate::Result;
+use crate::host::timeout;
+use crate::limits::OWN_EDITS_PATIENCE;
+
+fn refuse(why: &str) -> Result<()> {
+    Err(Refusal::Invalid(why.into()).into())
+}
+
+impl Community {
+    pub(super) async fn check_effect(&self, channel: ChannelId, body: &Body) -> Result<()> {
+        let is_blank = |text: &str| text.trim().is_empty();
+        let target = match *body {
+            Body::Edit { ref text, .. } if is_blank(text) => return refuse("the message is empty"),
+            Body::Edit { of: post, .. }
+            | Body::Delete { of: post }
+            | Body::React { to: post, .. } => post,
+            _ if body.post().is_some_and(|post| is_blank(post.text) && post.files.is_empty()) => {
+                return refuse("the message is empty");
+            }
+            _ => return Ok(()),
+        };
+        match self.post(target).await? {
+            Some(post) if post.channel != channel => refuse("that message is in another channel"),
+            Some(post) if body.amends().is_some() => match post.author == self.me() {
+                true => self.fetch_own_edits(post).await,
+                false => refuse(
+                    "only its author can edit or delete a message, though staff can remove it",
+                ),
+            },
+            _ => Ok(()),
+        }
+    }
+
+    /// An edit has to follow those from the member's other devices, and a deletion has to reach whomever they named.
+    async fn fetch_own_edits(&self, mut post: Post) -> Result<()> {
+        let channel = post.channel;
+        let Some(oldest) = self.mark_unchecked_beside(channel, [&mut post], None).await? else {
+            return Ok(());
+        };
+        let offline =
+            || self.until(|status: &Status| matches!(status.hold, Some(Hold::Offline { .. })));
+        let fetched = timeout(OWN_EDITS_PATIENCE, self.fetch_amendments(channel, oldest, offline));
+        fetched.await.ok().transpose().map(drop)
+    }
+
+    /// A removal names a post and its author, and hides nothing unless the two belong together.
+    pub async fn ensure_written_by(&self, post: MessageId, author: MemberKey) -> Result<()> {
+        match self.post(post).await? {
+            Some(post) if post.author != author => refuse("that message has another author"),
+            _ => Ok(()),
+        }
+    }
+}
