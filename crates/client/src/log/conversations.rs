@@ -279,6 +279,15 @@ impl View {
         all
     }
 
+    /// The conversations that a search covers: all but the requests that are not shown, and those in which such a one may wait.
+    pub fn searched_conversations(&self) -> impl Iterator<Item = ChannelId> {
+        let is_searched = |entry: &&Entry| {
+            self.describe_conversation(entry).state != ConversationState::Closed
+                || entry.choice.is_some() && self.takes_requests()
+        };
+        self.conversations.iter().filter(is_searched).map(|entry| entry.channel)
+    }
+
     /// `None` for a channel.
     pub fn conversation(&self, channel: ChannelId) -> Option<Conversation> {
         self.conversations.get(channel).map(|entry| self.describe_conversation(entry))

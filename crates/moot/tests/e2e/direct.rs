@@ -35,6 +35,7 @@ fn a_conversation_has_requests_edits_files_and_blocks_and_a_ban_ends_it() {
     let laptop = bo.second_device("laptop");
     laptop.ok(["recover", &olive.field(["address"], "address")]);
     assert_eq!(laptop.list(["dms"], "state"), ["blocked"]);
+    assert_eq!(laptop.list(["search", "--all", "they"], "text"), ["here they are"]);
     laptop.fails(["dm", "ann", "no"], "you have blocked");
     assert_eq!(laptop.list(["read", "--dm", "ann"], "text"), ["hello @bo", "here they are"]);
     laptop.ok(["dms", "unblock", "ann"]);

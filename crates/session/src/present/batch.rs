@@ -35,7 +35,11 @@ impl Batch {
     pub fn add(&mut self, me: MemberKey, update: Update) -> bool {
         match update {
             Update::Posted { post, live } => {
-                if live && !post.unverified && post.author != me && post.mentions_me {
+                if (live || post.adds_mention)
+                    && !post.unverified
+                    && post.author != me
+                    && post.mentions_me
+                {
                     self.mentions.push(Post::clone(&post));
                 }
                 !keep(&mut self.channels.entry(post.channel).or_default().new, post)

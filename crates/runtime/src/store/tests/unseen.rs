@@ -71,3 +71,21 @@ async fn posts_from_before_joining_are_not_unread() {
     process.keep([post(10, "long ago"), post(30, "since")]).await;
     assert_eq!(process.reader.marks_from(&Default::default(), |_| 20).unwrap()[0].unread, 1);
 }
+
+#[tokio::test]
+async fn a_rebuilt_store_asks_for_its_mentions_again() {
+    let folder = tempdir().unwrap();
+    let key = (0..=u8::MAX).map(|tag| vec![tag]).find(|key| folkmoot_client::is_mark(key)).unwrap();
+    let has_mark = || {
+        let run = Process::open(folder.path());
+        run.store.close().unwrap();
+        run.saved.records.iter().any(|(each, _)| *each == key)
+    };
+    let mut first = Process::open(folder.path());
+    first.commit([Write::Put { key: key.clone(), value: vec![9] }]).unwrap();
+    first.store.close().unwrap();
+    drop(first);
+    assert!(has_mark());
+    std::fs::remove_file(folder.path().join("messages.db")).unwrap();
+    assert!(!has_mark() && !has_mark());
+}
