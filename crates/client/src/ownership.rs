@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use folkmoot_protocol::control::{Action, ControlEvent, Field};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::keys::Keyring;
 use folkmoot_protocol::recovery::Paper;
 use folkmoot_protocol::request::RequestKey;
 
@@ -75,13 +76,18 @@ impl Order {
         &self,
         core: &mut Core,
         fold: &mut Fold,
+        keyring: &Keyring,
         pen: &mut Pen<'_>,
     ) -> Result<EventId, Refusal> {
         let Self { keys, heir, last_good, bans, .. } = self;
         let parents = last_good.map_or_else(|| pen.parents(core, fold), |id| Ok(vec![id]))?;
         let first = RequestKey::of_owner(&keys.founder);
+        let current = fold.authority.request_key().filter(|&key| key != first.public());
+        let held = Vec::from_iter(
+            [&first].into_iter().chain(current.and_then(|key| keyring.request_key(key))),
+        );
         let request_key =
-            RequestKey::for_grant(&[&first], *heir, core.address.community, &mut core.io.rng)
+            RequestKey::for_grant(&held, *heir, core.address.community, &mut core.io.rng)
                 .map_err(|error| Refusal::Invalid(error.to_string()))?;
         let number = next_number(&fold.authority, core.io.unix_ms());
         let action = Action::Succeed { number, heir: *heir, bans: bans.clone(), request_key };
@@ -200,7 +206,7 @@ impl Client {
         let (core, founder) = (&mut self.core, &order.keys.founder);
         let was_member = self.fold.is_member();
         let mut pen = self.signer.pen();
-        let id = order.sign(core, &mut self.fold, &mut pen);
+        let id = order.sign(core, &mut self.fold, &self.keys.keyring, &mut pen);
         self.signer.take(core, &mut self.fold, pen.finish());
         let id = id?;
         if order.heir != core.key() {
@@ -209,6 +215,7 @@ impl Client {
             core.io.put(Key::Founder, founder);
             self.epochs.inherit(founder.clone());
         }
+        self.steward.inherit_request_keys(founder.clone());
         for command in &order.follow_up {
             self.staff.push(core, &self.fold, None, command.clone());
         }
@@ -230,8 +237,7 @@ impl Client {
         let signed = signer.recovery_key.clone().ok_or(Refusal::NotPermitted).and_then(|key| {
             let mut action = discarded.action().clone();
             if let Action::Succeed { number, .. } = &mut action {
-                *number =
-                    next_number(&fold.authority, core.io.unix_ms().max(number.saturating_add(1)));
+                *number = next_number(&fold.authority, core.io.unix_ms());
             }
             let parents = pen.parents(core, fold)?;
             let event = sign(&fold.authority, &key, parents, core.io.unix_s(), action)?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::control::Action;
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
 use folkmoot_protocol::keys::{Pieces, Renewal, Tail};
 use folkmoot_protocol::request::{Request, RequestKey, Unsealed};
@@ -32,6 +33,8 @@ pub struct RequestKeys {
     refused: BTreeSet<PublicKey>,
     unopened: VecDeque<Unopened>,
     has_unjudged: bool,
+    /// From the recovery key, until it has opened the keys that were made before we took the community.
+    pub founder: Option<SecretKey>,
 }
 
 /// A request that may be under a key which has yet to come.
@@ -129,6 +132,7 @@ impl RequestKeys {
         if fold.is_informed() && !self.wanted.is_empty() {
             self.fetch(core, fold, keys, pieces, &mut new);
         }
+        self.founder.take_if(|_| self.wanted.is_empty());
         new
     }
 
@@ -200,7 +204,10 @@ impl RequestKeys {
             let Some(Wanted { renewal, is_late }) = self.wanted.get_mut(&key) else { continue };
             if keys.keyring.request_key(key).is_none() {
                 let opened = match pieces.cache.piece(&renewal.piece) {
-                    Some(piece) => renewal.open(&core.me, piece),
+                    Some(piece) => [&core.me]
+                        .into_iter()
+                        .chain(&self.founder)
+                        .find_map(|key| renewal.open(key, piece)),
                     None if pieces.is_denied(core, &renewal.piece) => None,
                     None => return *is_late = pieces.need(core, renewal.piece),
                 };

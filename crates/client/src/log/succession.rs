@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{Action, ControlEvent, Draft, Field};
+use folkmoot_protocol::control::{Action, ControlEvent, Draft, Edit, Field, Value};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
@@ -20,7 +20,7 @@ pub struct Fallout {
     pub undone: Vec<EventId>,
     /// The stolen key first.
     pub banned: Vec<MemberKey>,
-    /// Those who get back their membership or their rank.
+    /// Those who get back their membership, their rank, a role or a private channel.
     pub restored: Vec<MemberKey>,
     /// Those of `banned` whom the succession names, in the order of their keys.
     pub(crate) named: Vec<MemberKey>,
@@ -167,7 +167,19 @@ impl Theft {
                     && !before.is_member(Scope::Community, key)
         };
         let everyone = after.members(Scope::Community).chain(before.banned());
-        let restored = everyone.filter(is_restored).filter(|&key| seen.insert(key)).collect();
+        let back_in_a_channel = undone.iter().filter_map(|&id| {
+            match repeat(before, &after, before.event(id)?.action())? {
+                StaffCommand::Kick { targets, .. } if before.event(id)?.signer() != heir => {
+                    Some(targets)
+                }
+                _ => None,
+            }
+        });
+        let restored = everyone
+            .filter(is_restored)
+            .chain(back_in_a_channel.flatten())
+            .filter(|&key| seen.insert(key))
+            .collect();
         Ok(Fallout { undone, banned, restored, named, follow_up })
     }
 }
@@ -239,17 +251,30 @@ pub(crate) fn sign(
     draft.sign(recovery).map(Arc::new).map_err(invalid)
 }
 
-/// The members who came only by invites that fell with a thief. Honest stewards answer those too, and their admissions stand.
+/// The members who came only by invites that a thief made or opened. Honest stewards answer those too, and their admissions stand.
 pub(crate) fn thiefs_guests(authority: &Authority) -> BTreeSet<MemberKey> {
-    let fell_with_a_thief = |made| {
-        rules::ended_term(authority, made).is_some_and(|(_, ending)| {
-            matches!(ending.action(), Action::Succeed { bans, .. } if !bans.is_empty())
-        })
+    let recovery_from = |edit| {
+        let (_, ending) = rules::ended_term(authority, edit)?;
+        matches!(ending.action(), Action::Succeed { bans, .. } if !bans.is_empty())
+            .then(|| ending.id())
+    };
+    let fell_with_a_thief = |made| recovery_from(made).is_some();
+    // It is closed now, and he had opened it.
+    let was_opened = |field, admission| {
+        rules::flag(authority, field)
+            && authority.all_edits(field).any(|edit| {
+                let opening = Edit { field, value: Value::Flag(false) };
+                matches!(edit.action(), Action::Edit { edits } if edits.contains(&opening))
+                    && authority.in_past(edit.id(), admission)
+                    && recovery_from(edit).is_some_and(|it| !authority.in_past(it, admission))
+            })
     };
     let is_by_his_invite = |event: &&Arc<ControlEvent>| {
         let Action::Admit { invite: Some(invite), .. } = *event.action() else { return false };
         let field = Field::InviteExpiry(invite);
         authority.edition(field).is_none() && authority.all_edits(field).any(fell_with_a_thief)
+            || was_opened(Field::InviteNeedsApproval(invite), event.id())
+            || was_opened(Field::InviteRevoked(invite), event.id())
     };
     let admitted =
         authority.events().filter(is_by_his_invite).flat_map(|event| match event.action() {

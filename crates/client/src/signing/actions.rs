@@ -183,6 +183,10 @@ fn check_alone(
             invalid("you have no role to resign from")
         }
         StaffCommand::Resign => Ok(()),
+        StaffCommand::SealedEdit(edits) => {
+            let term = authority.term_for(me, &Action::Edit { edits: edits.clone() });
+            term.map(drop).map_err(|_| Refusal::NotPermitted)
+        }
         StaffCommand::Edit(edits) if edits.is_empty() => invalid("nothing was changed"),
         StaffCommand::Edit(edits) => edits.iter().try_for_each(|(field, setting)| {
             match field.permission() {
@@ -357,6 +361,7 @@ pub fn actions(
             batches(targets).into_iter().map(|targets| Action::Unban { targets }).collect()
         }
         StaffCommand::Resign => vec![Action::Resign],
+        StaffCommand::SealedEdit(ref edits) => vec![Action::Edit { edits: edits.clone() }],
         StaffCommand::Edit(ref edits) => editions(core, fold, keys, edits.iter().cloned())?,
         StaffCommand::WithEdits { ref removal, ref edits } => [
             editions(core, fold, keys, edits.iter().cloned())?,

@@ -128,7 +128,7 @@ fn for_holders(view: &View, id: RoleId, edits: &[(Field, Setting)]) -> Vec<Staff
 }
 
 impl View {
-    /// The command that does what `action` does. Nothing if that is a steward's own work, or if its text cannot be read.
+    /// The command that does what `action` does. Nothing if that is a steward's own work.
     pub fn command_for(&self, action: &Action) -> Option<StaffCommand> {
         let text = |sealed: &Option<SealedText>| {
             sealed.as_ref().and_then(|sealed| self.text(sealed)).unwrap_or_default()
@@ -155,7 +155,8 @@ impl View {
             Action::Unban { ref targets } => StaffCommand::Unban(targets.clone()),
             Action::Edit { ref edits } => {
                 let open = |edit: &Edit| Some((edit.field, self.open(edit.field, &edit.value)?));
-                StaffCommand::Edit(edits.iter().map(open).collect::<Option<_>>()?)
+                let opened = edits.iter().map(open).collect::<Option<_>>();
+                opened.map_or_else(|| StaffCommand::SealedEdit(edits.clone()), StaffCommand::Edit)
             }
             _ => return None,
         })

@@ -7,14 +7,15 @@ use std::collections::BTreeMap;
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec_struct;
-use folkmoot_protocol::control::{Action, ControlEvent, Field};
+use folkmoot_protocol::control::{Action, ControlEvent, Field, Value};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
 
-use crate::StaffCommand;
+use super::removals;
 use crate::core::Core;
 use crate::log::fold::Fold;
 use crate::signing::actions::only_takes_away;
+use crate::{Setting, StaffCommand};
 
 /// The control events that a command's author had taken into account.
 #[derive(Debug, Clone)]
@@ -97,6 +98,43 @@ impl Known {
         self.later(&fold.authority, settles).next().map(|event| event.id())
     }
 
+    /// What later decisions have left of a command that names several accounts or settings, or that gives way only to peers.
+    pub fn divide(&self, core: &Core, fold: &Fold, command: &StaffCommand) -> Option<Division> {
+        let spared = self.spared(core, fold, command);
+        if let Some(&by) = spared.values().next() {
+            let part =
+                |is_spared| removals::only(command, |key| spared.contains_key(key) == is_spared);
+            return Some(Division { by, parts: part(true).zip(part(false)) });
+        }
+        let me = core.key();
+        let later =
+            Vec::from_iter(self.later(&fold.authority, |event| overtakes(event, me, command)));
+        let by = later.first()?.id();
+        let is_settled = |part: StaffCommand| later.iter().any(|event| overtakes(event, me, &part));
+        let parts = match *command {
+            StaffCommand::Edit(ref edits) => partition(edits, StaffCommand::Edit, is_settled),
+            StaffCommand::Unban(ref keys) => partition(keys, StaffCommand::Unban, is_settled),
+            StaffCommand::Approve(ref keys) => partition(keys, StaffCommand::Approve, is_settled),
+            StaffCommand::Decline(ref keys) => partition(keys, StaffCommand::Decline, is_settled),
+            StaffCommand::AddToChannel { channel, ref members } => partition(
+                members,
+                |members| StaffCommand::AddToChannel { channel, members },
+                is_settled,
+            ),
+            StaffCommand::GiveRole { role, ref members } => {
+                partition(members, |members| StaffCommand::GiveRole { role, members }, is_settled)
+            }
+            StaffCommand::WithEdits { ref removal, ref edits } => {
+                let edits = StaffCommand::Edit(edits.clone());
+                self.overtaken_by(core, fold, &edits)
+                    .is_none()
+                    .then(|| ((**removal).clone(), edits))
+            }
+            _ => None,
+        };
+        parts.map(|parts| Division { by, parts: Some(parts) })
+    }
+
     /// The targets of a removal whom an equal or a senior has since decided to keep, each with that decision.
     pub fn spared(
         &self,
@@ -105,7 +143,9 @@ impl Known {
         command: &StaffCommand,
     ) -> BTreeMap<MemberKey, EventId> {
         let decides = |event: &ControlEvent| {
-            !reconsidered(event, core.key(), command).is_empty() && is_by_peer(core, fold, event)
+            !reconsidered(event, core.key(), command).is_empty()
+                && is_by_peer(core, fold, event)
+                && !may_answer_a_pick(&fold.authority, event)
         };
         let mut spared = BTreeMap::new();
         for event in self.later(&fold.authority, decides) {
@@ -120,9 +160,37 @@ impl Known {
     }
 }
 
+#[derive(Debug)]
+pub struct Division {
+    /// One of the decisions.
+    pub by: EventId,
+    /// The part that is settled and the rest, unless all of it is settled.
+    pub parts: Option<(StaffCommand, StaffCommand)>,
+}
+
+/// The commands for the settled `items` and for the rest, if there are some of each.
+fn partition<T: Clone>(
+    items: &[T],
+    command: impl Fn(Vec<T>) -> StaffCommand,
+    is_settled: impl Fn(StaffCommand) -> bool,
+) -> Option<(StaffCommand, StaffCommand)> {
+    let (settled, rest): (Vec<_>, Vec<_>) =
+        items.iter().cloned().partition(|item| is_settled(command(vec![item.clone()])));
+    (!settled.is_empty() && !rest.is_empty()).then(|| (command(settled), command(rest)))
+}
+
 /// Whether an event has our rank or a higher one. Nobody whom we can remove has that, nor anyone whom they appoint.
 fn is_by_peer(core: &Core, fold: &Fold, event: &ControlEvent) -> bool {
     fold.authority.event_rank(event.id()) >= Some(fold.authority.rank(core.key()))
+}
+
+/// Whether it gives a role that was open. Stewards do that unasked, so a target could bring it about.
+fn may_answer_a_pick(authority: &Authority, event: &ControlEvent) -> bool {
+    let Action::Admit { scope, .. } = event.action() else { return false };
+    let edits =
+        scope.role().into_iter().flat_map(|role| authority.edits(Field::RoleOpen(role), None));
+    let mut earlier = edits.filter(|&(_, edit)| authority.in_past(edit, event.id()));
+    earlier.next().is_some_and(|(value, _)| *value == Value::Flag(true))
 }
 
 /// The targets of a removal on whom `event` is another decision.
@@ -168,9 +236,10 @@ pub fn overtakes(event: &ControlEvent, me: MemberKey, command: &StaffCommand) ->
     };
     match (command, action) {
         (StaffCommand::WithEdits { removal, .. }, _) => overtakes(event, me, removal),
-        (StaffCommand::Ban { targets, .. }, Action::Ban { targets: batch, .. }) => {
-            is_batch_of(batch, targets)
-        }
+        (
+            StaffCommand::Ban { targets, purge, .. },
+            Action::Ban { targets: batch, purge: has_purged, .. },
+        ) => has_purged >= purge && is_batch_of(batch, targets),
         (
             StaffCommand::Kick { scope, targets, .. },
             Action::Kick { scope: signed, targets: batch, left: false, .. },
@@ -182,6 +251,15 @@ pub fn overtakes(event: &ControlEvent, me: MemberKey, command: &StaffCommand) ->
         (StaffCommand::Resign, Action::Resign) => is_mine,
         (StaffCommand::Invite(_), Action::Edit { edits }) => {
             is_mine && edits.iter().any(|edit| matches!(edit.field, Field::InviteExpiry(_)))
+        }
+        (StaffCommand::SealedEdit(ours), Action::Edit { edits }) => {
+            edits.iter().any(|edit| ours.iter().any(|our| our.field == edit.field))
+        }
+        // A ban closes the invites, and is newer than the decision to open one.
+        (StaffCommand::Edit(settings), _) if action.is_ban() && !action.removed().is_empty() => {
+            settings
+                .iter()
+                .any(|edit| matches!(edit, (Field::InviteNeedsApproval(_), Setting::Flag(false))))
         }
         (StaffCommand::Edit(settings), Action::Edit { edits }) => {
             edits.iter().any(|edit| settings.iter().any(|(field, _)| *field == edit.field))

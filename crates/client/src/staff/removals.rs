@@ -47,3 +47,12 @@ pub fn only(command: &StaffCommand, keep: impl Fn(&MemberKey) -> bool) -> Option
     targets.retain(keep);
     (!targets.is_empty()).then_some(part)
 }
+
+/// Those of a kick or a ban.
+pub fn targets(command: &StaffCommand) -> Option<&[MemberKey]> {
+    match command {
+        StaffCommand::WithEdits { removal, .. } => targets(removal),
+        Ban { targets, .. } | Kick { targets, .. } => Some(targets),
+        _ => None,
+    }
+}

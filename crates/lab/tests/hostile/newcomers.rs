@@ -1,7 +1,8 @@
 //! Whoever is let in can read what is sent afterwards, and no more of the past than they were meant to.
 
 use folkmoot_client::{Command, InviteTerms, Outcome, Setting, StaffCommand, Succession};
-use folkmoot_protocol::control::Field;
+use folkmoot_protocol::control::{Field, Permissions, Rank};
+use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::invite::Invite;
 
 use crate::member_roles::{say, view};
@@ -145,4 +146,20 @@ fn an_admin_who_adds_herself_and_makes_a_key_gets_the_channels_name() {
         assert_eq!(view(&moot, OWNER).setting(Field::ChannelName(VAULT)), Some(name));
         assert_eq!(private_channels::readable_by(&moot, OWNER), ["after"]);
     }
+}
+
+#[test]
+fn a_greeter_admits_nobody_who_would_be_left_without_a_key() {
+    let mut moot = Moot::on(3, true);
+    let (to, permissions) = (moot.key(XAN), Permissions::ADMIT);
+    moot.order(OWNER, StaffCommand::Grant { to, rank: Rank(5), permissions, role: None });
+    let invite = invite_without_history(&mut moot, OWNER, false);
+    stop(&mut moot, [OWNER]);
+    set_steward(&mut moot, XAN, true);
+    let nina = moot.arrive(&invite);
+    moot.wait(20);
+    assert!(!moot.fold(YUL).is_member(Scope::Community, moot.key(nina)));
+    moot.restart_with_records(OWNER);
+    moot.wait(20);
+    assert!(view(&moot, nina).keyring().secret(moot.epoch()).is_some());
 }

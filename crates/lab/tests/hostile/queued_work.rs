@@ -12,6 +12,7 @@ use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{Place, Received};
 
 use crate::flooder::Flooder;
+use crate::member_roles::{role, view};
 use crate::moot::*;
 use crate::moves::{Move, NEW, OLD};
 use crate::refills::{self, stop_all_but, wipe};
@@ -648,4 +649,66 @@ fn a_move_copies_little_of_a_members_flood_of_withdrawals_and_none_of_a_stranger
         });
         assert!(matches!(copied, [1..=40, 0, 0]), "{copied:?}");
     }));
+}
+
+#[test]
+fn a_queued_ban_reopens_no_invite_past_a_newer_ban() {
+    let mut moot = Moot::new();
+    let (xan, reopening) = (moot.key(XAN), folkmoot_session::staff::reopen([moot.invite().id()]));
+    let queued = vec![ban(xan), reopening.clone()];
+    assert_eq!(
+        set_aside(&mut moot, queued, |moot| _ = moot.ban(OWNER, moot.key(YUL))),
+        [reopening]
+    );
+    assert!(moot.fold(OWNER).is_banned(xan));
+}
+
+#[test]
+fn a_queued_revoke_or_unban_of_two_is_not_dropped_for_one() {
+    let mut moot = Moot::new();
+    let [xan, yul] = [XAN, YUL].map(|member| moot.key(member));
+    [xan, yul].into_iter().for_each(|key| _ = moot.ban(ANN, key));
+    let [a, b] = [(); 2].map(|()| (Field::InviteRevoked(moot.invite().id()), Setting::Flag(true)));
+    let queued =
+        vec![StaffCommand::Edit(vec![a.clone(), b.clone()]), StaffCommand::Unban(vec![xan, yul])];
+    let done = [StaffCommand::Edit(vec![a]), StaffCommand::Unban(vec![xan])];
+    let meanwhile = |moot: &mut Moot| done.iter().for_each(|it| _ = moot.order(OWNER, it.clone()));
+    assert_eq!(set_aside(&mut moot, queued, meanwhile), done);
+    assert_eq!((view(&moot, OWNER).setting(b.0), moot.fold(OWNER).banned_count()), (Some(b.1), 0));
+}
+
+#[test]
+fn a_queued_purge_is_not_dropped_after_a_plain_ban_on_another_device() {
+    let mut moot = Moot::new();
+    let (xan, phone) = (moot.key(XAN), moot.second_device(ANN));
+    let purge = StaffCommand::Ban { targets: vec![xan], purge: true, reason: String::new() };
+    assert_eq!(set_aside(&mut moot, vec![purge], |moot| _ = moot.ban(phone, xan)), []);
+    assert!(view(&moot, OWNER).is_purged(xan));
+}
+
+#[test]
+fn its_target_cannot_lapse_a_queued_take_by_picking_the_role() {
+    let mut moot = Moot::new();
+    let (xan, role) = (moot.key(XAN), role(&mut moot, "Crew", true));
+    let close = StaffCommand::Edit(vec![(Field::RoleOpen(role), Setting::Flag(false))]);
+    let queued = vec![close, folkmoot_session::staff::take_role(role, vec![xan])];
+    let pick = |moot: &mut Moot| {
+        moot.command(XAN, Command::PickRole { role, on: true });
+        moot.wait(30);
+        assert!(view(moot, OWNER).holds(xan, role));
+    };
+    assert_eq!(set_aside(&mut moot, queued, pick), []);
+    assert!(!view(&moot, OWNER).holds(xan, role));
+}
+
+#[test]
+fn a_demotion_that_is_set_aside_takes_no_roles() {
+    let mut moot = Moot::new();
+    let (meg, role) = (moot.key(MEG), role(&mut moot, "Council", false));
+    moot.order(ANN, StaffCommand::GiveRole { role, members: vec![meg] });
+    let demotion = crate::lost_powers::demotion(&moot, ANN, MEG);
+    set_aside(&mut moot, demotion, |moot| {
+        _ = moot.order(OWNER, grant(meg, 20, Permissions::MODERATOR, None))
+    });
+    assert!(view(&moot, OWNER).holds(meg, role));
 }

@@ -144,6 +144,7 @@ pub fn describe_command(view: &View, command: &StaffCommand) -> String {
         StaffCommand::Edit(settings) => {
             format!("make a change: {}", list(&setting_changes(view, settings), String::clone))
         }
+        StaffCommand::SealedEdit(_) => "make a void change again".into(),
         StaffCommand::AddToChannel { channel: id, members } => {
             format!("add {} to {}", who(members), channel(view, *id))
         }

@@ -8,11 +8,11 @@ use std::time::Duration;
 use folkmoot_protocol::codec::{Codec, DecodeError};
 use folkmoot_protocol::control::{ControlEvent, Field};
 use folkmoot_protocol::crypto;
-use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::{codec_enum, codec_struct};
 
-use super::overtaken::{Known, overtakes, reconsidered};
+use super::overtaken::{Division, Known, overtakes, reconsidered};
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
@@ -47,6 +47,7 @@ codec_enum!(StaffCommand {
     12 => WithEdits { removal, edits },
     16 => GiveRole { role, members },
     17 => Dismiss(target),
+    18 => SealedEdit(edits),
 });
 
 /// A command as the disk has it.
@@ -160,11 +161,8 @@ impl Job {
         edits.iter().any(|(field, _)| *field == Field::Relays)
     }
 
-    fn spared(&self, core: &Core, fold: &Fold) -> BTreeMap<MemberKey, EventId> {
-        match self.is_unwatched(core) {
-            true => self.order.known.spared(core, fold, &self.order.command),
-            false => BTreeMap::new(),
-        }
+    fn division(&self, core: &Core, fold: &Fold) -> Option<Division> {
+        self.is_unwatched(core).then(|| self.order.known.divide(core, fold, &self.order.command))?
     }
 
     /// Whether its author may have been told that it is queued. Until then it overlaps whatever else is done, and

@@ -16,6 +16,7 @@ use crate::record::Key;
 use crate::signing::actions::{actions, check, editions, ended_terms, invite_edits};
 use crate::signing::steps::bears_on_holders;
 use crate::signing::{Pen, Reread};
+use crate::staff::overtaken::Division;
 use crate::staff::removals;
 use crate::steward::{Errand, Steward};
 use crate::{Refusal, StaffCommand, View};
@@ -70,24 +71,31 @@ impl StaffQueue {
         }
     }
 
-    /// Sets aside as much of the first job as would overrule a newer decision, and says whether there was any. The rest of
-    /// a kick or a ban goes on as a job of its own, since one pardon must not save a whole raid.
+    /// Sets aside as much of the first job as would overrule a newer decision, and says whether there was any. The rest
+    /// goes on as a job of its own, since one pardon must not save a whole raid.
     fn leave_out_spared(&mut self, core: &mut Core, fold: &Fold) -> bool {
-        let spared = self.jobs.front().map(|job| job.spared(core, fold)).unwrap_or_default();
-        let Some(&decision) = spared.values().next() else { return false };
-        let Some(mut job) = self.jobs.pop_front() else { return false };
-        let mut reason = settled_by(decision);
-        let part = |is_spared| {
-            removals::only(&job.order.command, |target| spared.contains_key(target) == is_spared)
+        let Some(Division { by, parts }) =
+            self.jobs.front().and_then(|job| job.division(core, fold))
+        else {
+            return false;
         };
-        if let (Some(left_out), Some(command)) = (part(true), part(false)) {
+        let Some(mut job) = self.jobs.pop_front() else { return false };
+        let mut reason = settled_by(by);
+        if let Some((left_out, command)) = parts {
             let mut name: [u8; 16] = crypto::random(&mut core.io.rng);
             name[..8].copy_from_slice(&job.name[..8]);
             let order = Order { command, known: job.order.known.clone(), ..job.order };
             core.io.put(Key::Staff(name), &order);
             self.jobs.push_front(Job { task: None, sharers: Vec::new(), name, order, ..job });
+            reason += &match removals::targets(&left_out)
+                .filter(|_| removals::targets(&self.jobs[0].order.command).is_some())
+            {
+                Some(spared) => {
+                    format!(" for {} of its accounts. The others are removed", spared.len())
+                }
+                None => " for this part of it. The rest goes ahead".into(),
+            };
             job.order.command = left_out;
-            reason += &format!(" for {} of its accounts. The others are removed", spared.len());
         }
         self.finish(core, fold, job, Err(Refusal::Invalid(reason)));
         true
@@ -122,7 +130,7 @@ impl StaffQueue {
             .jobs
             .iter()
             .take(count)
-            .take_while(|job| job.spared(core, fold).is_empty())
+            .take_while(|job| job.division(core, fold).is_none())
             .count();
         while let Some(first) = self.jobs.front().filter(|_| count > 0) {
             if let Err(refusal) = vet(first, core, fold, keys)

@@ -139,6 +139,7 @@ impl JoinRequests {
         key_delivery: &mut KeyDelivery,
         rotating: bool,
     ) {
+        self.has_rotator = presence.has_rotator(core, fold, Scope::Community);
         if tools.ready && !rotating {
             self.admit_batch(core, fold, keys, &mut tools.pen, key_delivery);
             self.let_go(core, fold, &mut tools.pen);
@@ -254,6 +255,11 @@ impl JoinRequests {
                 judge(core, fold, **member, join) == Some(Joining::AwaitingSteward)
             })
             .filter(|(member, join)| admissible_at(**member, join) <= core.io.now)
+            .filter(|(member, join)| {
+                self.has_rotator
+                    || !needs_new_epoch(**member)
+                        && !rules::withholds_history(authority, Some(join.invite))
+            })
             .filter(|(_, join)| !self.limits.is_resting(core, join.invite))
             .collect();
         free.sort_by_cached_key(|(member, join)| {

@@ -78,6 +78,8 @@ pub struct JoinRequests {
     returners_wait_until: Duration,
     /// The same for those whom staff have asked in: by lifting a ban, or by an invite without history.
     invited_wait_until: Duration,
+    /// Someone who may rotate is online. Whoever needs a new epoch would otherwise be let in and miss all that is said until then.
+    has_rotator: bool,
     /// When to look through the requests again.
     due: Option<Duration>,
     /// But not before this, since every request and every control event asks for a look at all of them.
