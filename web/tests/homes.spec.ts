@@ -106,3 +106,9 @@ test("link-claims-a-device", NATIVE, async ({ world }) => {
   await Promise.all([phone.bot.call("awaitLink", {}), laptop.bot.call("awaitReceipt", {})]);
   expect(ready(laptop.bot)?.otherDevices).toBe(1);
 });
+
+test("app-ignores-the-passphrase-of-a-new-home", NATIVE, async ({ world }) => {
+  const { app, bot } = await device(world);
+  await bot.call("start", { name: "Ada", passphrase: SECRET });
+  expect(readFileSync(`${app.home}/profile.json`, "utf8")).toContain("ncryptsec1");
+});

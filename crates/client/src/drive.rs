@@ -305,9 +305,13 @@ impl Client {
         if self.staff.len() > 0 && self.core.net.open().len() < self.core.net.quorum() {
             self.withdrawals.doubt(&mut self.core);
         }
+        if self.standing.begins_recheck() {
+            self.withdrawals.doubt(&mut self.core);
+        }
         if self.withdrawals.drive(&mut self.core, &self.fold, &self.keys) {
             let withdrawn = self.withdrawals.withdrawn.clone();
             self.give_up_work(&withdrawals::refusal(), &|name| withdrawn.contains(name));
+            self.standing.heed(&mut self.core, &self.fold, &self.keys, &withdrawn);
         }
     }
 

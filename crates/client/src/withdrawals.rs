@@ -150,6 +150,10 @@ impl Withdrawn {
     pub fn contains(&self, name: Name) -> bool {
         self.all.contains(&name)
     }
+
+    pub fn has_any_of(&self, names: std::ops::RangeInclusive<Name>) -> bool {
+        self.all.range(names).next().is_some()
+    }
 }
 
 #[derive(Debug)]

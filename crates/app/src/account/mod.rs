@@ -35,6 +35,8 @@ pub struct Account {
     folder: PathBuf,
     /// Whether the folder held an identity at the start that needed a passphrase.
     locked: bool,
+    /// The passphrase that the app was started with, until there is an identity to put under it.
+    first_passphrase: Mutex<Option<String>>,
     home: OnceLock<(Home, Arc<Devices>)>,
     linking: Linking,
     is_closed: AtomicBool,
@@ -52,10 +54,11 @@ pub struct Account {
 
 impl Account {
     pub async fn open(folder: &Path, passphrase: Option<String>, host: Host) -> Result<Arc<Self>> {
-        let home = Home::unlock(folder, passphrase).await;
+        let home = Home::unlock(folder, passphrase.clone()).await;
         let account = Arc::new(Self {
             folder: folder.into(),
             locked: matches!(home, Err(Error::Locked)),
+            first_passphrase: Mutex::new(passphrase),
             home: OnceLock::new(),
             linking: Linking::default(),
             is_closed: AtomicBool::new(false),
@@ -77,6 +80,7 @@ impl Account {
 
     async fn enter(self: &Arc<Self>, home: Home, grant: Option<&Grant>) -> Result<()> {
         ensure!(self.home.get().is_none(), "an identity is already open");
+        lock(&self.first_passphrase).take();
         for listing in home.communities()? {
             self.open_community(&home, listing.id, listing.name).await;
         }
@@ -189,7 +193,8 @@ impl Account {
                 let turn = self.turn.lock().await;
                 let (folder, name) = (self.folder.clone(), grant.name.clone());
                 let identity = Identity::import(&grant.key, None)?;
-                let home = blocking(move || Home::create(folder, &name, identity, None)).await??;
+                let key = self.to_store(identity, None).await?;
+                let home = blocking(move || Home::create_with(&folder, &name, key)).await??;
                 self.enter(home, Some(&grant)).await?;
                 drop(turn);
                 let devices = self.devices()?;
@@ -254,8 +259,8 @@ impl Account {
                 let addresses: Vec<Address> =
                     addresses.collect::<Result<_, _>>().context("the backup is damaged")?;
                 let key = match key {
-                    Some(key) => imported(key, passphrase).await?,
-                    None => StoredKey::new(Identity::generate(), None).await?,
+                    Some(key) => self.imported(key, passphrase).await?,
+                    None => self.to_store(Identity::generate(), passphrase).await?,
                 };
                 let folder = self.folder.clone();
                 self.enter(blocking(move || Home::create_with(&folder, &name, key)).await??, None)
@@ -272,7 +277,7 @@ impl Account {
                 let home = match key {
                     Some(key) => {
                         let (folder, key) =
-                            (self.folder.clone(), imported(key, Some(passphrase)).await?);
+                            (self.folder.clone(), self.imported(key, Some(passphrase)).await?);
                         blocking(move || Home::reset_passphrase(&folder, key)).await??
                     }
                     None => Home::unlock(&self.folder, Some(passphrase)).await?,
@@ -309,6 +314,18 @@ impl Account {
             }
         }
         Ok(Value::Null)
+    }
+
+    /// A key that came under a passphrase stays under it, at our own cost for each guess.
+    async fn imported(&self, key: String, passphrase: Option<String>) -> Result<StoredKey> {
+        let opened = StoredKey::open(key, passphrase.clone()).await?;
+        self.to_store(opened.identity().clone(), passphrase).await
+    }
+
+    async fn to_store(&self, identity: Identity, given: Option<String>) -> Result<StoredKey> {
+        let given = given.filter(|words| Identity::is_passphrase(words));
+        let passphrase = given.or_else(|| lock(&self.first_passphrase).clone());
+        Ok(StoredKey::new(identity, passphrase).await?)
     }
 
     /// The home, for a caller who knows its passphrase if it has one. An unlocked app is no proof of that.
@@ -378,12 +395,4 @@ impl std::fmt::Debug for Account {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_tuple("Account").field(&self.folder).finish()
     }
-}
-
-/// A key that came under a passphrase stays under it, at our own cost for each guess.
-async fn imported(key: String, passphrase: Option<String>) -> Result<StoredKey> {
-    let passphrase = passphrase.filter(|_| Identity::is_encrypted(&key));
-    let opened = StoredKey::open(key, passphrase.clone()).await?;
-    let passphrase = passphrase.filter(|words| Identity::is_passphrase(words));
-    Ok(StoredKey::new(opened.identity().clone(), passphrase).await?)
 }

@@ -2,16 +2,15 @@
 
 pub mod picks;
 mod retraction;
+mod wish;
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
 use folkmoot_pool::Backoff;
-use folkmoot_protocol::codec::{Codec, DecodeError};
-use folkmoot_protocol::codec_enum;
 use folkmoot_protocol::control::Action;
-use folkmoot_protocol::crypto::{self, SecretKey};
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{InviteId, PublicKey, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::limits::MAX_PARENTS;
@@ -19,6 +18,7 @@ use folkmoot_protocol::request::{Ask, Endorsement};
 use folkmoot_protocol::wire::NostrId;
 
 use self::retraction::Retraction;
+pub use self::wish::Wish;
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
@@ -27,46 +27,15 @@ use crate::log::{invites, rules};
 use crate::record::Key;
 use crate::sync::Readiness;
 use crate::wake::{Change, Part};
-use crate::withdrawals::{self, Name, Picks};
+use crate::withdrawals::{self, Name, Picks, Withdrawn};
 use crate::{Joining, Membership, Refusal};
 
-#[derive(Debug, Clone)]
-pub enum Wish {
-    /// `at` is when the member asked, so that being declined once does not answer a later wish.
-    Join {
-        invite: Box<SecretKey>,
-        at: u64,
-    },
-    /// `round` is that of the membership to be left, so that the wish does not outlive it. The `nonce` tells it from an
-    /// earlier one that was taken back.
-    Leave {
-        round: u32,
-        nonce: [u8; 16],
-    },
-    Retract(Retraction),
-}
-
-codec_enum!(Wish { 0 => Join { invite, at }, 1 => Leave { round, nonce }, 2 => Retract(retraction) });
-
-impl Wish {
-    /// Earlier versions stored no nonce.
-    pub fn read(record: &[u8]) -> Result<Self, DecodeError> {
-        Self::from_bytes(record).or_else(|_| Self::from_bytes(&[record, &[0; 16]].concat()))
-    }
-
-    fn to_leave(core: &mut Core, round: u32) -> Self {
-        Self::Leave { round, nonce: crypto::random(&mut core.io.rng) }
-    }
-
-    /// What it is withdrawn as.
-    fn name(&self, core: &Core) -> Name {
-        match self {
-            Self::Retract(it) => {
-                withdrawals::name(core, &Retraction { saved_at: None, ..it.clone() })
-            }
-            wish => withdrawals::name(core, wish),
-        }
-    }
+/// A repeat of a request to leave first asks the relays whether another device has taken it back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Recheck {
+    Needed,
+    Wanted,
+    Begun,
 }
 
 #[derive(Debug)]
@@ -88,6 +57,9 @@ pub struct Standing {
     retracting: Option<(NostrId, u64)>,
     /// Until then, a wish from the disk may have been read before our own last one was written.
     disk_is_current_at: Duration,
+    /// When the member made the wish, if that was in this run. Its own date may be from before the clock was corrected.
+    made: Option<Duration>,
+    recheck: Recheck,
     stuck: Option<(Duration, u32)>,
 }
 
@@ -105,6 +77,8 @@ impl Standing {
             round: None,
             retracting: None,
             disk_is_current_at: Duration::ZERO,
+            made: None,
+            recheck: Recheck::Needed,
             stuck: None,
         }
     }
@@ -122,6 +96,10 @@ impl Standing {
         let invite = Box::new(invite.key());
         let declined =
             rules::number(&fold.authority, folkmoot_protocol::control::Field::Declined(core.key()));
+        let admitted =
+            fold.authority.admissions(Scope::Community, core.key()).last().map(|it| it.at());
+        // Nor may an admission that she has had already pass for the answer.
+        let declined = declined.max(admitted.filter(|_| !fold.is_member()).unwrap_or(0));
         let at = match &self.wish {
             // Opening the same link again repeats the request, which may be older than the invite's expiry.
             Some(Wish::Join { invite: same, at }) if *same == invite && *at > declined => *at,
@@ -130,8 +108,8 @@ impl Standing {
             ) if fold.is_member() => {
                 let (round, at) = (*round, core.io.unix_s());
                 let retraction = Retraction { stays: true, invite, round, at, saved_at: None };
-                if let Some(leave @ Wish::Leave { .. }) = &self.wish {
-                    withdrawals::withdraw(core, leave.name(core));
+                if let Some(Wish::Leave { at, .. }) = self.wish {
+                    wish::withdraw_leaves(core, round, at);
                 }
                 self.set(core, fold, keys, Wish::Retract(retraction));
                 return Ok(());
@@ -141,6 +119,7 @@ impl Standing {
             }
             _ => core.io.unix_s().max(declined.saturating_add(1)),
         };
+        self.made = Some(core.io.now);
         self.set(core, fold, keys, Wish::Join { invite, at });
         Ok(())
     }
@@ -163,16 +142,15 @@ impl Standing {
             }
             Some(_) => {}
             None => {
-                let wish = match self.wish.clone() {
-                    // It keeps its name, so that taking it back reaches every disk that has it.
-                    Some(same @ Wish::Leave { round: of, .. }) if of == round => same,
-                    Some(staying @ Wish::Retract(Retraction { stays: true, .. })) => {
-                        withdrawals::withdraw(core, staying.name(core));
-                        Wish::to_leave(core, round)
-                    }
-                    _ => Wish::to_leave(core, round),
-                };
-                self.set(core, fold, keys, wish);
+                let mut at = core.io.unix_s();
+                if let Some(staying @ Wish::Retract(retraction @ Retraction { stays: true, .. })) =
+                    &self.wish
+                {
+                    withdrawals::withdraw(core, staying.name(core));
+                    at = retraction.saved_at.map_or(retraction.date(at) + 1, |_| at);
+                }
+                self.made = Some(core.io.now);
+                self.set(core, fold, keys, Wish::Leave { round, at });
             }
         }
         if self.granted.take().is_some() {
@@ -217,6 +195,7 @@ impl Standing {
         if matches!(wish, Wish::Leave { .. }) {
             self.granted = None;
         }
+        self.made = None;
         self.take_up(core, fold, keys, wish);
         // We may have repeated the request since.
         if let Some(Wish::Retract(retraction @ Retraction { saved_at: Some(_), .. })) = &self.wish {
@@ -261,6 +240,32 @@ impl Standing {
         self.assess(core, fold, keys);
     }
 
+    /// The date of the wish, which has `at` for one.
+    fn date(&self, core: &Core, at: u64) -> u64 {
+        let by_the_clock =
+            |made| core.io.unix_ms().saturating_sub((core.io.now - made).as_millis() as u64) / 1000;
+        self.made.map_or(at, |made: Duration| at.max(by_the_clock(made)))
+    }
+
+    /// Whether the relays are to be asked for withdrawals now.
+    pub fn begins_recheck(&mut self) -> bool {
+        let is_wanted = self.recheck == Recheck::Wanted;
+        if is_wanted {
+            self.recheck = Recheck::Begun;
+        }
+        is_wanted
+    }
+
+    /// Ends a wish to leave that the member has taken back elsewhere.
+    pub fn heed(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, withdrawn: &Withdrawn) {
+        if let Some(Wish::Leave { round, at }) = self.wish
+            && wish::is_leave_withdrawn(core, withdrawn, round, self.date(core, at))
+        {
+            let why = Refusal::Invalid("you have taken it back".into());
+            self.give_up(core, fold, keys, &why, &|_| true);
+        }
+    }
+
     fn set(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, wish: Wish) {
         core.io.put(Key::Wish, &wish);
         self.disk_is_current_at = core.io.now + WISH_REACHES_DISK;
@@ -292,15 +297,29 @@ impl Standing {
         core.io.delete(Key::Wish);
         let admitted =
             fold.authority.admissions(Scope::Community, core.key()).last().map(|event| event.at());
+        let (round, now) = (rules::round(&fold.authority, core.key()), core.io.unix_s());
+        let made = self.made.is_some().then(|| self.date(core, 0));
+        self.made = None;
         match self.wish.take() {
-            // She was in already, and may have asked to leave from a disk that is gone. A leave from now on must stand.
+            // She was in already, and may have asked to leave on another device. A leave from now on must stand.
             Some(Wish::Join { at, .. }) if fold.is_member() && admitted < Some(at) => {
-                core.ask_as_of(fold, keys, at.min(core.io.unix_s()).saturating_sub(1), Ask::Retract)
+                let until = made.unwrap_or(at).min(now).saturating_sub(1);
+                wish::withdraw_leaves(core, round, until);
+                core.ask_as_of(fold, keys, until, Ask::Retract)
+            }
+            // She was out already, and may have asked to join on another device.
+            Some(Wish::Leave { round: of, at })
+                if !fold.is_member() && of == round && !fold.authority.is_banned(core.key()) =>
+            {
+                let (invite, at) =
+                    (Box::new(SecretKey::random(&mut core.io.rng)), made.unwrap_or(at).min(now));
+                let retraction = Retraction { stays: false, invite, round, at, saved_at: None };
+                self.set(core, fold, keys, Wish::Retract(retraction));
             }
             // She has become the owner. The request must not wait on the relays until she no longer is.
-            Some(leave @ Wish::Leave { .. }) if core.owner(fold) == core.key() => {
-                withdrawals::withdraw(core, leave.name(core));
-                core.ask_as_of(fold, keys, core.io.unix_s() + 1, Ask::Retract)
+            Some(Wish::Leave { .. }) if core.owner(fold) == core.key() => {
+                wish::withdraw_leaves(core, round, now);
+                core.ask_as_of(fold, keys, now + 1, Ask::Retract)
             }
             Some(Wish::Retract(retraction)) => {
                 if let Some(remedy) = retraction.remedy(core, fold) {
@@ -309,6 +328,12 @@ impl Standing {
             }
             _ => {}
         }
+    }
+
+    /// Whether the wish to join was granted, and she has left or been removed since, all unseen by this device.
+    fn has_come_and_gone(&self, core: &Core, fold: &Fold) -> bool {
+        matches!(self.wish, Some(Wish::Join { at, .. })
+            if !fold.is_member() && wish::was_admitted_since(core, fold, self.date(core, at)))
     }
 
     /// Why no message of ours will ever be sent, if that is so.
@@ -327,7 +352,9 @@ impl Standing {
         let (authority, me) = (&fold.authority, core.key());
         let inside = fold.is_member();
         let answered = match self.wish {
-            Some(Wish::Join { .. }) => inside || authority.is_banned(me),
+            Some(Wish::Join { .. }) => {
+                inside || authority.is_banned(me) || self.has_come_and_gone(core, fold)
+            }
             Some(Wish::Leave { round, .. }) => {
                 !inside || rules::round(authority, me) > round || core.owner(fold) == me
             }
@@ -445,6 +472,7 @@ impl Standing {
             return;
         }
         let (at, ask) = match &self.wish {
+            _ if self.has_come_and_gone(core, fold) => return,
             // It names the applicant, so it waits for a key that only the present staff have.
             Some(Wish::Join { .. })
                 if !readiness.knows_request_key() || fold.authority.is_request_key_stale() =>
@@ -459,7 +487,21 @@ impl Standing {
                 let (invite, identity) = (endorse(invite), endorse(&self.identity));
                 (*at, Ask::Join { invite, identity, name: core.name.clone() })
             }
-            Some(Wish::Leave { .. }) if fold.is_settled() => (core.io.unix_s(), Ask::Leave),
+            Some(Wish::Leave { .. }) if self.asks > 0 && self.recheck != Recheck::Begun => {
+                if std::mem::replace(&mut self.recheck, Recheck::Wanted) == Recheck::Needed {
+                    core.io.raise(Change::Progress(Part::Withdrawals));
+                }
+                return;
+            }
+            // A new date would beat a retraction, but stewards do not read an old request.
+            Some(Wish::Leave { at, .. }) if fold.is_settled() => {
+                let (at, now) = (self.date(core, *at), core.io.unix_s());
+                self.recheck = Recheck::Needed;
+                (
+                    if at <= now && now - at < REQUESTS_KEPT.as_secs() / 2 { at } else { now },
+                    Ask::Leave,
+                )
+            }
             Some(Wish::Retract(retraction))
                 if retraction.saved_at.is_none() && fold.is_settled() =>
             {

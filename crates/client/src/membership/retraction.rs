@@ -28,7 +28,7 @@ pub struct Retraction {
 codec_struct!(Retraction { stays, invite, round, at, saved_at });
 
 impl Retraction {
-    /// Each repeat of a request to leave has a new date, by a clock whose correction may have been rounded the other way.
+    /// A request to leave may be dated by a clock whose correction may have been rounded the other way.
     pub fn date(&self, now_s: u64) -> u64 {
         if self.stays { now_s + 1 } else { self.at }
     }
@@ -39,7 +39,7 @@ impl Retraction {
     }
 
     /// What undoes that, if it was a steward's answer to the request, given before the retraction could arrive.
-    pub fn remedy(&self, core: &mut Core, fold: &Fold) -> Option<Wish> {
+    pub fn remedy(&self, core: &Core, fold: &Fold) -> Option<Wish> {
         let (authority, me) = (&fold.authority, core.key());
         let crossed = |at: u64| self.saved_at.is_none_or(|saved| at <= saved + RESUME_SLACK_S);
         let removals = authority.removals(Scope::Community, me);
@@ -53,7 +53,10 @@ impl Retraction {
                 let admitted = authority.admissions(Scope::Community, me).last()?.at();
                 let is_answer =
                     admitted.saturating_add(RESUME_SLACK_S) >= self.at && crossed(admitted);
-                is_answer.then(|| Wish::to_leave(core, self.round))
+                is_answer.then_some(Wish::Leave {
+                    round: self.round,
+                    at: core.io.unix_s().max(self.at + 1),
+                })
             }
             _ => None,
         }

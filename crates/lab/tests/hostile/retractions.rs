@@ -74,6 +74,57 @@ fn restored_home_leaves_again() {
 }
 
 #[test]
+fn other_device_repeats_a_leave_taken_back() {
+    for keeps_running in [true, false] {
+        let (mut moot, invite) = leaving();
+        moot.members[MEG].running = keeps_running;
+        let phone = moot.second_device(MEG);
+        join(&mut moot, phone, &invite);
+        moot.wait(5);
+        if !keeps_running {
+            moot.restart_with_records(MEG);
+        }
+        moot.wait(60);
+        moot.restart_with_records(OWNER);
+        moot.wait(60);
+        assert_eq!([MEG, phone].map(|it| membership(&moot, it)), [Membership::Member; 2]);
+    }
+}
+
+#[test]
+fn other_device_joins_again_after_a_leave() {
+    let mut moot = Moot::new();
+    let terms = InviteTerms { needs_approval: true, ..InviteTerms::default() };
+    let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else { panic!() };
+    let laptop = moot.arrive(&invite);
+    moot.wait(3);
+    moot.members[laptop].running = false;
+    let (phone, open) = (moot.second_device(laptop), moot.invite());
+    join(&mut moot, phone, &open);
+    moot.wait(10);
+    moot.command(phone, Command::Leave);
+    moot.wait(30);
+    moot.restart_with_records(laptop);
+    moot.wait(60);
+    assert_eq!(membership(&moot, laptop), Membership::Left);
+    assert_eq!(moot.members[OWNER].client.applicants().len(), 0);
+}
+
+#[test]
+fn leave_on_other_device_leaves_the_request() {
+    let mut moot = Moot::new();
+    let terms = InviteTerms { needs_approval: true, ..InviteTerms::default() };
+    let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else { panic!() };
+    let laptop = moot.arrive(&invite);
+    let phone = moot.second_device(laptop);
+    moot.wait(3);
+    moot.command(phone, Command::Leave);
+    moot.wait(60);
+    assert_eq!(membership(&moot, phone), Membership::Outside);
+    assert_eq!(moot.members[OWNER].client.applicants().len(), 0);
+}
+
+#[test]
 fn she_is_not_shown_as_in_until_the_relays_know_and_comes_back_if_that_was_too_late() {
     let (mut moot, invite) = leaving();
     moot.swallowing = vec![0, 1, 2];

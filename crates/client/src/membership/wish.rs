@@ -1,0 +1,71 @@
+//! What a member has asked for, and how to tell that she has since changed her mind on another device.
+
+use folkmoot_protocol::codec::{Codec, DecodeError};
+use folkmoot_protocol::codec_enum;
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::Scope;
+
+use super::retraction::Retraction;
+use crate::core::Core;
+use crate::log::fold::Fold;
+use crate::withdrawals::{self, Name, Withdrawn};
+
+#[derive(Debug, Clone)]
+pub enum Wish {
+    /// `at` is when the member asked, so that being declined once does not answer a later wish.
+    Join {
+        invite: Box<SecretKey>,
+        at: u64,
+    },
+    /// `round` is that of the membership to be left, so that the wish does not outlive it.
+    Leave {
+        round: u32,
+        at: u64,
+    },
+    Retract(Retraction),
+}
+
+codec_enum!(Wish { 0 => Join { invite, at }, 1 => Leave { round, at }, 2 => Retract(retraction) });
+
+impl Wish {
+    /// Earlier versions did not date a leave.
+    pub fn read(record: &[u8]) -> Result<Self, DecodeError> {
+        Self::from_bytes(record)
+            .or_else(|_| Self::from_bytes(&[record, &0_u64.to_bytes()].concat()))
+    }
+
+    /// What it is withdrawn as.
+    pub(super) fn name(&self, core: &Core) -> Name {
+        match self {
+            Self::Retract(it) => {
+                withdrawals::name(core, &Retraction { saved_at: None, ..it.clone() })
+            }
+            wish => withdrawals::name(core, wish),
+        }
+    }
+}
+
+/// Whether the member was admitted in this Unix second or later.
+pub fn was_admitted_since(core: &Core, fold: &Fold, second: u64) -> bool {
+    fold.authority
+        .admissions(Scope::Community, core.key())
+        .last()
+        .is_some_and(|it| it.at() >= second)
+}
+
+/// The withdrawal of every leave in `round` up to a Unix second. A device cannot know which leaves the others hold, so the
+/// name ends in that date.
+fn stay(core: &Core, round: u32, until: u64) -> Name {
+    let mut name = withdrawals::name(core, &Wish::Leave { round, at: u64::MAX });
+    let date = u32::try_from(until).unwrap_or(u32::MAX).to_be_bytes();
+    *name.last_chunk_mut().expect("a name is longer than a date") = date;
+    name
+}
+
+pub fn withdraw_leaves(core: &mut Core, round: u32, until: u64) {
+    withdrawals::withdraw(core, stay(core, round, until));
+}
+
+pub fn is_leave_withdrawn(core: &Core, withdrawn: &Withdrawn, round: u32, at: u64) -> bool {
+    withdrawn.has_any_of(stay(core, round, at)..=stay(core, round, u64::MAX))
+}

@@ -1,0 +1,13 @@
+# Another device repeated a wish that the member had given up
+
+**Found by** a model that tested one member on two devices.
+
+**How it showed.** A laptop that had asked to join let her in again after she had left on her phone. One that had asked to leave took her out after she had taken that back on the phone. And `leave` on a second device left the first one's request to join standing.
+
+**Cause.** A wish to join was answered only by being inside now. Each repeat of a leave had a new date. A retraction covered only this device's request.
+
+**Fix.** An admission since the wish answers it. A leave keeps its date for half a week. Joining while inside withdraws every leave up to that second, by a name that ends in the date, and each repeat of a leave first reads the withdrawals. Leaving while outside sends a retraction.
+
+**Test.** Three tests in `hostile::retractions` with `other_device` in their names.
+
+**Cost.** One query for each repeat of a leave, for which queued messages wait. The first device goes on showing a request to join that the second has taken back, though no steward grants it.
