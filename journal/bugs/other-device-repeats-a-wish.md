@@ -6,8 +6,8 @@
 
 **Cause.** A wish to join was answered only by being inside now. Each repeat of a leave had a new date. A retraction covered only this device's request.
 
-**Fix.** An admission since the wish answers it. A leave keeps its date for half a week. Joining while inside withdraws every leave up to that second, by a name that ends in the date, and each repeat of a leave first reads the withdrawals. Leaving while outside sends a retraction.
+**Fix.** An admission since the wish answers it. A leave keeps its date for half a week. Joining while inside withdraws every leave up to that second, by a name that ends in the date, and each repeat of a leave first reads the withdrawals. Leaving while outside sends a retraction. A retraction that never reached the relays does not turn into a leave if she came in by another invite, or has a rank or role. Without any of those it still does, since the log cannot tell which request was granted.
 
-**Test.** Three tests in `hostile::retractions` with `other_device` in their names.
+**Test.** Four tests in `hostile::retractions` with `other_device` in their names.
 
 **Cost.** One query for each repeat of a leave, for which queued messages wait. The first device goes on showing a request to join that the second has taken back, though no steward grants it.

@@ -129,3 +129,55 @@ test("Escape closes a menu that is still fading in, though that is then cut shor
   await ada.page.emulateMedia({ reducedMotion: "reduce" });
   await expect(ada.page.getByRole("menu")).toBeHidden();
 });
+
+test("raid-tools-choose-role-holders", async ({ world }) => {
+  const [ada, bede, cyn] = await world.community("Ada", "Bede", "Cyn");
+  for (const [member, name, open] of [
+    [bede, "Crew", false],
+    [cyn, "Fans", true],
+  ] as const) {
+    await ada.bot.call("saveMemberRole", { change: { name, open } });
+    const role = () => ada.bot.layout?.memberRoles.find((role) => role.name === name)?.id ?? "";
+    await expect.poll(role).not.toBe("");
+    await ada.bot.call("giveRole", { role: role(), members: [member.key] });
+  }
+  await ada.menu("Raid tools");
+  await ada.button("Ban 1 account").click();
+  await expect(ada.dialog).toContainText("Cyn");
+});
+
+test("thread-loses-the-place", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await ada.bot.call("createChannel", { private: false, change: { name: "log" } });
+  const root = await ada.bot.say("The question", "log");
+  await write(ada, 0, 70);
+  await ada.channel("log").click();
+  await expect(ada.post("Entry 69.")).toContainText("Saved on");
+  await ada.page.evaluate(
+    (hash) => (location.hash = hash),
+    `#/${ada.bot.community?.id}/${ada.bot.channel("log")}/thread/${root}`,
+  );
+  await expect(ada.post("The question")).toBeVisible();
+  await ada.button("Back to #log").click();
+  await expect(ada.post("Entry 0.")).toBeInViewport();
+});
+
+test("blank-channel-name, click-is-lost-after-an-error and undo-vanishes-after-a-demotion", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  await ada.menu("New channel");
+  const [name, error] = [ada.dialog.getByRole("textbox", { name: "Name" }), ada.dialog.locator(".help.trouble")];
+  await ada.dialog.getByRole("textbox", { name: "Topic" }).fill("Tides");
+  await name.fill("  ");
+  await ada.button("Create channel").click();
+  await expect(error).toBeVisible();
+  await name.pressSequentially("tides");
+  await expect(error).toBeHidden();
+  await ada.submit("Create channel");
+
+  await promote(ada, bede);
+  await bede.bot.call("configure", { change: { lockedDown: true } });
+  await ada.bot.call("demote", { member: bede.key });
+  await expect(ada.page.getByRole("list", { name: "Members" })).not.toContainText("Moderator");
+  await ada.profile("Bede");
+  await expect(ada.button("Undo their actions")).toBeVisible();
+});

@@ -43,27 +43,42 @@ test("files are picked, pasted and dropped, and others see and save them", async
   await expect(ada.button("Open harbour.jpg")).toHaveCount(2);
 });
 
-test("a message waits for its upload, which can be retried or taken back", async ({ world }) => {
+test("offline-file-is-never-sent, closed-tab-loses-post and text-overtakes-an-upload", async ({ world }) => {
   const [ada, bede] = await world.community("Ada", "Bede");
-  const down = world.relays.slice(2);
+  const [down, minutes] = [world.relays.slice(2), given("minutes.bin", randomBytes(2_500_000))];
   await Promise.all(down.map((relay) => relay.kill()));
-  await pick(ada, [given("minutes.txt", "nothing was decided")]);
+  await pick(ada, [given("regretted.txt", "nothing was decided")]);
   await expect(tray(ada)).toContainText("The file needs 3 of the servers, and 2 took it");
-  await ada.say("The minutes");
-  await expect(ada.text("Goes out once its files are uploaded: The minutes")).toBeVisible();
   await ada.inspect("files-failed");
   await ada.page.setViewportSize({ width: 390, height: 780 });
   await ada.inspect("files-failed-phone");
-  await ada.button("Take the message back").click();
-  await expect(ada.box).toHaveValue("The minutes");
-  await ada.box.press("Enter");
+  await ada.say("Regretted");
+  await ada.post("Regretted").getByRole("button", { name: "Cancel" }).click();
+  await expect(ada.post("Regretted")).toBeHidden();
+  await pick(ada, [minutes, await photo(ada.page)]);
+  await ada.say("The minutes");
+  await ada.say("Afterwards");
+  await expect(ada.post(/minutes|Afterwards/)).toHaveText([/The minutes.*Queued/, /Afterwards.*Queued/]);
 
+  await ada.client.kill();
+  await ada.restart();
+  await expect(ada.post("The minutes")).toContainText("Queued");
   await Promise.all(down.map((relay) => relay.start()));
-  await ada.say("Meanwhile");
-  await expect(bede.post("Meanwhile")).toBeVisible();
-  await expect(bede.post("The minutes")).toBeHidden();
-  await ada.button("Retry").click();
-  expect(String((await saved(bede.button("Download minutes.txt")))[1])).toBe("nothing was decided");
+  await expect(bede.post(/./)).toHaveText([/The minutes/, /Afterwards/]);
+  await expectPixels(bede.post("The minutes").locator("img"), [480, 640]);
+  expect((await saved(bede.button("Download minutes.bin")))[1].equals(minutes.buffer)).toBe(true);
+});
+
+test("a video that cannot be cleaned waits for its sender's word, and can be taken back", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await pick(ada, [given("film.avi", Buffer.concat([Buffer.from("RIFF\0\0\0\0AVI "), Buffer.alloc(100)]))]);
+  await ada.say("The film");
+  await ada.button("Take the message back").click();
+  await expect(ada.box).toHaveValue("The film");
+  await ada.box.press("Enter");
+  await ada.say("Afterwards");
+  await ada.button("Send with its metadata").click();
+  await expect(ada.post(/./)).toHaveText([/film.avi.*Saved on/, /Afterwards.*Saved on/]);
 });
 
 test("a forged, oversized or removed member's file does no harm", NATIVE, async ({ world }) => {

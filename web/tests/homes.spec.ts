@@ -73,7 +73,10 @@ test("rejoined-community-does-not-follow", NATIVE, async ({ world }) => {
   const [id, link] = [await found(world, ada.bot, 0), await invite(ada.bot)];
   await laptop.call("join", { link });
   await expect.poll(() => laptop.community?.hold).toBeNull();
-  const phone = await restore(world, await backUp(laptop));
+  const backup = await backUp(laptop);
+  await expect.poll(() => ready(laptop)?.restorable).toEqual([id]);
+  const phone = await restore(world, backup);
+  await expect.poll(() => phone.call("syncDevices", {}).then(() => ready(phone)?.otherDevices)).toBe(1);
   await laptop.call("leave", {});
   for (const bot of [laptop, phone]) await expect.poll(() => bot.community?.membership).toBe("left");
   await phone.call("forget", { target: id });

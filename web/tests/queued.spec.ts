@@ -111,3 +111,16 @@ test("a message that was given up is kept, over restarts, until it is dismissed"
   await expect(bede.text(/banned/).first()).toBeVisible();
   await expect(notice).toBeHidden();
 });
+
+test("up-arrow-after-cancel-loses-the-text", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await ada.say("Kept");
+  await expect(ada.post("Kept")).toContainText("Saved on");
+  await Promise.all(world.relays.map((relay) => relay.kill()));
+  await expect(ada.text("You’re offline.")).toBeVisible();
+  await ada.say("Regretted");
+  await ada.post("Regretted").getByRole("button", { name: "Cancel" }).click();
+  await expect(ada.post("Regretted")).toBeHidden();
+  await ada.box.press("ArrowUp");
+  await expect(ada.box).toHaveValue("Kept");
+});

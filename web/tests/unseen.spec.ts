@@ -27,7 +27,6 @@ test("a mention far above the screen stays until it is seen, and both it and the
   await expect(bede.post("Entry 100.")).toBeInViewport();
   await expect(bede.button("1 unseen mention")).toBeVisible();
   await expect(bede.button("First unread")).toBeVisible();
-  await bede.inspect("unseen-mention");
   await bede.button("First unread").click();
   await expect(bede.post("Entry 1.")).toBeInViewport();
   await expect(bede.button("First unread")).toBeHidden();
@@ -35,8 +34,13 @@ test("a mention far above the screen stays until it is seen, and both it and the
   await bede.channel("general").click();
   await expect(bede.channel("log")).toContainText("1");
   await bede.channel("log").click();
+  await expect(bede.button("First unread"), "glance-marks-all-read").toBeVisible();
+  await bede.inspect("unseen-mention");
   await bede.button("1 unseen mention").click();
   await expect(bede.post("Over to you")).toBeInViewport();
+  await bede.button("Jump to newest").click();
+  await expect(bede.post("Entry 100.")).toBeInViewport();
+  await expect(bede.page, "reload-returns-to-a-link").toHaveURL(new RegExp(`${ada.bot.channel("log")}$`));
   await bede.channel("general").click();
   await expect(bede.channel("log")).toHaveAttribute("data-unread", "false");
 });

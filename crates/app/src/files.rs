@@ -28,11 +28,14 @@ impl Account {
         about: Upload,
         contents: Spool,
     ) -> Result<Uploaded> {
-        let Upload { name, media_type, keep_metadata, transfer } = about;
+        let Upload { name, media_type, keep_metadata, later, transfer } = about;
         let (media_type, keep_metadata) =
             (media_type.unwrap_or_default(), keep_metadata == Some(true));
         let (file, seat) =
             (NewFile { name, media_type, contents, keep_metadata }, self.seat(community)?);
+        if later == Some(true) {
+            return Ok(seat.community.pack(file).await?.into());
+        }
         Ok(seat.community.upload(file, pushing(&self.pushes, transfer)).await?.into())
     }
 
@@ -56,7 +59,7 @@ impl Account {
     }
 }
 
-fn pushing(pushes: &Pushes, transfer: Option<String>) -> impl Watcher {
+pub fn pushing(pushes: &Pushes, transfer: Option<String>) -> impl Watcher {
     move |Transferred { done, total }| {
         if let Some(transfer) = transfer.clone() {
             pushes.send(Push::Transfer { transfer, done, total });

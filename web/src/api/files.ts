@@ -1,6 +1,6 @@
 // The bytes of files, which go beside the API's calls. Each transport carries them in its own way.
 
-import { LOST, type Loose, onPush } from "./connection";
+import { call, LOST, type Loose, onPush, reached } from "./connection";
 import type { Download, Upload, Uploaded } from "./types";
 
 export type FileJob = { community: string } & (
@@ -24,18 +24,29 @@ export function carryFiles(by?: Carrier) {
   carrier = by;
 }
 
-async function carry(job: FileJob, { signal, onProgress }: Watch) {
-  if (!carrier) throw new Error(LOST);
+function watched<T>({ onProgress }: Watch, begin: (transfer?: string) => Promise<T>) {
   const transfer = onProgress && crypto.randomUUID();
   const stop = onPush(
     (push) => push.event === "transfer" && push.transfer === transfer && onProgress?.(push.done / push.total),
   );
-  return carrier({ ...job, about: { ...job.about, transfer } } as FileJob, signal).finally(stop);
+  return begin(transfer).finally(stop);
 }
 
-export async function upload(community: string, file: File, watch: Watch): Promise<Uploaded> {
-  return JSON.parse((await carry({ community, about: { name: file.name, type: file.type }, file }, watch)) as string);
+const carry = (job: FileJob, watch: Watch) =>
+  watched(watch, async (transfer) => {
+    await reached();
+    if (!carrier) throw new Error(LOST);
+    return carrier({ ...job, about: { ...job.about, transfer } } as FileJob, watch.signal);
+  });
+
+/** Hands a file to the client, which encrypts it. */
+export async function pack(community: string, file: File, keepMetadata: boolean, watch: Watch): Promise<Uploaded> {
+  const about = { name: file.name, type: file.type, keepMetadata, later: true };
+  return JSON.parse((await carry({ community, about, file }, watch)) as string);
 }
+
+export const place = (community: string, record: string, watch: Watch) =>
+  watched(watch, (transfer) => call("place", { record, transfer }, community));
 
 /** The client gives the blob its type, which is never one that a browser would run. */
 export const download = (community: string, about: Loose<Download>, watch: Watch) =>

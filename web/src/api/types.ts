@@ -36,7 +36,11 @@ thread: string | null,
 /**
  * The `record` of each uploaded file.
  */
-files: Array<string> | null, } | { "method": "converse", member: string, stance: Stance | null, } | { "method": "takeRequests", on: boolean, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "forgetRecoveryKey" } | { "method": "cancelWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, };
+files: Array<string> | null, 
+/**
+ * Those of them that were given with `later`, and that `place` has not uploaded.
+ */
+unplaced: Array<string> | null, } | { "method": "converse", member: string, stance: Stance | null, } | { "method": "takeRequests", on: boolean, } | { "method": "place", record: string, transfer: string | null, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "forgetRecoveryKey" } | { "method": "cancelWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, };
 
 export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, 
 /**
@@ -264,7 +268,7 @@ waiting: boolean, needsApproval: boolean, };
 
 export type Hold = { kind: HoldKind, reason: string, };
 
-export type HoldKind = "offline" | "relaysEmptied" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "outdated" | "slowMode" | "earlierMessages";
+export type HoldKind = "offline" | "relaysEmptied" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "outdated" | "slowMode" | "uploading" | "earlierMessages";
 
 export type Permission = "admit" | "kick" | "ban" | "unban" | "grant" | "demote" | "rotate" | "channels" | "roles" | "invites" | "settings" | "moderate";
 
@@ -530,6 +534,10 @@ export type Upload = { name: string, type: string | null,
  * Sends the exact bytes, with whatever a camera wrote into them.
  */
 keepMetadata: boolean | null, 
+/**
+ * Only encrypts it. `place` uploads it, and so does `send`, however long the servers take to come back.
+ */
+later: boolean | null, 
 /**
  * The caller's own name for this transfer, under which its progress is pushed.
  */

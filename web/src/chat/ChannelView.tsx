@@ -71,6 +71,12 @@ function useFeed(channel: string, thread?: string): Feed {
       }),
     [feed, community, channel, thread],
   );
+  // Someone who is back has yet to be told what stays closed to them.
+  const wasMember = useRef(member);
+  useEffect(() => {
+    if (member && !wasMember.current && feed.pinned) feed.showNewest();
+    wasMember.current = member;
+  }, [feed, member]);
   useEffect(() => {
     if (!held) feed.mend();
   }, [feed, held]);

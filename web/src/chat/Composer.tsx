@@ -1,5 +1,6 @@
 import { Lock, Pencil, Reply, SendHorizontal, Timer, X } from "lucide-react";
 import { type KeyboardEvent, useCallback, useEffect, useId, useLayoutEffect, useRef, useState } from "react";
+import { onPush } from "../api/connection";
 import type { Channel, Community, Conversation, Delivery, Person } from "../api/types";
 import { useConversation } from "../direct/conversations";
 import { useAsk, useCommunity } from "../state/community";
@@ -15,7 +16,7 @@ import type { Feed } from "./feed";
 import { prose } from "./markup";
 import { type Crowd, idOf, useMentionChoices } from "./mentions";
 import { AttachButton, DropZone, Outgoing, Tray, useStaged } from "./Tray";
-import { attach, sendWhenReady } from "./uploads";
+import { attach, sendInTurn } from "./uploads";
 
 const TYPING_MS = 5000;
 
@@ -100,6 +101,17 @@ function Editor({ channel, feed, onIntent }: Props) {
     box.current.style.height = `${box.current.scrollHeight}px`;
   }, [text]);
 
+  /** The messages that were cancelled or given up. An edit of one would reach nobody. */
+  const ended = useRef(new Set<string>());
+  useEffect(
+    () =>
+      onPush((push) => {
+        if (push.event === "delivery" && ["cancelled", "refused", "unconfirmed"].includes(push.delivery.progress.state))
+          ended.current.add(push.delivery.id);
+      }),
+    [],
+  );
+
   /** Replaces `back` characters before the caret. */
   const insert = (addition: string, back = 0, person?: Person) => {
     const area = box.current as HTMLTextAreaElement;
@@ -125,10 +137,18 @@ function Editor({ channel, feed, onIntent }: Props) {
     ];
     const mentions = [...new Set(people.map(({ key }) => key))].filter((key) => key !== me.key);
     const restore = () => giveBack(feed.draft, text, editing ? [] : named);
-    const deliver = (files?: string[]) => {
+    const deliver = (files?: string[], unplaced?: string[]) => {
       const sent = editing
         ? ask("edit", { channel: channel.id, post: editing.id, text: said })
-        : ask("send", { channel: channel.id, text: said, replyTo: answered?.id, mentions, thread: feed.thread, files });
+        : ask("send", {
+            channel: channel.id,
+            text: said,
+            replyTo: answered?.id,
+            mentions,
+            thread: feed.thread,
+            files,
+            unplaced,
+          });
       lastSent.current = sent.then(
         (id) => ({ id: editing?.id ?? id, text: said }),
         () => undefined,
@@ -141,8 +161,8 @@ function Editor({ channel, feed, onIntent }: Props) {
       });
       return sent;
     };
-    if (editing || staged.length === 0) deliver();
-    else sendWhenReady(feed.draft, { text: said, send: deliver, giveBack: restore });
+    if (editing) deliver();
+    else sendInTurn({ draft: feed.draft, text: said, send: deliver, giveBack: restore });
     amend(feed.draft, editing ? { intent: undefined } : { intent: undefined, text: "", named: [] });
     if (!editing && !feed.pinned) feed.showNewest();
   };
@@ -151,7 +171,10 @@ function Editor({ channel, feed, onIntent }: Props) {
   const editLast = async () => {
     const sent = await lastSent.current;
     const own = feed.store.getState().posts.filter((post) => post.author.key === me.key);
-    const post = sent && !own.some(({ id }) => id === sent.id) ? sent : own.findLast(({ deleted }) => !deleted);
+    const post =
+      sent && !ended.current.has(sent.id) && !own.some(({ id }) => id === sent.id)
+        ? sent
+        : own.findLast(({ deleted }) => !deleted);
     if (post) onIntent({ kind: "edit", post });
   };
 

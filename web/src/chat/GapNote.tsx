@@ -23,7 +23,8 @@ function lastingNotes(gaps: Gap[]): string[] {
   const isUncarried = gaps.some(({ cause }) => cause === "uncarried");
   const unread = new Set(gaps.filter(({ cause }) => cause === "unread").flatMap(({ relays }) => relays));
   return [
-    isLost && "This community once lost most of its relays, or gave them up. Some earlier messages may be gone for good.",
+    isLost &&
+      "This community once lost most of its relays, or gave them up. Some earlier messages may be gone for good.",
     expired.length > 0 &&
       `Most relays keep no messages from before ${day(Math.max(...expired))}, so earlier ones may be gone.`,
     isUncarried &&

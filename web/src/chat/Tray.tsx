@@ -65,25 +65,24 @@ export function Tray({ files }: { files: Staged[] }) {
   );
 }
 
-/** Messages that the member has sent, and whose files are still on their way. */
+/** Messages that the member has sent, and that the client does not have yet. */
 export function Outgoing({ draft }: { draft: string }) {
   const files = useUploads(useShallow(({ all }) => all.filter((one) => one.draft === draft && one.message)));
-  return [...Map.groupBy(files, ({ message }) => message)].map(
-    ([message, own]) =>
-      message && (
-        <div key={own[0]?.id} className="outgoing">
-          <p className="intent">
-            <Clock />
-            <span>
-              Goes out once its files are uploaded{message.text && ": "}
-              <bdi>{message.text}</bdi>
-            </span>
-            <IconButton icon={X} label="Take the message back" onPress={() => takeBack(message)} />
-          </p>
-          <Tray files={own} />
-        </div>
-      ),
-  );
+  const messages = useUploads(useShallow(({ messages }) => messages.filter((one) => one.draft === draft)));
+  return messages.map((message, place) => (
+    // biome-ignore lint/suspicious/noArrayIndexKey: a row has no state of its own
+    <div key={place} className="outgoing">
+      <p className="intent">
+        <Clock />
+        <span>
+          Keep this tab open until the files are read{message.text && ": "}
+          <bdi>{message.text}</bdi>
+        </span>
+        <IconButton icon={X} label="Take the message back" onPress={() => takeBack(message)} />
+      </p>
+      <Tray files={files.filter((one) => one.message === message)} />
+    </div>
+  ));
 }
 
 function Item({ staged }: { staged: Staged }) {
@@ -103,14 +102,19 @@ function Item({ staged }: { staged: Staged }) {
           <p className="help">{state.is === "waiting" ? "Waiting" : bytes(file.size)}</p>
         )}
       </div>
-      {state.is === "failed" && <Button onPress={() => retry(staged)}>Retry</Button>}
+      {state.is === "failed" &&
+        (state.why.includes("metadata cannot be removed") ? (
+          <Button onPress={() => retry(staged, true)}>Send with its metadata</Button>
+        ) : (
+          <Button onPress={() => retry(staged)}>Retry</Button>
+        ))}
       {!message && <IconButton icon={X} label={`Remove ${file.name}`} onPress={() => remove(staged)} />}
     </li>
   );
 }
 
-function Emblem({ staged: { file, state } }: { staged: Staged }) {
-  const isPicture = state.is === "ready" && state.isPicture;
+function Emblem({ staged: { file, state, packed } }: { staged: Staged }) {
+  const isPicture = state.is === "ready" && Boolean(packed?.file.picture);
   const [address, setAddress] = useState<string>();
   useEffect(() => {
     if (!isPicture) return;

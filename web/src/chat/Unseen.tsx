@@ -12,6 +12,8 @@ import type { Feed } from "./feed";
 import type { Scroller } from "./Scroller";
 
 const LOOK_MS = 500;
+/** A mark at a channel's end covers all above it. For so long it waits, in case the member goes to the first unread post. */
+const GLANCE_MS = 10_000;
 const LOWEST_ID = "0".repeat(40);
 
 /** Leaving a thread marks it. A page that was read before that is stored would still count its replies as new. */
@@ -37,6 +39,7 @@ export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props)
   useEffect(() => {
     let marked = "";
     let hasReached = false;
+    let glance: { since: number; mark(): void } | undefined;
     const look = () => {
       const unread = useStore.getState().seats[community]?.unread.get(channel);
       if (!document.hasFocus()) return unread && !feed.thread && onNewAfter(unread.readAt);
@@ -53,11 +56,20 @@ export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props)
       // A post can arrive among those on screen, so the same dates may have to be marked again.
       const view = JSON.stringify([seen.map(({ id }) => id), unread]);
       if (view === marked || (!last && (loading || partial))) return;
-      marked = view;
-      const marking = ask("markRead", { channel, ...feed.part, from: first?.at ?? 0, at: last?.at ?? 0 }).catch(
-        () => (marked = ""),
-      );
-      if (feed.thread) threadMarked = marking;
+      const mark = () => {
+        marked = view;
+        const shown = { channel, ...feed.part, from: first?.at ?? 0, at: last?.at ?? 0 };
+        const marking = ask("markRead", shown).catch(() => (marked = ""));
+        if (feed.thread) threadMarked = marking;
+      };
+      const isGlance =
+        feed.pinned &&
+        !hasReached &&
+        first &&
+        first.at > (newAfter ?? Infinity) &&
+        !seen.some(({ mentionsMe }) => mentionsMe);
+      glance = isGlance ? { since: glance?.since ?? Date.now(), mark } : undefined;
+      if (!glance || Date.now() - glance.since > GLANCE_MS) mark();
     };
     // What the device had is on screen only until the relays' page pushes it off.
     const isSettled = () => !(feed.pinned && feed.store.getState().loading);
@@ -70,6 +82,7 @@ export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props)
     return () => {
       clearInterval(timer);
       listening.abort();
+      if (feed.pinned) glance?.mark();
     };
   }, [ask, community, channel, feed, scroller, newAfter, onNewAfter]);
 

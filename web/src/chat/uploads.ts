@@ -1,8 +1,11 @@
-// The files that the member has attached, and the messages that wait for theirs. An upload begins at once.
+// The files that the member has attached. An upload begins at once.
+//
+// A message waits here only until the client has encrypted its files. From then on the client keeps both on its disk.
 
 import { create } from "zustand";
 import { call } from "../api/connection";
-import { upload } from "../api/files";
+import { pack, place } from "../api/files";
+import type { Uploaded } from "../api/types";
 import { complain, messageOf } from "../state/overlays";
 
 const MOST_FILES = 10;
@@ -11,10 +14,9 @@ const MOST_BYTES = 100 << 20;
 const AT_ONCE = 3;
 
 export type UploadState =
-  | { is: "waiting" }
+  | { is: "waiting" | "ready" }
   | { is: "uploading"; done: number; stop: AbortController }
-  | { is: "failed"; why: string }
-  | { is: "ready"; record: string; isPicture: boolean };
+  | { is: "failed"; why: string };
 
 export interface Staged {
   id: number;
@@ -22,31 +24,36 @@ export interface Staged {
   /** The draft that it belongs to. */
   draft: string;
   file: File;
+  keepMetadata?: boolean;
   state: UploadState;
+  /** Set once the client has it. */
+  packed?: Uploaded;
   /** Set once the member has pressed send. */
   message?: Outgoing;
 }
 
 export interface Outgoing {
+  draft: string;
   text: string;
-  send(records: string[]): Promise<unknown>;
+  send(files: string[], unplaced: string[]): Promise<unknown>;
   /** Puts the words back in the box. */
   giveBack(): void;
 }
 
-export const useUploads = create<{ all: Staged[] }>(() => ({ all: [] }));
+export const useUploads = create<{ all: Staged[]; messages: Outgoing[] }>(() => ({ all: [], messages: [] }));
 
 const all = () => useUploads.getState().all;
+const messages = () => useUploads.getState().messages;
 let nextId = 0;
 
-addEventListener("beforeunload", (event) => all().some(({ message }) => message) && event.preventDefault());
+addEventListener("beforeunload", (event) => messages().length > 0 && event.preventDefault());
 
 function change(which: (one: Staged) => boolean, to: Partial<Staged>) {
   useUploads.setState({ all: all().map((one) => (which(one) ? { ...one, ...to } : one)) });
   advance();
 }
 
-const setState = (id: number, state: UploadState) => change((one) => one.id === id, { state });
+const set = (id: number, to: Partial<Staged>) => change((one) => one.id === id, to);
 
 function take(which: (one: Staged) => boolean): Staged[] {
   const taken = all().filter(which);
@@ -54,30 +61,49 @@ function take(which: (one: Staged) => boolean): Staged[] {
   return taken;
 }
 
-const recordOf = ({ state }: Staged) => (state.is === "ready" ? [state.record] : []);
+const unlist = (message: Outgoing) => useUploads.setState({ messages: messages().filter((one) => one !== message) });
+const recordOf = ({ packed }: Staged) => packed?.record ?? [];
+const isUnplaced = ({ state }: Staged) => state.is !== "ready";
 
-/** Begins the next upload, and sends each message whose files are all ready. */
-function advance() {
-  for (const message of new Set(all().flatMap(({ message }) => message ?? []))) {
-    const isOwn = (one: Staged) => one.message === message;
-    if (all().some((one) => isOwn(one) && one.state.is !== "ready")) continue;
-    const files = take(isOwn);
-    message.send(files.flatMap(recordOf)).catch(() => {
-      useUploads.setState({ all: [...files.map((one) => ({ ...one, message: undefined })), ...all()] });
-    });
-  }
-  const next = all().find(({ state }) => state.is === "waiting");
-  if (next && all().filter(({ state }) => state.is === "uploading").length < AT_ONCE) begin(next);
+function hand(message: Outgoing) {
+  unlist(message);
+  const files = take((one) => one.message === message);
+  message.send(files.flatMap(recordOf), files.filter(isUnplaced).flatMap(recordOf)).catch(() => {
+    files.filter(isUnplaced).forEach(discard);
+    const afresh = (one: Staged): Staged => ({ ...one, id: nextId++, packed: undefined, state: { is: "waiting" } });
+    const back = files.map((one) => ({ ...(isUnplaced(one) ? afresh(one) : one), message: undefined }));
+    useUploads.setState({ all: [...back, ...all()] });
+    advance();
+  });
 }
 
-function begin({ id, community, file }: Staged) {
+/** Sends the messages whose files the client has, in their order, and begins the next upload. */
+function advance() {
+  const held = new Set<string>();
+  for (const message of messages()) {
+    if (all().some((one) => one.message === message && !one.packed)) held.add(message.draft);
+    if (!held.has(message.draft)) hand(message);
+  }
+  const waiting = all().filter(({ state }) => state.is === "waiting");
+  const busy = all().filter(({ state }) => state.is === "uploading");
+  // A message that has been sent must not wait for the servers before it is safe.
+  const urgent = waiting.find(({ message }) => message);
+  if (urgent && busy.filter(({ packed }) => !packed).length < AT_ONCE) begin(urgent);
+  else if (waiting[0] && busy.length < AT_ONCE) begin(waiting[0]);
+}
+
+async function begin({ id, community, file, keepMetadata = false }: Staged) {
   const stop = new AbortController();
-  const onProgress = (done: number) => setState(id, { is: "uploading", done, stop });
+  const onProgress = (done: number) => set(id, { state: { is: "uploading", done, stop } });
   onProgress(0);
-  upload(community, file, { signal: stop.signal, onProgress }).then(
-    ({ record, file }) => setState(id, { is: "ready", record, isPicture: file.picture !== null }),
-    (error) => setState(id, { is: "failed", why: messageOf(error) }),
-  );
+  try {
+    const packed = await pack(community, file, keepMetadata, { signal: stop.signal });
+    set(id, { packed });
+    if (all().some((one) => one.id === id)) await place(community, packed.record, { onProgress });
+    set(id, { state: { is: "ready" } });
+  } catch (error) {
+    set(id, { state: { is: "failed", why: messageOf(error) } });
+  }
 }
 
 export const isInDraft = (draft: string) => (one: Staged) => one.draft === draft && !one.message;
@@ -91,23 +117,33 @@ export function attach(community: string, draft: string, files: Iterable<File>) 
   advance();
 }
 
-export const retry = ({ id }: Staged) => setState(id, { is: "waiting" });
+function discard({ community, state, packed }: Staged) {
+  if (state.is === "uploading") state.stop.abort();
+  // If this fails, the servers are only left with bytes that nobody can read.
+  if (packed) call("discard", { record: packed.record }, community).catch(console.warn);
+}
+
+export function retry(staged: Staged, keepMetadata = staged.keepMetadata) {
+  discard(staged);
+  set(staged.id, { keepMetadata, packed: undefined, state: { is: "waiting" } });
+}
 
 export function remove({ id }: Staged) {
-  for (const { community, state } of take((one) => one.id === id)) {
-    if (state.is === "uploading") state.stop.abort();
-    // If this fails, the servers are only left with bytes that nobody can read.
-    if (state.is === "ready") call("discard", { record: state.record }, community).catch(console.warn);
-  }
+  take((one) => one.id === id).forEach(discard);
   advance();
 }
 
-export const sendWhenReady = (draft: string, message: Outgoing) => change(isInDraft(draft), { message });
+/** Sends a message with the files of its draft, if it has any, after those before it. */
+export function sendInTurn(message: Outgoing) {
+  useUploads.setState({ messages: [...messages(), message] });
+  change(isInDraft(message.draft), { message });
+}
 
 /** Puts a message that is still waiting back in the box, with its files. */
 export function takeBack(message: Outgoing) {
+  unlist(message);
   change((one) => one.message === message, { message: undefined });
   message.giveBack();
 }
 
-export const waitingTexts = () => [...new Set(all().flatMap(({ message }) => message ?? []))].map(({ text }) => text);
+export const waitingTexts = () => messages().map(({ text }) => text);

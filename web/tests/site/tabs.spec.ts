@@ -89,3 +89,18 @@ test("a tab does not speak to the client of another version", async ({ site }) =
   await second.button("Reload").click();
   await expect(second.page.getByLabel("Your name")).toBeVisible();
 });
+
+test("closing-a-tab-moves-the-reader", async ({ site }) => {
+  const [ada, link] = await site.community();
+  const one = await site.visitor(link);
+  await one.join("Bede");
+  const two = await site.tab(one.page.context());
+  for (let n = 0; n < 50; n++) await ada.bot.say(`Entry ${n}.`);
+  await expect(two.post("Entry 49.")).toBeInViewport();
+  await two.post("Entry 0.").scrollIntoViewIfNeeded();
+  await expect(two.button("Jump to newest")).toBeVisible();
+  await one.page.close();
+  await ada.bot.say("Afterwards");
+  await expect(two.post("Afterwards")).toBeAttached();
+  await expect(two.post("Entry 0.")).toBeInViewport();
+});

@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 
 pub use self::read::read;
 pub use self::staff::staff;
+use super::files::pushing;
 use super::seat::Seat;
 
 /// The rest of a call that the client already has. It may wait for the disk.
@@ -42,8 +43,15 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
                 async move { Ok(json!(seat.mark_read(channel.0, part, shown).await?)) }.boxed()
             );
         }
+        ChatCall::Place { record, transfer } => {
+            let file = Uploaded::parse(&record)?;
+            let place =
+                async move { seat.community.place(&file, pushing(&seat.pushes, transfer)).await };
+            return Ok(place.map_ok(|()| Value::Null).err_into().boxed());
+        }
         ChatCall::Discard { record } => {
             let file = Uploaded::parse(&record)?;
+            seat.community.drop_parcel(&file);
             return Ok(async move { Ok(json!(seat.community.discard(&file).await?)) }.boxed());
         }
         ChatCall::Converse { member, stance } => {
@@ -68,7 +76,10 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
             let view = seat.community.latest_view().await?;
             return command(plan::pick_role(&view, role.0, on)).await;
         }
-        ChatCall::Send { channel, text, reply_to, mentions, thread, files } => {
+        ChatCall::Send { channel, text, reply_to, mentions, thread, files, unplaced } => {
+            for record in unplaced.iter().flatten() {
+                seat.community.check_packed(&Uploaded::parse(record)?)?;
+            }
             let files = files.iter().flatten().map(|record| Uploaded::parse(record));
             let mut attached = Vec::new();
             for file in files.collect::<Result<Vec<_>, _>>()? {

@@ -159,6 +159,8 @@ pub enum Hold {
     Outdated,
     #[error("waiting for slow mode")]
     SlowMode,
+    #[error("waiting until enough servers have its files")]
+    Uploading,
     #[error("waiting for earlier messages")]
     EarlierMessages,
 }

@@ -4,13 +4,13 @@
 
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::crypto::SecretKey;
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{InviteId, Scope};
 
 use super::Wish;
 use crate::core::Core;
 use crate::limits::RESUME_SLACK_S;
 use crate::log::fold::Fold;
-use crate::log::rules;
+use crate::log::{invites, roles, rules};
 
 #[derive(Debug, Clone)]
 pub struct Retraction {
@@ -53,6 +53,17 @@ impl Retraction {
                 let admitted = authority.admissions(Scope::Community, me).last()?.at();
                 let is_answer =
                     admitted.saturating_add(RESUME_SLACK_S) >= self.at && crossed(admitted);
+                // She may since have joined on another device, and a leave would take what staff have given her.
+                let has_settled_in =
+                    !invites::has_admitted(authority, InviteId::of(self.invite.public()), me)
+                        || !authority.terms(me).is_empty()
+                        || roles::held_by(authority, me).next().is_some();
+                if is_answer && has_settled_in && self.saved_at.is_none() {
+                    tracing::warn!(
+                        "you became a member before your request could be taken back, and stay one until you leave"
+                    );
+                    return None;
+                }
                 is_answer.then_some(Wish::Leave {
                     round: self.round,
                     at: core.io.unix_s().max(self.at + 1),

@@ -111,6 +111,25 @@ fn other_device_joins_again_after_a_leave() {
 }
 
 #[test]
+fn other_devices_old_retraction_leaves_a_later_membership() {
+    let mut moot = Moot::new();
+    let terms = InviteTerms { needs_approval: true, ..InviteTerms::default() };
+    let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else { panic!() };
+    let laptop = moot.arrive(&invite);
+    moot.wait(3);
+    moot.swallowing = vec![0, 1, 2];
+    moot.command(laptop, Command::Leave);
+    moot.wait(1);
+    (moot.members[laptop].running, moot.swallowing) = (false, Vec::new());
+    let (phone, open) = (moot.second_device(laptop), moot.invite());
+    join(&mut moot, phone, &open);
+    moot.wait(10);
+    moot.restart_with_records(laptop);
+    moot.wait(60);
+    assert_eq!(membership(&moot, phone), Membership::Member);
+}
+
+#[test]
 fn leave_on_other_device_leaves_the_request() {
     let mut moot = Moot::new();
     let terms = InviteTerms { needs_approval: true, ..InviteTerms::default() };

@@ -26,11 +26,24 @@ impl Community {
     ///
     /// Send what it gives in the `files` of a post. Dropping the future stops the upload.
     pub async fn upload(&self, file: NewFile, watch: impl Watcher) -> Result<Attachment> {
+        let prepared = self.prepare(file).await?;
+        self.put_prepared(&prepared, watch).await?;
+        Ok(prepared.attachment)
+    }
+
+    pub(super) async fn prepare(&self, file: NewFile) -> Result<Prepared> {
         if self.0.handle.call(|client, _| client.status().membership).await? != Membership::Member {
             return Err(Refusal::Invalid("only members can upload files".into()).into());
         }
-        let blossom = &self.0.blossom;
-        let Prepared { attachment, file, thumbnail } = prepare(file, &blossom.folder).await?;
+        prepare(file, &self.0.blossom.folder).await
+    }
+
+    pub(super) async fn put_prepared(
+        &self,
+        prepared: &Prepared,
+        watch: impl Watcher,
+    ) -> Result<()> {
+        let (blossom, Prepared { attachment, file, thumbnail }) = (&self.0.blossom, prepared);
         let mut servers = Vec::new();
         // The owner may change the list while an upload runs.
         while servers.is_empty() || servers != Server::listed(&self.latest_view().await?) {
@@ -41,10 +54,10 @@ impl Community {
                 blossom.put(thumbnail, &signer, &servers, &[], |_| ()).await
             };
             if let Err(error) =
-                try_join(blossom.put(&file, &signer, &servers, &[], &watch), thumbnail).await
+                try_join(blossom.put(file, &signer, &servers, &[], &watch), thumbnail).await
             {
                 // Or each retry would leave more copies. The servers that took it are those that answer quickly.
-                _ = timeout(TIDYING_PATIENCE, self.discard(&attachment)).await;
+                _ = timeout(TIDYING_PATIENCE, self.discard(attachment)).await;
                 return Err(error);
             }
         }
@@ -52,7 +65,7 @@ impl Community {
         uploaded.extend(attachment.blobs().cloned());
         let forgotten = uploaded.len().saturating_sub(REMEMBERED_UPLOADS);
         uploaded.drain(..forgotten);
-        Ok(attachment)
+        Ok(())
     }
 
     /// Room on this home's disk for a file that comes as a stream, and is likely to have `about` so many bytes.

@@ -124,3 +124,13 @@ pub const RETENTION_PATIENCE: Duration = Duration::from_secs(5);
 pub const COPIERS_TRIED: usize = 32;
 /// The deletions that are repeated on a relay that has been put back to a backup. Each takes 64 bytes.
 pub const DELETIONS_REMEMBERED: usize = 2_000;
+
+/// The files that are packed and not uploaded, of which each holds a file open. A few posts' worth.
+pub const UNSENT_PARCELS: usize = 100;
+
+/// The pause between two tries at a queued post's files, which doubles. It is never shorter than the try was.
+pub const PARCEL_PAUSES: std::ops::RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(8);
+
+/// After so many refusals in a row, which take 15 s, the post is given up. A relay learns a new write key well within that.
+pub const PARCEL_REFUSALS: u32 = 5;

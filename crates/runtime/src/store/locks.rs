@@ -3,7 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
-use super::files::open_file;
+use super::files::{names_in, open_file};
 use crate::{Error, Result};
 
 fn try_lock(path: &Path) -> Result<Option<File>> {
@@ -42,6 +42,12 @@ impl Seat {
         let used = (0..).take_while(|&number| Self::path(folder, number).exists());
         let held = used.map(|number| Self::if_vacant(folder, number)?.ok_or(Error::InUse));
         let _held = held.collect::<Result<Vec<_>>>()?;
+        // Left by a crash without `state.db`, they would be in no list, and could not be forgotten.
+        for name in names_in(folder).map_err(Error::at(folder))? {
+            if name.starts_with("messages.db") {
+                fs::remove_file(folder.join(name)).map_err(Error::at(folder))?;
+            }
+        }
         fs::remove_dir_all(folder).map_err(Error::at(folder))
     }
 }

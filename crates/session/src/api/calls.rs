@@ -129,6 +129,8 @@ pub enum ChatCall {
         thread: Option<Id<MessageId>>,
         /// The `record` of each uploaded file.
         files: Option<Vec<String>>,
+        /// Those of them that were given with `later`, and that `place` has not uploaded.
+        unplaced: Option<Vec<String>>,
     },
     /// Gives the channel of the direct conversation with a member. With `stance` it also opens, closes or blocks that.
     Converse {
@@ -138,6 +140,11 @@ pub enum ChatCall {
     /// Says whether others may begin direct conversations with this member.
     TakeRequests {
         on: bool,
+    },
+    /// Uploads a file that was given with `later`.
+    Place {
+        record: String,
+        transfer: Option<String>,
     },
     /// Has the servers delete an uploaded file that will not be sent.
     Discard {

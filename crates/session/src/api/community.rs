@@ -126,6 +126,7 @@ pub enum HoldKind {
     BehindLink,
     Outdated,
     SlowMode,
+    Uploading,
     EarlierMessages,
 }
 

@@ -52,6 +52,8 @@ pub struct Upload {
     pub media_type: Option<String>,
     /// Sends the exact bytes, with whatever a camera wrote into them.
     pub keep_metadata: Option<bool>,
+    /// Only encrypts it. `place` uploads it, and so does `send`, however long the servers take to come back.
+    pub later: Option<bool>,
     /// The caller's own name for this transfer, under which its progress is pushed.
     pub transfer: Option<String>,
 }

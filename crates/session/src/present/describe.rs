@@ -194,6 +194,7 @@ pub fn hold(hold: Hold) -> api::Hold {
         Hold::BehindLink => api::HoldKind::BehindLink,
         Hold::Outdated => api::HoldKind::Outdated,
         Hold::SlowMode => api::HoldKind::SlowMode,
+        Hold::Uploading => api::HoldKind::Uploading,
         Hold::EarlierMessages => api::HoldKind::EarlierMessages,
     };
     api::Hold { kind, reason: hold.to_string() }

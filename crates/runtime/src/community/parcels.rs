@@ -1,0 +1,240 @@
+//! Files that are encrypted and not yet on the servers. A post with such files waits in the outbox, and they wait on the disk.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, Weak};
+
+use foldhash::HashSet;
+use folkmoot_client::{Accepted, Client, Command, Now, Refusal};
+use folkmoot_protocol::file::{Attachment, Blob};
+use folkmoot_protocol::ids::{ChannelId, MessageId};
+use folkmoot_protocol::message::Body;
+use tokio::sync::Notify;
+
+use super::{Community, Inner};
+use crate::files::{
+    Fault, FileError, NewFile, PARCEL_PAUSES, PARCEL_REFUSALS, Prepared, UNSENT_PARCELS, Watcher,
+};
+use crate::host::{Instant, sleep, spawn, timeout};
+use crate::limits::CHORE_INTERVAL;
+use crate::store::parcels as disk;
+use crate::{Error, Result, blocking, lock};
+
+struct Parcel {
+    prepared: Prepared,
+    /// Held during an upload.
+    is_placed: tokio::sync::Mutex<bool>,
+    dropped: Notify,
+}
+
+impl Parcel {
+    fn new(prepared: Prepared) -> Arc<Self> {
+        Arc::new(Self { prepared, is_placed: false.into(), dropped: Notify::new() })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Parcels {
+    /// Those that this process has packed, oldest first.
+    unplaced: Mutex<VecDeque<Arc<Parcel>>>,
+    /// Those that have gone to the disk for a post that is about to be queued.
+    kept: Mutex<Vec<Attachment>>,
+    queued: Notify,
+}
+
+impl Parcels {
+    fn get(&self, file: &Attachment) -> Option<Arc<Parcel>> {
+        lock(&self.unplaced).iter().find(|it| it.prepared.attachment.blob == file.blob).cloned()
+    }
+
+    fn forget(&self, file: &Attachment) {
+        lock(&self.unplaced).retain(|it| it.prepared.attachment.blob != file.blob);
+    }
+
+    /// Queues a message, which waits for any of its files that [`Community::keep_parcels`] has kept.
+    pub fn send(
+        &self,
+        client: &mut Client,
+        now: Now,
+        channel: ChannelId,
+        body: Body,
+    ) -> Result<Accepted, Refusal> {
+        let files = body.post().map_or(&[][..], |post| post.files);
+        let awaited = Vec::from_iter(lock(&self.kept).extract_if(.., |kept| files.contains(kept)));
+        let accepted = client.handle_command(now, Command::Send { channel, body })?;
+        if let (Accepted::Message(id), false) = (&accepted, awaited.is_empty()) {
+            client.await_uploads(*id, awaited);
+            self.queued.notify_one();
+        }
+        Ok(accepted)
+    }
+}
+
+fn gone() -> Error {
+    Error::invalid("one of its files is no longer on this device, so attach it again")
+}
+
+impl Community {
+    /// The first half of [`Self::upload`], which needs no server. A post that is sent with what it gives is kept on the disk with
+    /// its files, and waits until they are uploaded.
+    pub async fn pack(&self, file: NewFile) -> Result<Attachment> {
+        let parcel = Parcel::new(self.prepare(file).await?);
+        let mut unplaced = lock(&self.0.dispatch.parcels.unplaced);
+        if unplaced.len() >= UNSENT_PARCELS {
+            unplaced.pop_front();
+        }
+        unplaced.push_back(parcel.clone());
+        Ok(parcel.prepared.attachment.clone())
+    }
+
+    /// Fails unless this process has packed `file`, and has either uploaded it or still has it.
+    pub fn check_packed(&self, file: &Attachment) -> Result<()> {
+        let is_here = self.0.dispatch.parcels.get(file).is_some()
+            || lock(&self.0.blossom.uploaded).contains(&file.blob);
+        is_here.then_some(()).ok_or_else(gone)
+    }
+
+    /// The second half. [`Self::drop_parcel`] stops it.
+    pub async fn place(&self, file: &Attachment, watch: impl Watcher) -> Result<()> {
+        let Some(parcel) = self.0.dispatch.parcels.get(file) else {
+            return self.check_packed(file);
+        };
+        let upload = async {
+            let mut is_placed = parcel.is_placed.lock().await;
+            if !*is_placed {
+                self.put_prepared(&parcel.prepared, watch).await?;
+            }
+            *is_placed = true;
+            self.0.dispatch.parcels.forget(file);
+            Ok(())
+        };
+        tokio::select! {
+            placed = upload => placed,
+            () = parcel.dropped.notified() => Err(Refusal::Cancelled.into()),
+        }
+    }
+
+    /// For a packed file that will not be sent.
+    pub fn drop_parcel(&self, file: &Attachment) {
+        self.0.dispatch.parcels.get(file).inspect(|parcel| parcel.dropped.notify_waiters());
+        self.0.dispatch.parcels.forget(file);
+    }
+
+    pub(super) async fn keep_parcels(&self, body: &Body) -> Result<()> {
+        let (parcels, mut kept) = (&self.0.dispatch.parcels, Vec::new());
+        for file in body.post().map_or(&[][..], |post| post.files) {
+            let Some(parcel) = parcels.get(file) else { continue };
+            kept.push(file.clone());
+            for part in parcel.prepared.thumbnail.iter().chain([&parcel.prepared.file]) {
+                if let Err(error) = disk::keep(&self.0.folder, part).await {
+                    self.remove_parcels(&kept, false).await;
+                    return Err(error);
+                }
+            }
+        }
+        lock(&parcels.kept).extend(kept);
+        Ok(())
+    }
+
+    async fn remove_parcels(&self, files: &[Attachment], others: bool) {
+        let blobs: Vec<Blob> = files.iter().flat_map(Attachment::blobs).cloned().collect();
+        let folder = self.0.folder.clone();
+        if let Err(error) = blocking(move || disk::remove(&folder, &blobs, others)).await {
+            tracing::debug!("a file that no post waits for stays until a later start: {error}");
+        }
+    }
+
+    async fn place_kept(&self, files: &[Attachment]) -> Result<()> {
+        for file in files {
+            if self.check_packed(file).is_ok() {
+                self.place(file, |_| ()).await?;
+                continue;
+            }
+            let read = async |blob: Blob| -> Result<_> {
+                let sealed = disk::read(&self.0.folder, &blob).await?;
+                Ok((blob, sealed.ok_or_else(gone)?))
+            };
+            let thumbnail = match file.thumbnail() {
+                Some(blob) => Some(read(blob.clone()).await?),
+                None => None,
+            };
+            let prepared = Prepared {
+                attachment: file.clone(),
+                file: read(file.blob.clone()).await?,
+                thumbnail,
+            };
+            self.put_prepared(&prepared, |_| ()).await?;
+        }
+        Ok(())
+    }
+
+    /// Ready once the post has left the outbox. An error means that the community is closed.
+    async fn until_unqueued(&self, id: MessageId) -> Result<()> {
+        while self.0.handle.call(move |client, _| client.is_queued(id)).await? {
+            sleep(CHORE_INTERVAL).await;
+        }
+        Ok(())
+    }
+}
+
+/// Uploads the files of queued posts, whichever process queued them.
+pub(super) async fn carry(community: Weak<Inner>) -> Option<()> {
+    let this = Community(community.upgrade()?);
+    let (handle, dispatch) = (this.0.handle.clone(), this.0.dispatch.clone());
+    // A process that was killed may have left some.
+    if matches!(this.unsent().await, Ok(0)) && lock(&dispatch.parcels.unplaced).is_empty() {
+        this.remove_parcels(&[], true).await;
+    }
+    drop(this);
+    let mut begun = HashSet::default();
+    loop {
+        let awaited = handle.call(|client, _| client.awaited_uploads().clone()).await.ok()?;
+        begun.retain(|id| awaited.contains_key(id));
+        for (id, files) in awaited.into_iter().filter(|(id, _)| begun.insert(*id)) {
+            spawn(carry_one(community.clone(), id, files));
+        }
+        _ = timeout(CHORE_INTERVAL, dispatch.parcels.queued.notified()).await;
+    }
+}
+
+async fn carry_one(community: Weak<Inner>, id: MessageId, files: Vec<Attachment>) -> Option<()> {
+    let (mut pause, mut refusals) = (*PARCEL_PAUSES.start(), 0);
+    let failure = loop {
+        let (this, began) = (Community(community.upgrade()?), Instant::now());
+        let placed = tokio::select! {
+            biased;
+            left = this.until_unqueued(id) => break Some(left.ok().map(|()| Refusal::Cancelled)?),
+            placed = this.place_kept(&files) => placed,
+        };
+        let Err(error) = placed else { break None };
+        refusals = if is_refusal(&error) { refusals + 1 } else { 0 };
+        if refusals >= PARCEL_REFUSALS {
+            break Some(Refusal::Invalid(error.to_string()));
+        }
+        tracing::debug!("a queued post's files are not uploaded yet: {error}");
+        drop(this);
+        sleep(pause.max(began.elapsed())).await;
+        pause = (pause * 2).min(*PARCEL_PAUSES.end());
+    };
+    let (this, has_failed) = (Community(community.upgrade()?), failure.is_some());
+    this.0.handle.post(move |client, now| client.end_uploads(now, id, failure)).ok()?;
+    this.flush().await.ok()?;
+    this.remove_parcels(&files, false).await;
+    for file in files.iter().filter(|_| has_failed) {
+        this.drop_parcel(file);
+        if let Err(error) = this.discard(file).await {
+            tracing::debug!("the servers may keep a file that nobody can read: {error}");
+        }
+    }
+    Some(())
+}
+
+/// Whether waiting is unlikely to help.
+fn is_refusal(error: &Error) -> bool {
+    match error {
+        Error::Refused(_) | Error::Files(FileError::NoServers) => true,
+        Error::Files(FileError::NotStored { faults, .. }) => {
+            faults.0.iter().all(|(_, fault)| matches!(fault, Fault::Refused(_)))
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,15 @@
+# A post with a file was not queued
+
+**Found by** a model that tried the app's screens as a user would.
+
+**How it showed.** Sent offline, it waited for Retry for ever. A reload destroyed it (`closed-tab-loses-post`), and later texts overtook it (`text-overtakes-an-upload`).
+
+**Cause.** It waited in the page's memory.
+
+**Fix.** The page hands a file over before it is uploaded. If the post is sent before the servers have it, its ciphertext goes to the disk, and the post waits in the outbox with `Hold::Uploading`. So it is listed, cancelled, inherited and given up as any other. Later posts in its channel wait behind it. Five refusals in a row give it up, with the reason.
+
+**Test.** `files.spec.ts`, in `moot app` and in the site.
+
+**Cost.** A file that is still on its way at the send is written once more, and that connection's later calls wait for it. While a file is being encrypted, its post is still only in the page, which says so.
+
+**Not chosen.** IndexedDB in the page would have needed its own sealing, order and hand-over between tabs, and the command line could not have seen the post.
