@@ -6,7 +6,7 @@
 
 **Cause.** While out, A had no relays to visit, so it had not seen B's entry, and found nothing new to tell.
 
-**Fix.** A round starts whenever a relay gains a community that the member is in.
+**Fix.** A round starts whenever the member is back in a community.
 
 **Test.** `homes.spec.ts`.
 

@@ -80,6 +80,8 @@ test("rejoined-community-does-not-follow", NATIVE, async ({ world }) => {
   await laptop.call("leave", {});
   for (const bot of [laptop, phone]) await expect.poll(() => bot.community?.membership).toBe("left");
   await phone.call("forget", { target: id });
+  const onlooker = await restore(world, { ...backup, communities: [] });
+  await expect.poll(() => onlooker.call("restore", { from: link }).then(String, String)).toContain("no community");
   await laptop.call("join", { link });
   await expect.poll(() => phone.call("syncDevices", {}).then(() => ready(phone)?.communities)).toEqual([id]);
 });

@@ -56,6 +56,8 @@ pub struct Devices {
     correction_ms: AtomicI64,
     /// Since when this device has been in each community that another has unlisted.
     disputed: Mutex<BTreeMap<CommunityId, Instant>>,
+    /// How often the member had been removed from each community, when she was last seen in it.
+    removals: Mutex<BTreeMap<CommunityId, usize>>,
 }
 
 impl Devices {
@@ -77,6 +79,7 @@ impl Devices {
             wished: Notify::new(),
             correction_ms: AtomicI64::new(0),
             disputed: Mutex::default(),
+            removals: Mutex::default(),
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use folkmoot_client::Membership;
-use folkmoot_protocol::ids::{CommunityId, EventId};
+use folkmoot_protocol::ids::{CommunityId, EventId, Scope};
 use folkmoot_runtime::Snapshot;
 use folkmoot_runtime::devices::Record;
 use folkmoot_runtime::host::{Instant, timeout};
@@ -29,8 +29,8 @@ pub(super) type Tour = BTreeMap<String, Vec<CommunityId>>;
 struct Rounds {
     devices: Arc<Devices>,
     last: Instant,
-    /// The relays that a round has tried since the start, each with the communities that have used it ever since.
-    visited: Tour,
+    /// The relays that a round has tried since the start.
+    visited: BTreeSet<String>,
     /// How long after the last round to repeat it, if a community's relays all failed.
     retry: Option<Duration>,
     /// The entries of the list that a community which is out of reach has been pointed to.
@@ -39,7 +39,7 @@ struct Rounds {
 
 /// Runs for as long as the account is open.
 pub async fn keep_in_step(account: Weak<Account>, devices: Arc<Devices>) {
-    let (last, visited, followed) = (Instant::now(), Tour::new(), BTreeSet::new());
+    let (last, visited, followed) = (Instant::now(), BTreeSet::new(), BTreeSet::new());
     let mut rounds = Rounds { devices, last, visited, retry: None, followed };
     let mut reported = None;
     while let Some(account) = account.upgrade().filter(|account| !account.is_closed()) {
@@ -58,9 +58,6 @@ pub async fn keep_in_step(account: Weak<Account>, devices: Arc<Devices>) {
 impl Rounds {
     async fn step(&mut self, account: &Account) -> Result<()> {
         let tour = self.devices.look_around(account).await;
-        for (url, communities) in &mut self.visited {
-            communities.retain(|id| tour.get(url).is_some_and(|using| using.contains(id)));
-        }
         // A round can take long, and a tab is closed without notice.
         let stored = self.devices.store().await;
         let Some(tour) = self.due(tour) else { return stored };
@@ -73,9 +70,7 @@ impl Rounds {
         let (since, is_alone) = (self.last.elapsed(), self.devices.others() == 0);
         let mut wishes = lock(&self.devices.wishes);
         let is_all_due = wishes.is_changed
-            || tour.iter().any(|(url, using)| {
-                self.visited.get(url).is_none_or(|told| told.len() < using.len())
-            })
+            || tour.keys().any(|url| !self.visited.contains(url))
             || self.retry.is_some_and(|pause| since >= pause)
             || wishes.is_asked && since >= if is_alone { ALONE_ROUND_GAP } else { ASKED_ROUND_GAP };
         if is_all_due {
@@ -96,7 +91,7 @@ impl Rounds {
         if self.visited.is_empty() {
             devices.store().await?;
         }
-        self.visited.extend(tour.clone());
+        self.visited.extend(tour.keys().cloned());
         for url in lock(&devices.notes).take_outdated() {
             tour.entry(url).or_default();
         }
@@ -165,6 +160,10 @@ impl Devices {
             let joined_ms = to_ms(names::account(&view, view.me()).joined_at);
             corrections.extend(seat.community.checked_clock_correction_ms().await);
             let (mut notes, id) = (lock(&self.notes), address.community);
+            // While she was out, another device may have unlisted it.
+            let removals = view.authority().removals(Scope::Community, view.me()).len();
+            is_changed |=
+                lock(&self.removals).insert(id, removals) != Some(removals) && removals > 0;
             // Either this device has yet to see the member leave, or the other was wrong.
             if status.caught_up && notes.was_unlisted_since(id, joined_ms) {
                 let since = lock(&self.disputed).get(&id).copied().unwrap_or_else(Instant::now);
