@@ -177,6 +177,8 @@ impl Account {
         match call {
             DeviceCall::OfferLink { current } => {
                 self.home_given(current).await?;
+                // A community may just have corrected the clock.
+                self.devices()?.look_around(self).await;
                 let relays = Vec::from_iter(self.relays());
                 let code = self.linking.offer(self.devices()?, &relays).await?;
                 return Ok(json!((self.host.show_code)(code)));

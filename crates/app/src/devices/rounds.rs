@@ -135,7 +135,7 @@ impl Rounds {
 
 impl Devices {
     /// Brings the notes up to date with this device, and says which relays should hold them.
-    pub(super) async fn look_around(&self, account: &Account) -> Tour {
+    pub async fn look_around(&self, account: &Account) -> Tour {
         // A backup will look for the list on the relays that it names, however old.
         let named = self.home.backed_up_relays().into_values().flatten();
         let mut tour = Tour::from_iter(named.map(|url| (url, Vec::new())));
