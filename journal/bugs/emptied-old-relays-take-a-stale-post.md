@@ -14,4 +14,4 @@ So that an absent owner does not stop a community whose relays are replaced one 
 
 **What is left.** A device of the owner's that is itself behind goes on from what it knows. No relay can tell it better.
 
-**Tests.** `hostile::lost_stores`.
+**Tests.** `hostile::lost_stores`, and the seeded `hostile::stale_keys`. That found a stall in this fix: once an admin had given wiped stock relays part of the log, the owner copied from those and never sent its start. She sends the log from her disk whenever witnesses are too few.

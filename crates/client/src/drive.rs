@@ -245,9 +245,9 @@ impl Client {
         self.epochs.is_likely_current = self.catch_up.has_likely_epoch(&self.core, &self.fold);
         self.epochs.is_recovering =
             self.catch_up.awaits_first_packs() && self.standing.wish.is_none();
+        self.successions.drive(&mut self.core, &self.fold);
         self.listen_to_staff(&ignored);
         self.floods.clear_line(&mut self.core, &self.fold);
-        self.successions.drive(&mut self.core, &self.fold);
         self.busy_staff.drive(&mut self.core, &self.fold);
         self.review_delayed();
         let is_caught_up = self.catch_up.readiness(&self.core, &self.fold).has_heard_all();

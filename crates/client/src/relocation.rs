@@ -74,8 +74,11 @@ impl Client {
         {
             return;
         }
+        // Old relays that are dropped at once can be asked about the list only while we stay.
+        let must_ask = core.net.is_list_in_doubt()
+            && self.fold.list_change.as_ref().is_some_and(|change| change.drops_relays);
         let announced = edit.is_some_and(|id| self.signer.is_saved(id))
-            && !core.net.is_list_in_doubt()
+            && !must_ask
             && !core.net.is_publishing();
         let since = *self.leaving_since.get_or_insert(core.io.now);
         if announced || core.io.due(since + LONGEST_FAREWELL) {

@@ -5,17 +5,18 @@
 //! That goes for former relays too, which alone may hold a channel that has not been copied yet.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use folkmoot_pool::WRONG_CLOCK_S;
 use folkmoot_protocol::ids::ChannelId;
 
-use crate::Event;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::net::RelayId;
 use crate::record::Key;
+use crate::{Cause, Event, Gap};
 
 /// Relays by URL, each with the Unix second from which it has yet to be read.
 type Stored = Vec<(String, u64)>;
@@ -37,6 +38,8 @@ pub struct Heard {
     began: BTreeMap<ChannelId, u64>,
     /// Those for which that is where an earlier run stopped.
     resumed: BTreeSet<ChannelId>,
+    /// For each followed channel, the Unix second of the last loss on a relay that a gap has been reported for.
+    losses: BTreeMap<ChannelId, u64>,
 }
 
 impl Heard {
@@ -77,6 +80,23 @@ impl Heard {
         })
     }
 
+    /// The Unix seconds in which following brings every saved message of a channel, once its mark has passed them. They end where
+    /// enough relays to save one have been left lagging. The relays at `lost` do not count.
+    pub fn whole(
+        &self,
+        core: &Core,
+        channel: ChannelId,
+        lost: &[String],
+    ) -> Option<RangeInclusive<u64>> {
+        let owed = self.lagging.get(&channel)?.iter().map(|&(_, from)| from);
+        let lagging = self.stored.get(&channel).into_iter().flatten();
+        let mut lagging = Vec::from_iter(lagging.filter(|it| !lost.contains(&it.0)).map(|it| it.1));
+        lagging.sort_unstable();
+        let end =
+            lagging.get(core.saved_acks() - 1).map_or(u64::MAX, |from| from.saturating_sub(1));
+        Some(owed.fold(self.began[&channel], u64::min)..=end)
+    }
+
     /// `resumes` says that `since` is where an earlier run stopped.
     pub fn start(&mut self, channel: ChannelId, since: u64, resumes: bool) {
         let stored = self.stored.get(&channel).filter(|_| resumes).cloned().unwrap_or_default();
@@ -87,7 +107,8 @@ impl Heard {
         self.lagging.insert(channel, stored);
         self.began.insert(channel, since);
         self.resumed.extend(resumes.then_some(channel));
-        self.until = None;
+        self.losses.remove(&channel);
+        (self.until, self.answers) = Default::default();
     }
 
     pub fn stop(&mut self, channel: ChannelId) {
@@ -95,15 +116,48 @@ impl Heard {
         self.lagging.remove(&channel);
         self.began.remove(&channel);
         self.resumed.remove(&channel);
+        self.losses.remove(&channel);
+    }
+
+    /// A relay's answer on a new connection counts once we know whether it has lost anything.
+    fn counting_answers(&self, core: &Core) -> impl Iterator<Item = (RelayId, Duration)> {
+        let unjudged = core.net.unjudged();
+        core.net.chat_heard().filter_map(move |answer| match unjudged.contains(answer.0) {
+            true => self.answers.iter().copied().find(|earlier| earlier.0 == answer.0),
+            false => Some(answer),
+        })
+    }
+
+    /// Reports a gap if relays have lost what we had yet to read there, and with the absent ones are enough to have saved it.
+    fn report_losses(&mut self, core: &mut Core) {
+        for relay in core.net.renewed_since(0).iter() {
+            let (url, lost_s) = (core.net.urls_of(relay.into()).pop(), core.net.lost_before(relay));
+            let Some((url, lost_s)) = url.zip(lost_s) else { continue };
+            for (&channel, unread_from) in &self.unread_from {
+                let from = unread_from.get(&url).copied().unwrap_or(self.began[&channel]);
+                let unread = core.net.renewed_since(from) | (core.net.all() - core.net.open());
+                if from <= lost_s
+                    && unread.len() >= core.saved_acks()
+                    && self.losses.get(&channel) < Some(&lost_s)
+                {
+                    self.losses.insert(channel, lost_s.max(core.io.unix_s()));
+                    let cause =
+                        Cause::Unread { relays: core.net.urls_of(unread), could_save: true };
+                    let gap = Gap { from, until: core.io.unix_s(), cause };
+                    core.io.emit(Event::Gap { channel: Some(channel), gap });
+                }
+            }
+        }
     }
 
     pub fn update(&mut self, core: &mut Core) {
         if self.unread_from.is_empty()
-            || (self.until.is_some() && core.net.chat_heard().eq(self.answers.iter().copied()))
+            || (self.until.is_some()
+                && self.counting_answers(core).eq(self.answers.iter().copied()))
         {
             return;
         }
-        self.answers = core.net.chat_heard().collect();
+        self.answers = self.counting_answers(core).collect();
         let date = |at: Duration| core.io.unix_s().saturating_sub((core.io.now - at).as_secs());
         let dates: BTreeMap<_, _> =
             self.answers.iter().map(|&(relay, at)| (relay, date(at))).collect();
@@ -111,6 +165,7 @@ impl Heard {
         let mut newest_first: Vec<u64> = listed.map(|(_, &date)| date).collect();
         newest_first.sort_unstable_by(|a, b| b.cmp(a));
         let Some(&quorum) = newest_first.get(core.net.quorum().saturating_sub(1)) else { return };
+        self.report_losses(core);
         let prompt = dates.values().copied().filter(|date| date + LAGGING_S >= quorum);
         let until = prompt.min().unwrap_or(quorum);
         let heard: BTreeMap<_, _> =

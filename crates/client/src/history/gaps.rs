@@ -39,6 +39,11 @@ impl Gaps {
         }
     }
 
+    /// For seconds that have been followed. What a follower passes over has gaps of its own.
+    pub fn receive(&mut self, seconds: &RangeInclusive<u64>) {
+        self.close(seconds, |cause| *cause == Cause::Unfetched);
+    }
+
     /// Takes `seconds` out of the gaps whose cause `is_over`.
     pub fn close(&mut self, seconds: &RangeInclusive<u64>, is_over: impl Fn(&Cause) -> bool) {
         let before = seconds.start().checked_sub(1).map(|last| 0..=last);

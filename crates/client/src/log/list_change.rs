@@ -17,6 +17,8 @@ pub struct ListChange {
     pub edit: EventId,
     pub old_edit: EventId,
     pub old: RelayList,
+    /// Some of those are not even former relays.
+    pub drops_relays: bool,
 }
 
 impl ListChange {
@@ -28,7 +30,9 @@ impl ListChange {
             .last()?;
         let is_same = BTreeSet::from_iter(&old.listed) == BTreeSet::from_iter(&new.listed);
         let is_rescue = new.lost.iter().any(|url| old.listed.contains(url));
-        let change = Self { edit, old_edit: before.id(), old };
+        let drops_relays =
+            old.listed.iter().any(|url| !new.listed.contains(url) && !new.former.contains(url));
+        let change = Self { edit, old_edit: before.id(), old, drops_relays };
         let mut later = authority.events().rev().take_while(|event| event.id() != edit);
         (!is_same && !is_rescue && !later.any(|event| change.is_confirmed_by(authority, event)))
             .then_some(change)

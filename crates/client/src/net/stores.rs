@@ -10,7 +10,7 @@ use folkmoot_feeds::Incarnation;
 use folkmoot_protocol::{codec_enum, codec_struct};
 use tracing::debug;
 
-use super::{Net, Relay, RelayId, RelaySet};
+use super::{Memory, Net, Relay, RelayId, RelaySet};
 use crate::io::Io;
 use crate::record::Key;
 use crate::wake::Change;
@@ -80,11 +80,24 @@ impl Net {
         self.keep_store(relay, Store::Same, io);
     }
 
+    pub fn note_no_voucher(&mut self, relay: RelayId) {
+        if self
+            .relays
+            .get_mut(&relay)
+            .is_some_and(|it| !std::mem::replace(&mut it.lacks_voucher, true))
+        {
+            self.raise(Change::Relays);
+        }
+    }
+
     /// Decides on the stores that we see for the first time. `listed_at` gives the Unix second since which the owner lists a URL.
     pub fn judge_first_stores(&mut self, listed_at: impl Fn(&str) -> Option<u64>, io: &mut Io) {
+        for id in (self.select(|relay| relay.listed_s.is_none()) & self.open()).iter() {
+            let listed_s = self.urls_of(id.into()).pop().and_then(|url| listed_at(&url));
+            self.relays.entry(id).and_modify(|relay| relay.listed_s = listed_s);
+        }
         for id in (self.select(|relay| relay.store == Store::First) & self.listed).iter() {
-            let url = self.urls_of(id.into()).pop();
-            let Some(listed_at) = url.and_then(|url| listed_at(&url)) else { continue };
+            let Some(listed_at) = self.relays[&id].listed_s else { continue };
             match (self.relays[&id].has_store_younger_than(listed_at), self.is_founding) {
                 (false, true) => self.keep_store(id, Store::Same, io),
                 (false, false) => self.keep_store(id, Store::Unvouched(Trust::FirstSeen), io),
@@ -100,6 +113,22 @@ impl Net {
         }
     }
 
+    /// The Unix second before which a relay has lost what it had stored, if it ever has. It may have been refilled since.
+    pub fn lost_before(&self, relay: RelayId) -> Option<u64> {
+        self.relays.get(&relay)?.lost_before()
+    }
+
+    /// The listed relays that have lost something from this Unix second or later.
+    pub fn renewed_since(&self, unix_s: u64) -> RelaySet {
+        self.select(|relay| relay.lost_before() >= Some(unix_s)) & self.listed
+    }
+
+    /// The listed relays of which we cannot yet tell whether they have lost anything.
+    pub fn unjudged(&self) -> RelaySet {
+        let is_dated = |relay: &Relay| relay.present_date().and(relay.listed_s).is_some();
+        self.select(|relay| relay.memory == Memory::Unknown && !is_dated(relay)) & self.listed
+    }
+
     /// The relays that have been down since we were last caught up, as far as they say.
     pub fn restarted(&self) -> RelaySet {
         self.select(|relay| relay.has_restarted)
@@ -112,6 +141,12 @@ impl Net {
         }
     }
 
+    /// Those of the [emptied](Self::emptied) relays that may turn out to have been refilled.
+    pub fn awaiting_vouchers(&self) -> RelaySet {
+        self.replaced()
+            - self.select(|relay| relay.memory == Memory::Emptied || relay.lacks_voucher)
+    }
+
     pub(super) fn replaced(&self) -> RelaySet {
         self.select(|relay| matches!(relay.store, Store::Replaced(_)))
     }
@@ -120,15 +155,16 @@ impl Net {
         self.select(|relay| matches!(relay.store, Store::Same | Store::Unvouched(_)))
     }
 
-    pub(super) fn introduced(&mut self, id: RelayId, incarnation: Incarnation) {
+    pub(super) fn introduced(&mut self, id: RelayId, incarnation: Incarnation, io: &Io) {
         let kept = self.urls_of(id.into()).pop().and_then(|url| self.stores.get(&url).copied());
         let Some(relay) = self.relays.get_mut(&id) else { return };
-        relay.incarnation = Some(incarnation);
+        (relay.incarnation, relay.lacks_voucher) = (Some(incarnation), false);
         relay.has_restarted = kept.is_some_and(|kept| kept.incarnation != incarnation.0);
         relay.store = match kept {
             None => Store::First,
             Some(kept) if Incarnation(kept.incarnation).store() != incarnation.store() => {
                 debug!(relay = ?id, "a relay has a new store");
+                relay.found_lacking_s = Some(io.unix_s());
                 Store::Replaced(relay.dialled)
             }
             Some(kept) => kept.unvouched.map_or(Store::Same, Store::Unvouched),
@@ -169,6 +205,16 @@ impl Net {
 }
 
 impl Relay {
+    fn present_date(&self) -> Option<u64> {
+        let (date, run) = self.store_date.zip(self.incarnation)?;
+        (date.id == run.store()).then_some(date.created_at)
+    }
+
+    fn lost_before(&self) -> Option<u64> {
+        let is_later = |&date: &u64| self.listed_s.is_some_and(|listed_s| date > listed_s);
+        self.present_date().filter(is_later).or(self.found_lacking_s)
+    }
+
     /// Nothing is allowed for clocks that differ: a store that only looks younger gets a voucher.
     fn has_store_younger_than(&self, unix_s: u64) -> bool {
         self.store_date.zip(self.incarnation).is_some_and(|(date, run)| {

@@ -80,6 +80,11 @@ impl LeftBehind {
     fn sort_new_events(&mut self, fold: &Fold, moved_by: EventId) {
         let authority = &fold.authority;
         let count = authority.events().len();
+        // An unpublished event of ours has been taken out of the fold.
+        if count < self.sorted {
+            self.sorted = 0;
+            self.unchecked.truncate(usize::from(self.check.is_some()));
+        }
         let new = authority.events().rev().take(count - self.sorted).map(|event| event.id());
         // Anyone can make void events. Those that matter are in the past of a head.
         let is_cited = |id| authority.heads().any(|head| head == id || authority.in_past(id, head));

@@ -14,12 +14,14 @@ use crate::Connection;
 use crate::core::Core;
 use crate::limits::{MISSED_TOGETHER, NEWEST_ROTATIONS, NEWEST_SUCCESSIONS, POSTDATED_S};
 use crate::log::fold::Fold;
-use crate::net::{Incoming, Purpose, RelayId, RelaySet, Search};
+use crate::net::{Incoming, Purpose, RelayId, RelaySet, Search, SearchId};
 use crate::wake::{Change, Part};
 
 #[derive(Debug, Default)]
 pub struct Successions {
     asked: BTreeMap<RelayId, Option<Connection>>,
+    /// The searches of a start that are under way, with the relays that they ask.
+    awaited: Vec<(SearchId, RelaySet)>,
     /// What has lately turned out to have come among the rotations while we were away. It takes a page of that to bury one.
     missed: BTreeMap<NostrId, Duration>,
     /// Something there is dated ahead, and so would lie on top of whatever comes while we are away.
@@ -39,7 +41,16 @@ impl Successions {
         }
     }
 
+    /// The relays that may yet name another owner, and so other staff than we listen to.
+    pub fn unanswered(&self, core: &Core) -> RelaySet {
+        self.awaited.iter().fold(RelaySet::default(), |all, &(search, asked)| {
+            let found = core.net.so_far(search).unwrap_or_default();
+            all | (asked - found.answered - found.failed)
+        })
+    }
+
     pub fn drive(&mut self, core: &mut Core, fold: &Fold) {
+        self.awaited.retain(|&(search, _)| core.net.finished(search).is_none());
         let may_be_buried = self.missed.len() >= NEWEST_ROTATIONS as usize;
         if may_be_buried {
             self.missed.clear();
@@ -56,7 +67,10 @@ impl Successions {
                 Search::new(Purpose::Control, vec![core.at(Place::Successions)]).by(vec![author]);
             // A connection takes one request of each priority, and neither a start nor its first page needs this one.
             let search = search.sample(NEWEST_SUCCESSIONS).at(Priority::LateChat).on(relays);
-            core.net.search_unattended(search, &core.io);
+            match fold.is_settled() {
+                true => core.net.search_unattended(search, &core.io),
+                false => self.awaited.push((core.net.search(search, &core.io), relays)),
+            }
         }
     }
 }

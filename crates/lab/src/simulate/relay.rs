@@ -11,7 +11,7 @@ use anyhow::{Context, bail};
 use folkmoot_client::{Features, RelayInfo, StoreDate};
 use folkmoot_feeds::{Envelope, Incarnation, Reply, Request, StoreId, model};
 use folkmoot_protocol::ids::PublicKey;
-use folkmoot_protocol::wire::{EPHEMERAL_KIND, NostrId};
+use folkmoot_protocol::wire::{EPHEMERAL_KIND, NostrId, Tag};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -176,6 +176,14 @@ impl Relay {
         self.events.retain(|_, event| event.pubkey != author);
         if let Some(feeds) = &mut self.feeds {
             feeds.retain(|envelope| envelope.author.0 != author.0);
+        }
+    }
+
+    /// Drops what is at an address, on the same store.
+    pub fn delete_at(&mut self, address: Tag) {
+        self.events.retain(|_, event| !event.json.contains(&address.to_string()));
+        if let Some(feeds) = &mut self.feeds {
+            feeds.retain(|envelope| !envelope.addresses.contains(&address.into()));
         }
     }
 

@@ -523,3 +523,20 @@ fn an_heir_is_told_that_a_succession_which_he_had_not_seen_has_overruled_his() {
     assert_eq!(moot.fold(loser).owner(), Some(moot.key(XAN)));
     assert!(first_result(&moot, loser).unwrap_err().to_string().contains("overruled"));
 }
+
+#[test]
+fn a_new_device_is_not_caught_up_before_it_has_asked_for_successions() {
+    let mut moot = Moot::on(3, true);
+    let heir = outsider(&mut moot);
+    take_over(&mut moot, heir, None);
+    (0..3).for_each(|_| _ = moot.order(heir, StaffCommand::Rotate(Scope::Community)));
+    stop(&mut moot, OWNER..=heir);
+    let successions = moot.address.control.address(Place::Successions);
+    let lies = crate::traffic::withhold(&mut moot, move |p| p.cause.reads(successions));
+    let device = moot.second_device(YUL);
+    for _ in 0..100 {
+        moot.tick();
+        assert!(!moot.members[device].client.status().caught_up);
+    }
+    lies.assert_told();
+}

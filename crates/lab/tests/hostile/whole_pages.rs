@@ -299,7 +299,11 @@ fn a_page_of_a_channel_whose_key_nobody_has_given_ends_and_says_so() {
 /// Everyone else goes offline, and every relay loses this event.
 fn lose(moot: &mut Moot, event: EventId) {
     stop(moot, (0..moot.members.len()).filter(|&member| member != YUL));
-    drop_envelopes_at(moot, Place::Event(event));
+    for relay in 0..moot.relays.len() {
+        let mut server = moot.stop_relay(relay).unwrap();
+        server.delete_at(moot.address.control.address(Place::Event(event)));
+        moot.relays[relay] = Some(server);
+    }
 }
 
 pub fn drop_envelopes_at(moot: &mut Moot, place: Place<'_>) {

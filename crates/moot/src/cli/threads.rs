@@ -64,8 +64,9 @@ impl Command {
             Self::Pins { channel } => {
                 let channel = session.channel_to_read(&channel).await?.id;
                 let (pins, patience) = (community.view().await?.pins(channel), session.patience());
-                let mut posts =
+                let (mut posts, doubt) =
                     community.fetch_posts(channel, pins.clone(), || sleep(patience)).await?;
+                doubt.iter().for_each(|doubt| session.doubt(doubt.to_string()));
                 if posts.len() < pins.len() {
                     super::output::note(format_args!(
                         "Not shown: {} that staff have hidden, or that could not be fetched.",
@@ -108,6 +109,7 @@ pub async fn follow_link(session: &Session<'_>, link: MessageLink) -> Result<Pos
         session.community.fetch_posts(channel, vec![(post.id, post.second())], || sleep(patience));
     found
         .await?
+        .0
         .pop()
         .context("that message is hidden, is not yours to read, or could not be fetched")
 }

@@ -57,3 +57,19 @@ fn an_export_has_what_a_reader_is_shown_with_its_files_or_says_what_it_lacks() {
     assert!(reasons.contains("could not be fetched") && reasons.contains("plans.txt is missing"));
     assert_eq!(channels[0].len(), 1_101);
 }
+
+#[test]
+fn an_export_after_leaving_has_the_private_channels() {
+    let world = World::on(Kind::Ours, 3);
+    let ([ann], olive) = (world.admit(["ann"]), &world.owner);
+    olive.ok(["channel", "create", "board", "--private"]);
+    olive.ok(["channel", "add", "board", "ann"]);
+    let _steward = olive.steward();
+    ann.ok(["send", "board", "minutes"]);
+    ann.ok(["read", "board"]);
+    ann.ok(["leave"]);
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("all").display().to_string();
+    ann.start(["export-history", &path]).wait();
+    assert!(read(&path).1.iter().flatten().any(|post| post["text"] == "minutes"));
+}

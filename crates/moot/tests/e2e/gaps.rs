@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::harness::{Kind, World};
+use crate::harness::{Kind, Member, World};
 
 /// Relays list by the second, so what is said after this is on another page.
 fn let_a_second_pass() {
@@ -42,4 +42,55 @@ fn a_search_finds_what_this_device_has_never_read_or_says_that_it_could_not_look
         bo.start(["search", "mermaid", "--all"]).exits(4).errors().contains("was not searched")
     );
     assert!(bo.start(["search", "mermaid"]).exits(4).errors().contains("was not searched"));
+}
+
+/// Says more than the first fetch of a search takes.
+fn bury(member: &Member) {
+    let_a_second_pass();
+    let lines = String::from_iter((0..100).map(|number| format!("tide {number}\n")));
+    member.start(["send", "general", "-", "--lines"]).input(&lines).exits(0);
+}
+
+#[test]
+fn search_does_not_skip_the_posts_just_before_a_first_follow_or_just_after_it() {
+    let world = World::on(Kind::Ours, 3);
+    let (olive, [bo]) = (&world.owner, world.admit(["bo"]));
+    olive.say("a kraken");
+    bury(olive);
+    let follower = bo.follow();
+    let_a_second_pass();
+    drop(follower);
+    olive.say("another kraken");
+    bury(olive);
+    assert_eq!(bo.list(["search", "kraken", "--all"], "text"), ["another kraken", "a kraken"]);
+}
+
+#[test]
+fn a_thread_has_a_root_that_waited_in_the_outbox() {
+    let mut world = World::on(Kind::Ours, 3);
+    let (olive, [bo]) = (world.owner.clone(), world.admit(["bo"]));
+    world.only([]);
+    olive.queue("root");
+    (0..3).for_each(|_| let_a_second_pass());
+    world.only(0..3);
+    olive.say("later");
+    let root = olive.list(["search", "root"], "id").remove(0);
+    let reply = olive.field(["reply", &root, "reply", "--thread"], "id");
+    let link = olive.field(["link", &reply], "link");
+    assert_eq!(bo.list(["thread", &link], "text"), ["root", "reply"]);
+}
+
+#[test]
+fn pins_say_so_if_a_pinned_post_may_be_on_relays_that_are_down() {
+    let mut world = World::on(Kind::Ours, 8);
+    let (olive, [ann, bo]) = (world.owner.clone(), world.admit(["ann", "bo"]));
+    olive.ok(["settings", "--quorum", "3"]);
+    world.only(0..3);
+    let post = ann.say("rules");
+    olive.read_partly();
+    world.only(3..8);
+    olive.ok(["pin", &post]);
+    assert!(bo.start(["pins", "general"]).exits(4).errors().contains("did not answer"));
+    world.only(0..8);
+    assert_eq!(bo.list(["pins", "general"], "text"), ["rules"]);
 }

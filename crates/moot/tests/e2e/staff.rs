@@ -171,6 +171,7 @@ fn a_ban_that_raced_a_demotion_is_void_and_can_be_reissued() {
     let _steward = olive.steward();
     until("the owner has vouched for the store", || ana.start(["address"]).wait().success());
 
+    until("the owner has vouched for the relay", || ana.start(["members"]).wait().success());
     until("the ban is known to be void", || {
         ana.list(["log", "--void"], "kind").contains(&"ban".into())
     });

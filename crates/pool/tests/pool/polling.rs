@@ -231,3 +231,14 @@ fn a_relay_that_fails_or_lies_in_polls_loses_nothing_and_costs_a_bounded_amount(
         assert!(!world.reader().saw(|event| matches!(event, Event::Disconnected(_))), "{name}");
     }
 }
+
+#[test]
+fn a_post_between_two_clocks_that_nothing_corrects_is_not_missed() {
+    let mut world = listening(true);
+    world.pool().set_clocks_agree(false);
+    talk(&mut world, RATE, 65);
+    let date = world.unix_s() - 90;
+    let posts = Vec::from_iter((0..8).map(|relay| dated(&mut world, date, relay)));
+    talk(&mut world, RATE, 65);
+    assert!(posts.iter().all(|id| world.has(id)));
+}

@@ -5,12 +5,26 @@ use std::ops::RangeInclusive;
 use folkmoot_client::{Cause, Command, Outcome};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_session::history::Doubt;
-use folkmoot_session::timeline::Post;
+use folkmoot_session::timeline::{Cursor, Post};
 
 use super::Community;
 use crate::Result;
-use crate::limits::{AMENDMENT_SKEW_S, AMENDMENT_TRIES};
+use crate::limits::{AMENDMENT_SKEW_S, AMENDMENT_TRIES, POST_SKEW_S};
 use crate::store::{Job, Span};
+
+/// The Unix second from which a post may have edits or a deletion. A copy that was sealed again is dated after those.
+pub(super) fn amendable_from(post: Cursor) -> u64 {
+    post.second().min(post.id.written_ms(post.at_ms) / 1000 + POST_SKEW_S)
+}
+
+#[test]
+fn a_copy_is_amendable_from_when_it_was_written() {
+    let id = folkmoot_protocol::ids::MessageId([0; _]);
+    assert_eq!(
+        [1_000, 600_000].map(|at_ms| amendable_from(Cursor { at_ms, id })),
+        [1, POST_SKEW_S]
+    );
+}
 
 impl Community {
     /// Sets [`Post::unchecked`] on posts of one channel, by what the disk has. It asks no relay.
@@ -49,10 +63,11 @@ impl Community {
         let last_open = open.map(|gap| gap.until).max();
         let quoted = self.posts(posts.iter().filter_map(|post| post.reply_to).collect()).await?;
         let quoted = quoted.iter().filter(|first| first.channel == channel && !first.deleted);
-        let quoted: foldhash::HashMap<_, _> = quoted.map(|first| (first.id, first.at_ms)).collect();
+        let quoted: foldhash::HashMap<_, _> =
+            quoted.map(|first| (first.id, amendable_from(first.cursor()))).collect();
         let unchecked = posts.into_iter().filter_map(|post| {
-            let quote_ms = post.reply_to.and_then(|id| quoted.get(&id).copied());
-            let second = post.at_ms.min(quote_ms.unwrap_or(u64::MAX)) / 1000;
+            let quote = post.reply_to.and_then(|id| quoted.get(&id).copied());
+            let second = amendable_from(post.cursor()).min(quote.unwrap_or(u64::MAX));
             post.unchecked = !post.deleted && Some(second) <= last_open;
             post.unchecked.then_some(second)
         });

@@ -25,9 +25,11 @@ impl Community {
     /// A conversation is in it only if it is `only`, so that a community's export can be handed on.
     pub async fn export_index(&self, only: Option<ChannelId>) -> Result<ExportIndex> {
         let view = self.latest_view().await?;
-        let is_in = |id: ChannelId| !id.is_private() || view.is_in(id, view.me());
-        let mut channels = view.channels();
-        channels.retain(|channel| only.map_or(is_in(channel.id), |only| only == channel.id));
+        let mut channels = match only.and_then(|id| view.channel(id)) {
+            Some(channel) => vec![channel],
+            None => self.channels_with_history(&view).await?,
+        };
+        channels.retain(|channel| only.is_none_or(|only| only == channel.id));
         let channels =
             channels.into_iter().map(|channel| (channel.id, channel.name, channel.topic));
         let direct = only.and_then(|id| view.conversation(id)).map(|conversation| {

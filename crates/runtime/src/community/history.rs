@@ -65,6 +65,9 @@ impl Community {
         if dispatch.store.message_writer.flush().await.is_err() {
             dispatch.with_coverage(channel, Coverage::forget);
         }
+        if let Some(since) = self.gaps(channel).await?.iter().find(|gap| gap.until == u64::MAX) {
+            dispatch.with_coverage(channel, |coverage| coverage.interrupt(since.from));
+        }
         let correction_ms = self.clock_correction_ms().await?;
         let mut source = Channel { community: self, id: channel, pager, correction_ms, give_up };
         let mut stretch = history::read(&mut source, request).await?;
@@ -141,13 +144,20 @@ impl Community {
 
     pub(super) async fn gaps_of(&self, channels: Vec<ChannelId>) -> Result<Vec<(ChannelId, Gaps)>> {
         let status = self.stored_snapshot().await?.status;
-        let is_receiving = !matches!(status.hold, Some(Hold::Offline { .. }))
-            && !status.has_backlog
-            && !self.0.dispatch.store.message_writer.has_overflowed();
+        let is_receiving =
+            !matches!(status.hold, Some(Hold::Offline { .. } | Hold::RelaysEmptied { .. }))
+                && !status.has_backlog
+                && !self.0.dispatch.store.message_writer.has_overflowed();
         let follows = lock(&self.0.dispatch.waiting).follows.clone();
-        let is_live = move |channel| is_receiving && follows.get(&channel) == Some(&true);
         self.read(move |reader| {
-            channels.into_iter().map(|id| Ok((id, reader.archive.gaps(id, is_live(id))?))).collect()
+            let gaps = |id| {
+                let mut gaps = reader.archive.gaps(id)?;
+                if let Some(Some(seconds)) = follows.get(&id).filter(|_| is_receiving) {
+                    gaps.receive(seconds);
+                }
+                Ok((id, gaps))
+            };
+            channels.into_iter().map(gaps).collect()
         })
         .await
     }

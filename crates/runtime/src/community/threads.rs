@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use folkmoot_client::Command;
+use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_session::history::{Connection, Doubt, Request, Stretch};
 use folkmoot_session::timeline::{Page, Part, Post, Replies};
@@ -77,13 +78,13 @@ impl Community {
         let mut stretch = cut(pager.stored(one_more).await?);
         let oldest = stretch.posts.first().map(|post| post.at_ms);
         if let (Some(near_ms), None) = (oldest, doubt) {
-            self.fetch_post(channel, root, root.written_ms(near_ms) / 1000, give_up()).await?;
+            doubt = self.fetch_root(channel, root, near_ms, &mut give_up).await?;
             stretch = cut(pager.stored(one_more).await?);
             if let Some(oldest) =
                 self.mark_unchecked_beside(channel, &mut stretch.posts, None).await?
             {
-                doubt = (!self.fetch_amendments(channel, oldest, give_up).await?)
-                    .then_some(Doubt::Unchecked);
+                let is_checked = self.fetch_amendments(channel, oldest, give_up).await?;
+                doubt = doubt.or((!is_checked).then_some(Doubt::Unchecked));
                 stretch = cut(pager.stored(one_more).await?);
             }
         }
@@ -94,19 +95,48 @@ impl Community {
         Ok(stretch)
     }
 
+    /// `oldest_ms` is the date of the thread's oldest post at hand. Gives the reason why the root, or any reply, may be missing.
+    async fn fetch_root<F: Future>(
+        &self,
+        channel: ChannelId,
+        root: MessageId,
+        oldest_ms: u64,
+        give_up: &mut impl FnMut() -> F,
+    ) -> Result<Option<Doubt>> {
+        let (written, oldest) =
+            (root.written_ms(oldest_ms).min(oldest_ms) / 1000, oldest_ms / 1000);
+        let mut doubt = self.fetch_post(channel, root, written..=written, give_up()).await?;
+        // It is dated when it was sent, which may be long after it was written.
+        let later = self.gaps(channel).await?.within(&(written + POST_SKEW_S..=oldest));
+        if doubt.is_none() && !later.is_empty() {
+            doubt = self.fetch_post(channel, root, written..=oldest, give_up()).await?;
+        }
+        // Only a page of the channel says what a change of relays has left behind.
+        if self.latest_view().await?.authority().edits(Field::Relays, None).nth(1).is_some() {
+            tokio::select! {
+                fetched = self.fetch_history(channel, Some(written), 1) => { fetched?; }
+                _ = give_up() => return Ok(Some(Doubt::TimedOut)),
+            }
+        }
+        let since = self.gaps(channel).await?.within(&(written..=u64::MAX));
+        let mut left = since.iter().filter_map(Doubt::of);
+        Ok(doubt.or(left.find(|doubt| matches!(doubt, Doubt::Lost | Doubt::Uncarried))))
+    }
+
     /// The posts that have these ids, each fetched from about its Unix second unless this home has it, with their edits.
-    /// Those that are hidden, or do not come before `give_up` is ready, are left out.
+    /// Those that are hidden are left out. So are those that could not be fetched, and then there is a doubt.
     pub async fn fetch_posts<F: Future + Send>(
         &self,
         channel: ChannelId,
         wanted: Vec<(MessageId, u64)>,
         give_up: impl Fn() -> F,
-    ) -> Result<Vec<Post>> {
-        let fetches =
-            wanted.iter().map(|&(id, second)| self.fetch_post(channel, id, second, give_up()));
+    ) -> Result<(Vec<Post>, Option<Doubt>)> {
+        let fetches = wanted
+            .iter()
+            .map(|&(id, second)| self.fetch_post(channel, id, second..=second, give_up()));
         let fetches =
             stream::iter(Vec::from_iter(fetches)).buffer_unordered(SEARCH_FETCHES_AT_ONCE);
-        fetches.try_collect::<()>().await?;
+        let doubt = fetches.try_collect::<Vec<_>>().await?.into_iter().flatten().next();
         let ids = Vec::from_iter(wanted.into_iter().map(|(id, _)| id));
         let mut posts = self.posts(ids.clone()).await?;
         if let Some(oldest) = self.mark_unchecked_beside(channel, &mut posts, None).await?
@@ -116,29 +146,39 @@ impl Community {
             posts = self.posts(ids).await?;
         }
         posts.retain(|post| post.channel == channel);
-        Ok(posts)
+        Ok((posts, doubt))
     }
 
+    /// Looks for a post in about these Unix seconds. Gives the reason why it may be there, though it has not come.
     async fn fetch_post(
         &self,
         channel: ChannelId,
         id: MessageId,
-        second: u64,
+        seconds: RangeInclusive<u64>,
         give_up: impl Future,
-    ) -> Result<()> {
+    ) -> Result<Option<Doubt>> {
+        let seconds =
+            seconds.start().saturating_sub(POST_SKEW_S)..=seconds.end().saturating_add(POST_SKEW_S);
         let fetch = async {
-            let mut until = Some(second.saturating_add(POST_SKEW_S));
-            while until.is_some_and(|until| until >= second.saturating_sub(POST_SKEW_S))
-                && !self.read(move |reader| reader.has_post(id)).await?
-                && self.is_in_reach().await?
-            {
+            let mut until = Some(*seconds.end());
+            while !self.read(move |reader| reader.has_post(id)).await? {
+                if until < Some(*seconds.start()) {
+                    return Ok(self
+                        .gaps(channel)
+                        .await?
+                        .within(&seconds)
+                        .iter()
+                        .find_map(Doubt::of));
+                } else if !self.is_in_reach().await? {
+                    return Ok(Some(Doubt::Offline));
+                }
                 until = self.fetch_history(channel, until, POST_FETCH).await?.next;
             }
-            Ok(())
+            Ok(None)
         };
         tokio::select! {
             fetched = fetch => fetched,
-            _ = give_up => Ok(()),
+            _ = give_up => Ok(Some(Doubt::TimedOut)),
         }
     }
 

@@ -1,6 +1,8 @@
 //! What `messages.db` may lack of each channel. It changes in the transaction that stores the messages, or in a later one.
 
-use folkmoot_client::{Cause, Gap, GapChange, Gaps, RESUME_SLACK_S};
+use std::ops::RangeInclusive;
+
+use folkmoot_client::{Cause, Gap, GapChange, Gaps};
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::ids::ChannelId;
 use rusqlite::{OptionalExtension, params};
@@ -9,9 +11,14 @@ use super::archive::time;
 use super::{Archive, Span};
 use crate::Result;
 
+/// Earlier versions closed gaps that nothing had filled, so everything is fetched once more when it is wanted.
+pub(super) const DISTRUST: &str =
+    "INSERT INTO gaps SELECT DISTINCT channel, 0, NULL, x'00' FROM gaps;
+    UPDATE marks SET followed_from_ms = NULL, amended_from = NULL, amended_until = NULL";
+
 impl Archive {
-    /// What fetching has left. That always includes the future, so a channel without rows has never been fetched.
-    fn unfilled(&self, channel: ChannelId) -> Result<Gaps> {
+    /// What has been neither fetched nor followed. That always includes the future, so a channel without rows lacks everything.
+    pub fn gaps(&self, channel: ChannelId) -> Result<Gaps> {
         let sql = "SELECT from_s, until_s, cause FROM gaps WHERE channel = ?";
         let mut statement = self.database.prepare_cached(sql)?;
         let gaps = statement.query_and_then([channel.0], |row| {
@@ -24,8 +31,24 @@ impl Archive {
     }
 
     pub(super) fn change_gaps(&self, channel: ChannelId, change: &GapChange) -> Result<()> {
-        let mut gaps = self.unfilled(channel)?;
-        gaps.apply(change);
+        self.edit_gaps(channel, |gaps| gaps.apply(change))
+    }
+
+    pub(super) fn note_received(
+        &self,
+        channel: ChannelId,
+        seconds: &RangeInclusive<u64>,
+    ) -> Result<()> {
+        self.edit_gaps(channel, |gaps| gaps.receive(seconds))
+    }
+
+    fn edit_gaps(&self, channel: ChannelId, edit: impl FnOnce(&mut Gaps)) -> Result<()> {
+        let before = self.gaps(channel)?;
+        let mut gaps = before.clone();
+        edit(&mut gaps);
+        if gaps == before {
+            return Ok(());
+        }
         self.run("DELETE FROM gaps WHERE channel = ?", [channel.0])?;
         for Gap { from, until, cause } in gaps {
             let values =
@@ -33,20 +56,6 @@ impl Archive {
             self.run("INSERT INTO gaps VALUES (?, ?, ?, ?)", values)?;
         }
         Ok(())
-    }
-
-    /// What has been neither fetched nor followed. A channel that `is_live` goes on being received from its stored mark.
-    pub fn gaps(&self, channel: ChannelId, is_live: bool) -> Result<Gaps> {
-        let sql = "SELECT followed_from_ms / 1000, followed_ms / 1000 FROM marks
-            WHERE channel = ? AND followed_from_ms NOT NULL";
-        // The mark first, since a gap is stored no later than the mark that passes it.
-        let (followed, mut gaps) = (self.span(sql, channel)?, self.unfilled(channel)?);
-        if let Some(Span { from, until }) = followed {
-            let until = if is_live { u64::MAX } else { until };
-            let seconds = from.saturating_sub(RESUME_SLACK_S)..=until;
-            gaps.close(&seconds, |cause| *cause == Cause::Unfetched);
-        }
-        Ok(gaps)
     }
 
     /// When all of a channel's edits and deletions are known to be stored, whatever its gaps.

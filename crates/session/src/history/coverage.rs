@@ -81,6 +81,14 @@ impl Coverage {
         self.generation += 1;
     }
 
+    /// New messages have not been reaching the store since this Unix second, though the channel may be followed.
+    pub fn interrupt(&mut self, since: u64) {
+        if let Some(span) = self.span.as_mut().filter(|span| span.last == u64::MAX) {
+            span.last = since.saturating_sub(1);
+        }
+        self.span.take_if(|span| span.first > span.last);
+    }
+
     pub(super) fn around(&self, second: u64) -> Option<Span> {
         self.span.filter(|span| (span.first..=span.last).contains(&second))
     }

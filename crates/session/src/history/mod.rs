@@ -10,7 +10,7 @@ mod tests;
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use folkmoot_client::{Gaps, RelayStatus, SAVED_ACKS, Status};
+use folkmoot_client::{Cause, Gap, Gaps, RelayStatus, SAVED_ACKS, Status};
 
 pub use self::coverage::Coverage;
 use self::coverage::Span;
@@ -109,6 +109,23 @@ pub enum Doubt {
     Lost,
     /// See [`folkmoot_client::Cause::Uncarried`].
     Uncarried,
+}
+
+impl Doubt {
+    /// What a gap means for a read that has gone through it.
+    pub fn of(gap: &Gap) -> Option<Self> {
+        Some(match &gap.cause {
+            _ if !gap.is_firm() => return None,
+            Cause::Unfetched | Cause::Expired => return None,
+            Cause::Skipped => Self::TimedOut,
+            Cause::Unread { relays, .. } => Self::Unanswered(relays.len()),
+            Cause::NoKey => Self::NoKey,
+            Cause::UnknownAddress => Self::UnknownAddress,
+            Cause::Buried => Self::Buried,
+            Cause::Lost { .. } => Self::Lost,
+            Cause::Uncarried { .. } => Self::Uncarried,
+        })
+    }
 }
 
 impl fmt::Display for Doubt {

@@ -200,6 +200,16 @@ fn a_followed_channel_is_fetched_once_however_the_reader_scrolls_until_there_is_
 }
 
 #[test]
+fn a_page_of_a_followed_channel_is_not_called_whole_while_offline() {
+    let mut channel = Channel::of(10);
+    channel.follow(true);
+    channel.page(Page::Newest);
+    channel.relays = Relays::Unreachable;
+    channel.coverage(|coverage| coverage.interrupt(channel.now_s() - 1));
+    assert_eq!(channel.page(Page::After(channel.cursor(9))).doubts, [Doubt::Offline]);
+}
+
+#[test]
 fn silent_relays_raise_a_doubt_once_they_could_hold_a_saved_message_alone() {
     let mut channel = Channel::of(40);
     channel.relays = Relays::Silent(2);

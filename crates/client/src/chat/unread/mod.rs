@@ -126,6 +126,7 @@ impl Unread {
             }
             match progress {
                 Progress::Running => _ = self.asking.insert(relay, asking),
+                Progress::Whole if core.net.emptied().contains(relay) => {}
                 Progress::Whole => self.record(core, asking),
                 Progress::Failed => {}
             }
@@ -157,9 +158,12 @@ impl Unread {
         let secrets: Secrets =
             fold.scopes.iter().map(|&scope| (scope, address_use::of(fold, keys, scope))).collect();
         let now = core.io.unix_s();
+        // What one store has shown says nothing of another.
+        let store = core.net.incarnation(relay).map_or(0, |run| u32::from_le_bytes(run.store().0));
+        let store = u64::from(store);
         // One from the future was noted by a fast clock.
         let earlier = self.quiet.get(&url).filter(|quiet| {
-            quiet.before <= now && quiet.premises == premises(fold, &secrets, quiet.before)
+            quiet.before <= now && quiet.premises == premises(fold, &secrets, quiet.before) ^ store
         });
         let located = self.watched.iter().filter(|(channel, _)| {
             let epoch = fold.authority.epoch(channel.scope());
@@ -173,7 +177,7 @@ impl Unread {
         }));
         let slack = if core.net.tells_time() { RESUME_SLACK_S } else { UNCORRECTED_SLACK_S };
         let (channels, before) = (watches.keys().copied().collect(), now.saturating_sub(slack));
-        let quiet = Quiet { channels, before, premises: premises(fold, &secrets, before) };
+        let quiet = Quiet { channels, before, premises: premises(fold, &secrets, before) ^ store };
         Some(Asking { url, look: Look::new(core, fold, keys, relay, watches, &secrets), quiet })
     }
 

@@ -1,6 +1,7 @@
 //! Messages that were saved before relays were added to a short list, when fewer relays were enough.
 //!
 //! Those few can hide such a message until its scope has been copied from them, which the added relays' marks show.
+//! So can any few that saved it together with relays which have since lost their disks.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use super::Subject;
 use super::marks::{Covered, Marks};
 use crate::core::Core;
 use crate::keys::Keys;
-use crate::limits::COPY_CHECK_WAIT;
+use crate::limits::{COPY_CHECK_WAIT, MARK_CLOCKS_S};
 use crate::log::earlier_lists::EarlierList;
 use crate::log::fold::Fold;
 use crate::log::relay_list::has_history;
@@ -101,6 +102,25 @@ fn may_hide(core: &Core, fold: &Fold, known: &CopyMarks, scope: Scope, silent: R
     })
 }
 
+/// The same for the `silent` relays together with those `renewed` ones that have not been refilled from them.
+fn may_hide_beside(
+    core: &Core,
+    known: &CopyMarks,
+    scope: Scope,
+    silent: RelaySet,
+    renewed: RelaySet,
+) -> bool {
+    let is_refilled = |&relay: &RelayId| {
+        let covered = known.0.get(&scope).and_then(|shown| shown.covered.get(&relay));
+        silent.iter().all(|source| {
+            let until = covered.and_then(|covered| covered.get(&source));
+            until.is_some_and(|until| Some(until + MARK_CLOCKS_S) >= core.net.lost_before(relay))
+        })
+    };
+    let lacking = renewed - renewed.iter().filter(is_refilled).collect();
+    !silent.is_empty() && !lacking.is_empty() && (silent | lacking).len() >= core.saved_acks()
+}
+
 /// The epochs under which a copy may have been marked, the likeliest first. A private channel's marks move at each rotation.
 fn marked_epochs(fold: &Fold, scope: Scope) -> VecDeque<EventId> {
     let (authority, current) = (&fold.authority, fold.authority.epoch(scope));
@@ -114,28 +134,24 @@ fn marked_epochs(fold: &Fold, scope: Scope) -> VecDeque<EventId> {
     current.into_iter().chain(since.filter(|&epoch| Some(epoch) != current)).collect()
 }
 
-/// Finding out whether the relays that left a read unanswered can hide a message. It asks for marks only if they might.
+/// Finding out whether a read may lack a message, because of relays that left it unanswered or have lost their data. It asks for
+/// marks only if it might.
 #[derive(Debug)]
 pub struct CopyCheck {
-    /// The scopes in doubt, and the epochs whose marks have yet to be asked for.
+    scopes: BTreeSet<Scope>,
+    /// For those that have been in doubt, the epochs whose marks have yet to be asked for.
     unasked: BTreeMap<Scope, VecDeque<EventId>>,
     silent: RelaySet,
+    /// The Unix second that the read goes back to.
+    since: u64,
     searches: Vec<SearchId>,
     deadline: Duration,
 }
 
 impl CopyCheck {
-    pub fn new(
-        core: &Core,
-        fold: &Fold,
-        known: &CopyMarks,
-        scopes: BTreeSet<Scope>,
-        silent: RelaySet,
-    ) -> Self {
-        let in_doubt =
-            scopes.into_iter().filter(|&scope| may_hide(core, fold, known, scope, silent));
-        let unasked = in_doubt.map(|scope| (scope, marked_epochs(fold, scope))).collect();
-        Self { unasked, silent, searches: Vec::new(), deadline: core.io.now + COPY_CHECK_WAIT }
+    pub fn new(core: &Core, scopes: BTreeSet<Scope>, silent: RelaySet, since: u64) -> Self {
+        let (unasked, searches) = Default::default();
+        Self { scopes, unasked, silent, since, searches, deadline: core.io.now + COPY_CHECK_WAIT }
     }
 
     /// Once it is over, says whether a message may be hidden.
@@ -146,33 +162,61 @@ impl CopyCheck {
         keys: &Keys,
         known: &mut CopyMarks,
     ) -> Option<bool> {
-        self.searches.retain(|&search| core.net.finished(search).is_none());
-        self.unasked.retain(|&scope, _| may_hide(core, fold, known, scope, self.silent));
-        if self.searches.is_empty() {
-            self.ask(core, fold, keys, known);
+        if self.scopes.is_empty() {
+            return Some(false);
+        } else if self.are_most_empty(core)? {
+            self.cancel(core);
+            return Some(true);
         }
-        if !self.unasked.is_empty() && !self.searches.is_empty() && !core.io.due(self.deadline) {
+        self.searches.retain(|&search| core.net.finished(search).is_none());
+        let (silent, renewed) = (self.silent, core.net.renewed_since(self.since) - self.silent);
+        let in_doubt = Vec::from_iter(self.scopes.iter().copied().filter(|&scope| {
+            may_hide(core, fold, known, scope, silent)
+                || may_hide_beside(core, known, scope, silent, renewed)
+        }));
+        if self.searches.is_empty() {
+            in_doubt.iter().for_each(|&scope| self.ask(core, fold, keys, known, scope));
+        }
+        if !in_doubt.is_empty() && !self.searches.is_empty() && !core.io.due(self.deadline) {
             return None;
         }
         self.cancel(core);
-        Some(!self.unasked.is_empty())
+        Some(!in_doubt.is_empty())
     }
 
-    fn ask(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, known: &mut CopyMarks) {
-        for (&scope, epochs) in &mut self.unasked {
-            let placed = |epoch| {
-                let marks = Marks::placed_under(core, fold, keys, Subject::Chat(scope), epoch)?;
-                Some((epoch, marks.with_earlier_keys(fold, keys)))
-            };
-            let Some((epoch, marks)) = std::iter::from_fn(|| epochs.pop_front()).find_map(placed)
-            else {
-                continue;
-            };
-            for relay in (core.net.open() - self.silent).iter() {
-                self.searches.push(core.net.search(marks.search(core, fold, relay), &core.io));
-            }
-            known.0.entry(scope).or_default().places.insert(epoch, marks);
+    /// Whether so many relays are without their data that it may yet come back. `None` while that is being found out.
+    fn are_most_empty(&self, core: &mut Core) -> Option<bool> {
+        let net = &core.net;
+        let are_most = |relays: RelaySet| (relays | self.silent).len() >= net.majority();
+        let (emptied, unjudged) = (net.emptied(), net.unjudged() & net.open());
+        let (are_most_empty, may_change) = (
+            are_most(emptied),
+            are_most(emptied | unjudged) && !are_most(emptied - net.awaiting_vouchers()),
+        );
+        (!may_change || core.io.due(self.deadline)).then_some(are_most_empty)
+    }
+
+    fn ask(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        known: &mut CopyMarks,
+        scope: Scope,
+    ) {
+        let epochs = self.unasked.entry(scope).or_insert_with(|| marked_epochs(fold, scope));
+        let placed = |epoch| {
+            let marks = Marks::placed_under(core, fold, keys, Subject::Chat(scope), epoch)?;
+            Some((epoch, marks.with_earlier_keys(fold, keys)))
+        };
+        let Some((epoch, marks)) = std::iter::from_fn(|| epochs.pop_front()).find_map(placed)
+        else {
+            return;
+        };
+        for relay in (core.net.open() - self.silent).iter() {
+            self.searches.push(core.net.search(marks.search(core, fold, relay), &core.io));
         }
+        known.0.entry(scope).or_default().places.insert(epoch, marks);
     }
 
     pub fn cancel(&mut self, core: &mut Core) {

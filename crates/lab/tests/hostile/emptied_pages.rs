@@ -1,0 +1,154 @@
+//! A relay that has lost its data does not say that nothing was said.
+
+use folkmoot_client::{Arrival, Cause, Command, Event, Hidden, Outcome};
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::message::Body;
+
+use crate::filled_gaps::stored_causes;
+use crate::flooder::read_history;
+use crate::moot::*;
+use crate::traffic::BOTH_KINDS;
+use crate::witnesses::{Stopped, start, stop, stop_everyone, wipe};
+
+fn has_firm_gap(moot: &Moot) -> bool {
+    let causes = stored_causes(moot, YUL);
+    causes.iter().any(|cause| matches!(cause, Cause::Unread { could_save: true, .. }))
+}
+
+/// While everyone is away, the first two of three relays save a post. Gives Yul's mark too.
+fn with_a_post(feeds: bool) -> (Moot, Option<u64>) {
+    let mut moot = Moot::on(3, feeds);
+    let mark = moot.members[YUL].client.followed_until_ms();
+    stop_everyone(&mut moot);
+    let third = stop(&mut moot, [2]);
+    moot.post(XAN, "rare", moot.now().unix_ms);
+    start(&mut moot, third);
+    moot.wait(60);
+    (moot, mark)
+}
+
+/// Each gives the relays that must come back for the post to be found.
+const FAULTS: [fn(&mut Moot) -> Stopped; 2] = [
+    |moot| {
+        wipe(moot, [1]);
+        stop(moot, [0])
+    },
+    |moot| {
+        let disks = stop(moot, 0..3);
+        start(moot, disks.clone());
+        wipe(moot, 0..3);
+        disks
+    },
+];
+
+fn assert_a_gap_lasts_until_the_post_comes(ask: fn(&mut Moot, Option<u64>)) {
+    for (feeds, fault) in BOTH_KINDS.into_iter().flat_map(|feeds| [(feeds, 0), (feeds, 1)]) {
+        let (mut moot, mark) = with_a_post(feeds);
+        let holders = FAULTS[fault](&mut moot);
+        moot.restart_with_records(YUL);
+        ask(&mut moot, mark);
+        moot.wait(60);
+        assert!(has_firm_gap(&moot), "feeds: {feeds}, fault {fault}");
+        stop(&mut moot, Vec::from_iter(holders.iter().map(|(relay, _)| *relay)));
+        start(&mut moot, holders);
+        moot.wait(90);
+        assert!(moot.shown(YUL).contains(&"rare"), "feeds: {feeds}, fault {fault}");
+        assert!(!has_firm_gap(&moot), "feeds: {feeds}, fault {fault}");
+    }
+}
+
+#[test]
+fn a_page_that_emptied_relays_have_answered_keeps_a_gap() {
+    assert_a_gap_lasts_until_the_post_comes(|moot, _| _ = read_history(moot));
+}
+
+#[test]
+fn a_follower_does_not_pass_empty_relays() {
+    assert_a_gap_lasts_until_the_post_comes(|moot, since_ms| {
+        moot.command(YUL, Command::Follow { channel: moot.general(), since_ms })
+    });
+}
+
+#[test]
+fn emptied_relays_do_not_say_that_nothing_was_deleted() {
+    for (feeds, fault) in BOTH_KINDS.into_iter().flat_map(|feeds| FAULTS.map(|it| (feeds, it))) {
+        let (mut moot, _) = with_a_post(feeds);
+        fault(&mut moot);
+        moot.restart_with_records(YUL);
+        let channels = vec![moot.general()];
+        moot.command(YUL, Command::FindAmendments { channels, since: 0, until: None });
+        moot.wait(60);
+        let whole = moot.members[YUL].events.iter().find_map(|event| match event {
+            Event::Finished { result: Ok(Outcome::Amendments { whole, .. }), .. } => Some(whole),
+            _ => None,
+        });
+        assert_eq!(whole, Some(&None), "feeds: {feeds}");
+    }
+}
+
+#[test]
+fn a_relay_that_has_been_refilled_from_an_absent_one_answers_for_it() {
+    let (mut moot, _) = with_a_post(true);
+    wipe(&mut moot, [1]);
+    moot.restart_with_records(OWNER);
+    moot.wait(120);
+    stop_everyone(&mut moot);
+    stop(&mut moot, [0]);
+    moot.restart(YUL);
+    read_history(&mut moot);
+    assert_eq!((moot.shown(YUL), has_firm_gap(&moot)), (vec!["rare"], false));
+}
+
+#[test]
+fn a_private_channel_that_nobody_could_refill_does_not_pass_for_whole() {
+    for is_member_online in [false, true] {
+        let mut moot = crate::moves::with_a_private_channel(true);
+        crate::moves::stop(&mut moot, ANN..=YUL);
+        if is_member_online {
+            moot.restart_with_records(ANN);
+        }
+        moot.post(XAN, "dates the stores", moot.now().unix_ms);
+        for relay in 0..3 {
+            wipe(&mut moot, [relay]);
+            moot.wait(120);
+        }
+        moot.members[YUL].events.clear();
+        moot.restart_with_records(YUL);
+        let channel = crate::moves::VAULT;
+        moot.command(YUL, Command::History { channel, until: None, count: 50 });
+        moot.wait(20);
+        let is_lost = matches!(stored_causes(&moot, YUL)[..], [Cause::Lost { .. }]);
+        assert_eq!([is_lost, moot.shown(YUL).is_empty()], [!is_member_online; 2]);
+    }
+}
+
+#[test]
+fn a_returning_follower_keeps_the_posts_of_someone_who_was_removed_meanwhile() {
+    let (mut moot, since_ms) = with_a_post(true);
+    moot.restart_with_records(OWNER);
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(60);
+    moot.restart_with_records(YUL);
+    moot.command(YUL, Command::Follow { channel: moot.general(), since_ms });
+    moot.wait(10);
+    let mut events = moot.members[YUL].events.iter();
+    assert!(
+        events.any(|it| matches!(
+            it,
+            Event::Message(Arrival { hidden: Some(Hidden::Unverified), .. })
+        ))
+    );
+}
+
+#[test]
+fn an_earlier_versions_mark_hides_no_mention() {
+    let mut moot = Moot::on(3, true);
+    crate::moves::stop(&mut moot, [YUL]);
+    let body = Body::Post { text: "@yul".into(), reply_to: None, mentions: vec![moot.key(YUL)] };
+    moot.command(XAN, Command::Send { channel: moot.general(), body });
+    moot.wait(300);
+    moot.members[YUL].records = [(vec![6], moot.unix_s().to_bytes())].into();
+    moot.restart_with_records(YUL);
+    moot.wait(10);
+    assert_eq!(moot.shown(YUL), ["@yul"]);
+}

@@ -1,0 +1,17 @@
+# An emptied relay's answer was kept as final
+
+**Found by** a model that tested a message's path from outside.
+
+**How it showed.** A read while one holder was down and another wiped, or while all ran on empty folders, spoiled later answers from healthy relays: `export-never-asks-a-returned-relay`, `deletion-is-never-fetched-again`, `read-during-a-wipe-spoils-exports` and `follower-passes-empty-relays`.
+A private channel read as empty after every relay had been replaced beside a steward who was not in it (`partial-refill-passes-for-whole`).
+
+**Cause.** Pages, searches for edits, followers and unread marks counted any answer, whatever the store had lost.
+
+**Fix.** `Net::lost_before` says until when a relay has lost data, by its store's date or by what this run has seen. `CopyCheck` goes by it for pages and edits, and `Heard` for followers. Unread marks are kept for one store. [Client policy](../../docs/reference/client-policy.md#gaps) has the rules.
+We did not ask for marks wherever stores are new. Staff believe few marks, and an empty scope has none, so healthy communities would have been incomplete for ever.
+
+**Cost.** One more round trip for an old page, while a relay is down and others have been replaced. A private channel in which nothing was said until every relay had been replaced calls that time lost.
+
+**What is left.** If the owner refills relays that run on empty folders, and they then get their own back, pages that were read in between stay closed. A stock relay that was refilled before a run began passes for whole.
+
+**Tests.** `hostile::emptied_pages`.
