@@ -5,6 +5,7 @@ use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::request::Ask;
 
+use crate::known_bug::known_bug;
 use crate::member_roles::{audited, refusal, role, say, take, view};
 use crate::moot::*;
 use crate::moves::{Move, NEW, stop, urls};
@@ -239,4 +240,24 @@ fn of_what_was_signed_and_not_published_only_the_overtaken_part_is_set_aside() {
         let (saved, refused): (Vec<_>, Vec<_>) = ends.partition(|&is_ok| is_ok);
         assert_eq!((saved.len(), refused.len()), if restarts { (0, 0) } else { (1, 3) });
     }
+}
+
+#[test]
+fn an_old_decision_on_one_relay_that_was_down_overrules_a_newer_one() {
+    let mut moot = Moot::on(3, true);
+    let (meg, laptop) = (moot.key(MEG), moot.second_device(OWNER));
+    moot.wait(5);
+    stop(&mut moot, OWNER..=YUL);
+    moot.swallowing = vec![0, 1];
+    moot.command(laptop, Command::Staff(StaffCommand::Demote(meg)));
+    moot.wait(3);
+    stop(&mut moot, [laptop]);
+    moot.swallowing.clear();
+    let away = moot.stop_relay(2);
+    moot.restart_with_records(OWNER);
+    moot.wait(60);
+    moot.order(OWNER, grant(meg, Rank::ADMIN));
+    moot.relays[2] = away;
+    moot.wait(90);
+    known_bug("old-decision-on-one-relay", moot.fold(OWNER).rank(meg) == Rank::ADMIN);
 }

@@ -1,0 +1,17 @@
+# Keys that were dealt before a ban were signed after it (open in a wave)
+
+**Found by.** A model that read the documents for limits that stood in for fixes.
+
+**How it showed.** A ban that reached the steward while a rotation's pieces were being saved was not in that rotation. The banned account got a key that was signed after its ban, and read on until the next.
+
+**Cause.** The audience is fixed when the keys are dealt, and they must be saved before the rotation is signed.
+
+**Fix.** A steward that learns of a kick or a ban meanwhile deals again: at most twice, for deals of up to 16 pieces, and within 5 s of beginning.
+
+**Test.** `hostile::precomputed_cohorts::dealt_keys_outlive_a_ban_only_in_a_wave`. Its last case is expected to fail.
+
+**Cost.** Up to two more round trips for a small rotation.
+
+**An attempt that failed.** Without the 5 s, slow stewards dealt three times, and four tests of `batches` and `deadlines` failed, two of which hold the lockout to a minute.
+
+**Why the rest stays.** In a wave there is a new ban during every deal, so a steward who waited for a clean one would lock nobody out until the wave ended. A ban that is saved and still on its way to the steward cannot be known at all. Such accounts go in the next batch.

@@ -1,0 +1,11 @@
+# An old decision that reached one relay can overrule a newer one (open)
+
+**Found by.** The model that fixed [delayed decisions](../delayed-decisions.md).
+
+**How it showed.** A laptop's demotion reaches one relay of three, which then goes down. The same person promotes its target from another device. When the relay returns, the demotion ends the new term too.
+
+**Cause.** The event is public, so its signer cannot take it back, and the fold cannot tell which of two concurrent events is the later.
+
+**Fix.** None has been tried. It takes a change of the fold, or a repair that signs the newer decision again.
+
+**Test.** `hostile::old_decisions::an_old_decision_on_one_relay`. It is expected to fail.

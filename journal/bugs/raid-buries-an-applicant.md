@@ -1,0 +1,15 @@
+# Requests vanished behind a raid, or after a week
+
+**Found by.** A model that tested authority and keys from outside, on real processes.
+
+**How it showed.** An applicant was no longer listed after 2,100 others had joined, or after eight days (`applicant-vanishes-after-a-week`). Leaves and picks lapsed in silence too (`leave-lapses-after-a-week`, `queued-role-request-vanishes`).
+
+**Cause.** Staff read the newest 2,000 requests of the last week, and stored none. A member's client dropped a pick after a week.
+
+**Fix.** A device stores the unanswered requests with the time up to which it has read, in one record, and pages back to that time. An old leave is answered only once everything after it has been read, so that its retraction is too. A pick is repeated until it is answered or overruled.
+
+**Test.** `hostile::old_requests`.
+
+**Cost.** One write at each start that finds a new request, and then at most one in ten minutes. A new or upgraded device of the staff downloads up to 48 MiB of requests, once.
+
+**What is left.** Beyond 48 MiB between two runs of a device, older requests are not read, and only a warning says so. Relays that expire chat expire requests too. Either way the applicant asks again when her client next runs.

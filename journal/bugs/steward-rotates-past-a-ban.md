@@ -1,0 +1,11 @@
+# A steward among liars can give a banned account a new key (open)
+
+**Found by.** A model that read the documents for limits that stood in for fixes.
+
+**How it showed.** Three relays deny a saved ban, two missed it and hold only its rotation, and the three that have it are out of reach. A senior's steward rotates after 10 s, and includes the banned account.
+
+**Cause.** It cannot tell that from [a withheld parent](withheld-parent.md) with three relays down. It gets the same five answers in both.
+
+**Fix.** None. Waiting for seven denials would close it, but any moderator could then hold all messages while two relays are down, and `obstruction::a_seniors_steward_rotates_past_a_withheld_parent` requires a rotation in that very case. It takes six faulty relays of eight. With three wiped relays in place of the liars, the steward signs nothing.
+
+**Test.** `hostile::orphans::a_steward_rotates_past_a_ban_only_among_liars`. Its second case is expected to fail.
