@@ -3,6 +3,7 @@
 //! A current address is always listened at. Former ones take turns if they are too many, and no turn waits for a relay that is
 //! out of reach. An address that only such a relay has yet to show waits, at no cost, until that relay is back.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use folkmoot_protocol::roles::Crowd;
 use folkmoot_protocol::wire::Tag;
 
 use super::former::Former;
+use crate::limits::FORMER_ADDRESS_WAIT;
 use crate::net::{RelaySet, Topic};
 
 /// What is found at an address.
@@ -66,6 +68,8 @@ struct Address {
     shown: RelaySet,
     /// Set once a rotation has replaced it.
     former: Option<Former>,
+    /// When that was, if we were listening there.
+    left_at: Option<Duration>,
 }
 
 impl Address {
@@ -94,13 +98,17 @@ impl Addresses {
     }
 
     pub fn add_current(&mut self, tag: Tag, debt: Debt) {
-        self.add(tag, Address { debt, shown: RelaySet::default(), former: None });
+        self.add(tag, Address { debt, shown: RelaySet::default(), former: None, left_at: None });
     }
 
     /// The `exempt` relays had been read past its time before.
     pub fn add_former(&mut self, tag: Tag, debt: Debt, exempt: RelaySet, now: Duration) {
         let exempt = self.0.get(&tag).map_or(exempt, |known| exempt & known.shown);
-        self.add(tag, Address { debt, shown: exempt, former: Some(Former::waiting(now, exempt)) });
+        let left_at = self.0.get(&tag).and_then(|known| known.left_at);
+        self.add(
+            tag,
+            Address { debt, shown: exempt, former: Some(Former::waiting(now, exempt)), left_at },
+        );
     }
 
     fn add(&mut self, tag: Tag, mut address: Address) {
@@ -112,13 +120,16 @@ impl Addresses {
     pub fn leave(&mut self, scope: Scope, now: Duration) {
         let has_moved = |target: Target| target.scope() == scope && target.moves();
         for address in self.0.values_mut().filter(|each| has_moved(each.debt.target)) {
-            address.former.get_or_insert(Former::waiting(now, RelaySet::default()));
+            if address.former.is_none() {
+                address.former = Some(Former::waiting(now, RelaySet::default()));
+                address.left_at = Some(now);
+            }
         }
     }
 
     /// Forgets what has been read, because the relays have other numbers now.
     pub fn renumber(&mut self, now: Duration, exempt: impl Fn(&Debt) -> RelaySet) {
-        for Address { debt, shown, former } in self.0.values_mut() {
+        for Address { debt, shown, former, .. } in self.0.values_mut() {
             *shown = exempt(debt);
             *former = former.map(|_| Former::waiting(now, *shown));
         }
@@ -165,6 +176,28 @@ impl Addresses {
         wanted.take(room).flat_map(|each| &mut each.former).for_each(|former| former.listen(now));
     }
 
+    /// Gives up to half of the `room` to the addresses that were left last, while senders may still be using them.
+    pub fn keep_latest(&mut self, room: usize, now: Duration) {
+        let left_at =
+            |address: &Address| address.left_at.filter(|&at| now < at + FORMER_ADDRESS_WAIT);
+        if !self.0.values().any(|address| address.is_waiting() && left_at(address).is_some()) {
+            return;
+        }
+        let mut former = Vec::from_iter(self.0.values_mut().filter(|it| it.former.is_some()));
+        former.sort_by_key(|address| Reverse(left_at(address)));
+        let mut taken = 0;
+        for address in former {
+            let is_kept = taken < room / 2 && left_at(address).is_some();
+            let Some(former) = &mut address.former else { continue };
+            if is_kept && !former.is_listening() {
+                former.listen(now);
+            } else if taken == room {
+                former.wait();
+            }
+            taken += usize::from(former.is_listening());
+        }
+    }
+
     /// Whether one of these relays, which have finished the present turn, is needed for another.
     pub fn wants_turn(&self, finished: RelaySet, now: Duration) -> bool {
         self.0.values().any(|address| address.needs_turn(finished, now))
@@ -200,7 +233,7 @@ impl Addresses {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::limits::{FORMER_ADDRESS_PATIENCE, FORMER_ADDRESS_WAIT};
+    use crate::limits::FORMER_ADDRESS_PATIENCE;
 
     const ROOM: usize = 2;
     const START: Duration = Duration::ZERO;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use folkmoot_client::{Hold, StaffCommand};
 use folkmoot_protocol::ids::Scope;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{self, Move, NEW, OLD};
 use crate::traffic::BOTH_KINDS;
@@ -101,4 +102,28 @@ fn relays_that_an_admin_has_refilled_in_turn_need_no_owner() {
         moot.wait(5);
         assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
     }
+}
+
+/// The retired relays show a new device the community as it was before the move.
+#[test]
+fn an_old_link_leads_to_no_old_key() {
+    let sends_under_the_old_key = |do_relays_lie: bool| {
+        let mut moot = Moot::on(OLD.end, true);
+        let (link, old) = (moot.address.clone(), moot.epoch());
+        let before = Vec::from_iter(OLD.map(|relay| (relay, moot.relays[relay].clone())));
+        Move::new(&mut moot).begin().list(NEW, 0..0);
+        lock_xan_out(&mut moot);
+        stop_everyone(&mut moot);
+        if do_relays_lie {
+            start(&mut moot, before);
+        }
+        moot.address = link;
+        let device = moot.second_device(YUL);
+        moot.wait(15);
+        say(&mut moot, device);
+        moot.wait(15);
+        sealed_under(&moot, device).contains(&old)
+    };
+    assert!(!sends_under_the_old_key(false));
+    known_bug("old-link-old-key", !sends_under_the_old_key(true));
 }
