@@ -68,7 +68,7 @@ pub struct Calls {
 
 impl Calls {
     pub fn note_received(&mut self, message: MessageId) {
-        self.received.truncate(CALLS_FETCHED);
+        self.received.truncate(CALLS_AT_ONCE);
         self.received.push_front(message);
     }
 
@@ -81,7 +81,8 @@ impl Calls {
         if std::mem::take(&mut self.is_stale) {
             self.read_log(core, fold, keys);
         }
-        for ((_, message), wanted) in &mut self.wanted {
+        let mut fetching = 0;
+        for wanted in self.wanted.values_mut() {
             if matches!(wanted.stage, Stage::Fetching(search) if core.net.was_dropped(search)) {
                 wanted.stage = Stage::Due(core.io.now);
             } else if let Stage::Fetching(search) = wanted.stage
@@ -93,11 +94,20 @@ impl Calls {
                 };
                 wanted.tries += 1;
             }
-            if matches!(wanted.stage, Stage::Due(due) if core.io.due(due)) {
+            fetching += usize::from(matches!(wanted.stage, Stage::Fetching(_)));
+        }
+        // A new call must not wait for old ones.
+        let mut newest_first = Vec::from_iter(&mut self.wanted);
+        newest_first.sort_by_key(|(_, wanted)| std::cmp::Reverse(wanted.call.second));
+        for ((_, message), wanted) in newest_first {
+            if fetching < CALLS_AT_ONCE
+                && matches!(wanted.stage, Stage::Due(due) if core.io.due(due))
+            {
                 wanted.stage = match self.received.contains(message) {
                     true => Stage::Fetched,
                     false => Stage::Fetching(core.net.search(search(&wanted.call), &core.io)),
                 };
+                fetching += usize::from(matches!(wanted.stage, Stage::Fetching(_)));
             }
         }
     }
@@ -131,7 +141,8 @@ impl Calls {
         }
         ours.sort_by_cached_key(|&(name, ..)| std::cmp::Reverse((authority.offset(name.0), name)));
         ours.truncate(CALLS_FETCHED);
-        ours.retain(|(name, ..)| !self.heard.contains(name));
+        let heard = BTreeSet::from_iter(&self.heard);
+        ours.retain(|(name, ..)| !heard.contains(name));
         let names = BTreeSet::from_iter(ours.iter().map(|&(name, ..)| name));
         for (_, dropped) in self.wanted.extract_if(.., |name, _| !names.contains(name)) {
             if let Stage::Fetching(search) = dropped.stage {

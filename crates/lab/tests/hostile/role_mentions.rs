@@ -141,3 +141,16 @@ fn a_call_is_prompt_though_a_change_of_relays_cuts_its_fetch_short() {
         assert_eq!(notified(&moot, YUL), ["hear ye"], "{ticks}");
     }
 }
+
+#[test]
+fn old_calls_are_not_dropped() {
+    let (mut moot, general) = with_yul_idle(true);
+    stop(&mut moot, [YUL]);
+    (0..70)
+        .for_each(|number| mention(&mut moot, MEG, general, Crowd::Everyone, &format!("{number}")));
+    moot.wait(600);
+    restart_yul(&mut moot);
+    assert_eq!(notified(&moot, YUL).len(), 70);
+    restart_yul(&mut moot);
+    assert_eq!(arrivals(&moot, YUL).count(), 0);
+}
