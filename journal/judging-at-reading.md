@@ -5,7 +5,7 @@ by when each had been online. Five stories from outside showed that.
 
 | For a hidden message | Verdict |
 | --- | --- |
-| Keep a stub, and open a gap when its verdict changes | Not built. Something must go through the stubs after each fold, and 3,000 purges make that dear. The post is gone if the relays have expired it, and missing while offline |
+| Keep a stub, and open a gap when its verdict changes | Only for bans, timeouts and lockdowns (`store/withheld.rs`). The post is gone if the relays have expired it, and missing while offline. Going through the stubs after each fold would be dear with 3,000 bans, so there is one for each author and channel, and a search or an export looks at them |
 | Keep every hidden message, and judge all of it at reading | Not built. A verdict on a timeout or a removal goes by the message's head and epoch, and by whether it came live, which a row does not have. And an honest post that is sealed again later would be stuck behind its hidden copy |
 | **Keep what only a purge or a removal hides** | Chosen. Those two go by author and id alone, and every reading already asked about them |
 

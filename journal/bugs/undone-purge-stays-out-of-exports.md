@@ -11,3 +11,6 @@
 **Test.** `e2e::shown::an_undone_purge_or_removal`, and `store::tests::verdicts::after_any_undo`.
 
 **Cost.** Hidden posts that a page has fetched take room on the disk, as those that came before the purge always did.
+
+**The same kind.** What was dropped under a ban that turned out void, a timeout or a lockdown stayed out too, such as an earlier reaction. The store notes those seconds for each author and channel,
+and a search or an export fetches them again once that author may post (`store/withheld.rs`). The test is `e2e::shown::a_reaction_that_was_fetched`.

@@ -4,7 +4,16 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use crate::harness::{Kind, MOOT, World, until};
+use crate::harness::{Kind, MOOT, Member, World, until};
+
+/// A fetch leaves its newest seconds open. This puts what has been said so far before those, and beyond the page that fetches them again.
+fn talk_on(member: &Member) {
+    for _ in 0..3 {
+        std::thread::sleep(Duration::from_secs(1));
+        member.start(["send", "general", "-", "--lines"]).input(&"talk\n".repeat(40)).exits(0);
+    }
+    std::thread::sleep(Duration::from_secs(folkmoot_client::RESUME_SLACK_S + 3));
+}
 
 #[test]
 fn an_undone_purge_or_removal_comes_back_in_search_and_exports() {
@@ -16,12 +25,13 @@ fn an_undone_purge_or_removal_comes_back_in_search_and_exports() {
     mo.read();
     mo.ok(["remove", &removed]);
     mo.ok(["ban", &cy.key(), "--purge"]);
-    assert!(bo.read().is_empty() && bo.list(["search", "recipe"], "text").is_empty());
+    talk_on(olive);
+    assert!(bo.list(["search", "--all", "recipe"], "text").is_empty());
 
     olive.ok(["undo", &mo.key(), "--since", "1h"]);
-    assert_eq!(bo.list(["search", "recipe"], "text"), ["removed recipe", "purged recipe"]);
+    assert_eq!(bo.list(["search", "--all", "recipe"], "text"), ["removed recipe", "purged recipe"]);
     let folder = tempfile::tempdir().unwrap();
-    assert_eq!(bo.json(["export-history", folder.path().to_str().unwrap()])["messages"], 2);
+    assert_eq!(bo.json(["export-history", folder.path().to_str().unwrap()])["messages"], 122);
 }
 
 #[test]
@@ -77,4 +87,23 @@ fn a_follower_whose_output_has_stalled_still_tells_of_a_deletion() {
     follower.kill().unwrap();
     follower.wait().unwrap();
     assert!(told);
+}
+
+#[test]
+fn a_reaction_that_was_fetched_during_its_authors_timeout_is_exported_after_it() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, [bo, cy]) = (world.owner.clone(), world.admit(["bo", "cy"]));
+    cy.ok(["react", &cy.say("a recipe"), "👍"]);
+    // Dates count whole seconds.
+    std::thread::sleep(Duration::from_secs(1));
+    olive.ok(["timeout", &cy.key(), "1h"]);
+    talk_on(&olive);
+    let export = || {
+        let folder = tempfile::tempdir().unwrap();
+        bo.ok(["export-history", folder.path().to_str().unwrap()]);
+        std::fs::read_to_string(folder.path().join("channels/001-general.jsonl")).unwrap()
+    };
+    assert!(!export().contains("👍"));
+    olive.ok(["timeout", &cy.key(), "0"]);
+    assert!(export().contains("👍"));
 }
