@@ -60,6 +60,10 @@ def direct_as_in_channels(f: Facts) -> Iterator[object]:
 def direct_sends_complete(f: Facts) -> Iterator[object]:
     d = Conversations(f)
     d.messages = {text: m for text, m in d.messages.items() if d.is_open(m, EVER)}
+    for text in {line.text for line in f.lines["dm_change"] if line.how == "delete"} & set(d.messages):
+        # A deletion cancels a post that still waits, and then no copy may have left.
+        if any(line.state == "cancelled" for line in d.messages[text].told):
+            yield d.messages.pop(text).envelopes and f"{text} was sent, though its deletion cancelled it"
     yield from checks.sends_complete(d)
 
 
