@@ -64,6 +64,8 @@ def direct_sends_complete(f: Facts) -> Iterator[object]:
         # A deletion cancels a post that still waits, and then no copy may have left.
         if any(line.state == "cancelled" for line in d.messages[text].told):
             yield d.messages.pop(text).envelopes and f"{text} was sent, though its deletion cancelled it"
+        elif any("it was cancelled" in str(getattr(line, "reason", "")).lower() for line in d.messages[text].told):
+            del d.messages[text]  # It is called unconfirmed if one may have.
     yield from checks.sends_complete(d)
 
 
