@@ -39,5 +39,5 @@ fn adding_relays_hangs_beside_failing_ones() {
     world.owner.ok(["grant", "ada", "admin"]);
     world.relays[..2].iter().for_each(|relay| relay.fail_writes());
     let [a, b] = ["a", "b"].map(|name| world.spare_relay(name));
-    world.owner.fails(["relays", "add", a.url(), b.url(), "--timeout", "5s"], "is unfinished");
+    world.owner.fails(["relays", "add", a.url(), b.url(), "--timeout", "5s"], "cannot store anything");
 }
