@@ -21,4 +21,7 @@ Copying another 32 on each run was considered and not built: 8,000 would take 25
 **A copier who never had the void event.** A restart forgets it once it is no longer among the former staff's newest. When that was played, the message was lost. Stewards now cite it, as they do a void rotation and within the same bounds.
 They take only an event that makes one channel, as the real program's do, so that made-up ones do not enter everyone's log by the thousand. The test is `so_is_one_that_the_owners_next_device`.
 
-**What is left.** A void channel that no steward ever saw.
+**One that no steward saw.** If its making reached the relays only after a pack had covered its place, the owner copied that event without reading it, and left its chat. Staff now take such an event from any comparison of the log, and a move that meets one copies again.
+The test is `so_is_one_that_no_steward_saw`. Three simpler stagings did not show it, since catching up brings every loose event.
+
+**What is left.** By reading, such a making whose own past is void and unseen too.

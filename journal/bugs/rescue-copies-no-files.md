@@ -9,3 +9,5 @@
 **Tests.** `e2e::moved_files::rescue_copies_no_files_and_retiring_swallows_refusals`. The work after two minutes has no test.
 
 **Cost.** Each try reads all history.
+
+`remove --anyway` also skipped the files of a relay that could never save a message alone, though no other took files. `dropping_the_only_relay_that_takes_files_warns_of_them` shows that.

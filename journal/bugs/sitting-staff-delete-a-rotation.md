@@ -33,4 +33,4 @@ That costs one search for each such page, and nothing while no chat is lacking. 
 | Compare them as a subject of their own | It doubles every audit in slow talk, though nothing is lacking |
 | Let the copier leave traces of its own | It cannot, for the one rotation that matters: the one that it has not heard of |
 
-**Not covered, by reading.** An attestation has room for 45,000 bytes of events, so two padded grants do not fit.
+**Not covered.** An attestation has room for 45,000 bytes of events, so one padded grant does not fit beside its rotation. `hostile::traces::padded_grants_are_lost` shows it, and is expected to fail.

@@ -714,3 +714,26 @@ fn a_refill_does_not_copy_the_same_traces_with_every_page() {
     assert_eq!(posts_on(&mut moot, 0), 3_000);
     assert!((1..=2).contains(&offers.get()), "{offers:?} in six pages");
 }
+
+#[test]
+fn padded_grants_are_lost() {
+    let is_marked = |padding| {
+        let mut moot = Moot::on(5, false);
+        moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+        let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
+        stop(&mut moot, [OWNER, YUL]);
+        let (to, rank, permissions) = (moot.key(XAN), Rank::MODERATOR, Permissions::MODERATOR);
+        let request_key = vec![0; padding].into();
+        let grant = Action::Grant { to, rank, permissions, role: None, request_key };
+        moot.forge(ANN, moot.draft(ANN, grant));
+        moot.wait(5);
+        moot.order(XAN, StaffCommand::Rotate(Scope::Community));
+        say(&mut moot, MEG, "said");
+        stop(&mut moot, ANN..=XAN);
+        moot.forge(OWNER, demotion);
+        [ANN, XAN].into_iter().for_each(|member| delete_by(&mut moot, member));
+        read_afresh(&mut moot) != (vec![], false)
+    };
+    assert!(is_marked(0));
+    crate::known_bug::known_bug("padded-grants-are-lost", is_marked(44_600));
+}

@@ -747,6 +747,44 @@ fn so_is_one_that_the_owners_next_device_would_not_hear_of() {
 }
 
 #[test]
+fn so_is_one_that_no_steward_saw() {
+    let (mut moot, channel) = (Moot::on(OLD.end, false), ChannelId([0x7f; 16]));
+    let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
+    let name = |moot: &mut Moot, by| {
+        moot.set(by, Field::ChannelName(channel), Setting::Text("raced".into()))
+    };
+    stop(&mut moot, [OWNER]);
+    name(&mut moot, ANN);
+    let (_, made) = moot.fold(ANN).edition(Field::ChannelName(channel)).unwrap();
+    moot.command(XAN, Command::Send { channel, body: Body::text("meanwhile") });
+    moot.wait(2);
+    stop(&mut moot, ANN..=YUL);
+    // The relays have its making only while the owner is away.
+    let address = moot.address.control.address(Place::Event(made)).to_string();
+    let all = Vec::from_iter(
+        moot.relays[0].as_ref().unwrap().events().map(|it| format!("[\"EVENT\",{it}]")),
+    );
+    let ann = moot.key(ANN);
+    moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_by(ann));
+    moot.forge(OWNER, demotion);
+    [OWNER, MEG].into_iter().for_each(|member| moot.restart_with_records(member));
+    moot.wait(60);
+    (0..40).for_each(|at| moot.set(MEG, Field::Declined(moot.key(XAN)), Setting::Number(at)));
+    moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+    moot.wait(600);
+    stop(&mut moot, [OWNER, MEG]);
+    for frame in all.iter().filter(|frame| frame.contains(&address)) {
+        OLD.for_each(|relay| moot.publish_to(relay, frame));
+    }
+    moot.restart_with_records(OWNER);
+    moot.wait(15);
+    assert!(!moot.fold(OWNER).holds(made));
+    Move::new(&mut moot).in_full();
+    name(&mut moot, OWNER);
+    assert!(read_afresh(&mut moot, channel).0.contains("meanwhile"));
+}
+
+#[test]
 fn so_is_the_last_of_many_void_channels() {
     assert!(is_void_channel_whole_again(32, false));
     assert!(is_void_channel_whole_again(31, true));

@@ -258,3 +258,13 @@ fn steward_misses_lost_files() {
     let _steward = world.owner.steward();
     until("the file is back", || world.relays[0].files() == 1);
 }
+
+#[test]
+fn dropping_the_only_relay_that_takes_files_warns_of_them() {
+    let world = World::on(Kind::Stock, 2);
+    let (olive, ours) = (&world.owner, world.spare_relay("ours"));
+    olive.ok(["relays", "add", ours.url()]);
+    post(olive, ["send", "general"]);
+    let dropped = olive.start(["relays", "remove", "--anyway", ours.url()]).exits(0);
+    assert!(dropped.errors().contains("Some files could not be copied"));
+}

@@ -39,5 +39,30 @@ fn adding_relays_hangs_beside_failing_ones() {
     world.owner.ok(["grant", "ada", "admin"]);
     world.relays[..2].iter().for_each(|relay| relay.fail_writes());
     let [a, b] = ["a", "b"].map(|name| world.spare_relay(name));
-    world.owner.fails(["relays", "add", a.url(), b.url(), "--timeout", "5s"], "cannot store anything");
+    world
+        .owner
+        .fails(["relays", "add", a.url(), b.url(), "--timeout", "5s"], "cannot store anything");
+}
+
+#[test]
+fn thiefs_relays_are_not_copied() {
+    let world = World::on(Kind::Ours, 1);
+    let (paper, thief, den) = (crate::owner::found(&world), &world.owner, world.spare_relay("den"));
+    let [ana, hal] = world.admit(["ana", "hal"]);
+    ana.say("before");
+    let made = thief.json(["channel", "create", "docs"]);
+    thief.ok(["relays", "set", den.url()]);
+    ana.say("on his relay");
+    let take = ["owner", "take", "--stolen-after", made["events"][0].as_str().unwrap()];
+    crate::owner::with_paper(&hal, take, &paper, 0);
+    let mut read = hal.start(["read", "general"]);
+    let (is_whole, posts) = (read.wait().success(), read.output());
+    assert!(posts.contains("before"));
+    let held = !is_whole || posts.contains("on his relay");
+    crate::operating::known_bug::known_bug("thiefs-relays-are-not-copied", held);
+
+    // While it runs, the heir can copy from it by hand.
+    hal.ok(["relays", "add", den.url()]);
+    hal.ok(["relays", "remove", den.url()]);
+    assert_eq!(hal.read(), ["before", "on his relay"]);
 }

@@ -270,7 +270,7 @@ fn a_backup_of_a_busy_relay_has_all_that_it_had_acknowledged_and_a_community_run
 }
 
 #[path = "../../../lab/tests/hostile/known_bug.rs"]
-mod known_bug;
+pub mod known_bug;
 
 #[test]
 fn the_share_goes_to_a_new_owner() {
