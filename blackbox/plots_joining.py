@@ -101,6 +101,7 @@ async def deleted_by_former_staff(w):
     # A stock relay would delete them at her request. Ours need not, so each is rebuilt without them.
     hers = [event["id"] for event in w.hoard if event["pubkey"] == w.keys["mia"]]
     for proxy in w.fronts:
+        proxy.stock = True  # Or it would announce a new store.
         await w.wipe_relay(proxy.index)
         rest = [event for event in w.hoard if event["id"] not in hers]
         assert await publish(proxy.backend, rest) == len(rest), "the relay must keep everything else"

@@ -88,7 +88,7 @@ function holding({ hold, relays, relaysReached, heldUpBy }: Community): Notice |
       return waiting(
         WifiOff,
         "Some relays have lost their data.",
-        `Your app cannot tell whether its key is the newest until more of the others answer. ${KEPT}`,
+        `Your app cannot tell whether its key is the newest until more of the others answer, or the owner is online. ${KEPT}`,
       );
     case "catchingUp":
       return waiting(RefreshCw, "Catching up.", `Your app is checking what it missed.${blame} ${KEPT}`);
