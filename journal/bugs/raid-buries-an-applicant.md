@@ -6,7 +6,7 @@
 
 **Cause.** Staff read the newest 2,000 requests of the last week, and stored none. A member's client dropped a pick after a week.
 
-**Fix.** A device stores the unanswered requests with the time up to which it has read, in one record, and pages back to that time. An old leave is answered only once everything after it has been read, so that its retraction is too. A pick is repeated until it is answered or overruled.
+**Fix.** A device stores the unanswered requests with the time up to which it has read, in one record, and pages back to that time. An old leave is answered only once everything after it has been read, and by a device that holds every request key, so that its retraction is read too. A pick is listed by `moot outbox`, and repeated until it is answered or overruled.
 
 **Test.** `hostile::old_requests`.
 

@@ -77,6 +77,17 @@ impl Args {
             rows.push([id, reason, format!("({text})")]);
             listed += usize::from(!set_aside);
         }
+        for (role, on) in
+            status.picks.iter().filter_map(|&(id, on)| Some((view.member_role(id)?, on)))
+        {
+            let text = format!("{} the role {}", if on { "pick" } else { "drop" }, role.name);
+            let reason = "waiting for a steward who manages the role";
+            json.push(json!({
+                "kind": "pick", "id": role.id, "text": text,
+                "state": "queued", "reason": reason,
+            }));
+            rows.push([String::new(), reason.into(), format!("({text})")]);
+        }
         let others = community.unsent().await?.saturating_sub(listed);
         if others > 0 {
             session.doubt(format!(
