@@ -117,3 +117,21 @@ test("app-ignores-the-passphrase-of-a-new-home", NATIVE, async ({ world }) => {
   await bot.call("start", { name: "Ada", passphrase: SECRET });
   expect(readFileSync(`${app.home}/profile.json`, "utf8")).toContain("ncryptsec1");
 });
+
+test("late-mention-counts-as-read", NATIVE, async ({ world }) => {
+  const [{ bot: ada }, { bot: laptop }] = [await device(world, "Ada"), await device(world, "Bede")];
+  await found(world, ada, 0);
+  await laptop.call("join", { link: await invite(ada) });
+  await expect.poll(() => laptop.community?.hold).toBeNull();
+  const phone = await restore(world, await backUp(laptop));
+  await ada.say("One, @Bede");
+  for (const bot of [laptop, phone]) await expect.poll(() => bot.unread[0]?.mentions).toBe(1);
+  // The stretch covers the date of a mention that has yet to come.
+  const at = Date.now() + 600_000;
+  await laptop.call("markRead", { channel: laptop.channel("general"), at });
+  const compare = () =>
+    Promise.all([laptop, phone].map((bot) => bot.call("prefer", { key: "n", value: `${Math.random()}` })));
+  await expect.poll(() => compare().then(() => phone.unread)).toEqual([]);
+  await ada.say("Two, @Bede");
+  await expect.poll(() => phone.unread[0]?.mentions).toBe(1);
+});

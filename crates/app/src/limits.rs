@@ -81,6 +81,8 @@ pub const STAFF_LISTED: usize = 3;
 
 /// The separate stretches of one channel that other devices are told have been shown.
 pub const STRETCHES_SHOWN: usize = 4;
+/// The mentions in one community that they are told of by name. Older ones go by those stretches.
+pub const MENTIONS_SHOWN: usize = 100;
 /// The threads of one community that other devices are told have been shown. They share a record with the channels.
 pub const THREADS_SHOWN: usize = 24;
 

@@ -30,6 +30,8 @@ enum Deed {
 enum Fate {
     /// It is queued offline, and the home is copied.
     Copied,
+    /// The same, but only the permissions of its files change.
+    Shared,
     /// The disk takes so many writes of records and then fails, for a while or until the program has ended.
     Fails { after: u32, heals: bool, online: bool },
 }
@@ -171,6 +173,12 @@ async fn play(deed: Deed, fate: Fate) -> Result<()> {
         home = Home::open(copy, None)?;
     }
 
+    if let Fate::Shared = fate {
+        let changed =
+            std::process::Command::new("chmod").args(["-R", "g+r"]).arg(home.dir()).status();
+        assert!(changed.unwrap().success());
+    }
+
     is_open.store(true, Ordering::SeqCst);
     let allowed = match (fate, &answer) {
         (Fate::Copied, _) => 0..=0,
@@ -193,7 +201,7 @@ async fn what_failed_never_happens_what_is_queued_happens_once_and_a_copy_does_n
     let mut rng = StdRng::seed_from_u64(std::env::var("SEED").map_or(0, |it| it.parse().unwrap()));
     let mut cases = Vec::new();
     for deed in [Deed::Post, Deed::Ban, Deed::Leave, Deed::Pick] {
-        cases.push((deed, Fate::Copied));
+        cases.extend([(deed, Fate::Copied), (deed, Fate::Shared)]);
         for (after, heals) in
             [(0, true), (0, false), (1, rng.random()), (rng.random_range(2..5), rng.random())]
         {

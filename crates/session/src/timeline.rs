@@ -187,6 +187,10 @@ pub struct Shown {
     /// For each channel without its threads, the first and last Unix milliseconds of each stretch.
     pub channels: BTreeMap<ChannelId, Vec<[u64; 2]>>,
     pub threads: Vec<ThreadShown>,
+    /// The stretches in which every mention counts as shown. Elsewhere one may have come after the posts around it were.
+    pub mentions_in: BTreeMap<ChannelId, Vec<[u64; 2]>>,
+    /// The other mentions, each by the last four bytes of its id in upper-case hex.
+    pub mentions: Vec<String>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

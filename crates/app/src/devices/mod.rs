@@ -143,6 +143,12 @@ impl Devices {
         }
     }
 
+    pub fn note_mentions(&self, community: CommunityId, shown: Vec<(u64, String)>) {
+        if lock(&self.notes).note_mentions(community, shown, now_ms()) {
+            lock(&self.wishes).read.insert(community);
+        }
+    }
+
     pub fn note_thread_shown(&self, community: CommunityId, shown: ThreadShown) {
         if lock(&self.notes).note_thread_shown(community, shown, now_ms()) {
             lock(&self.wishes).read.insert(community);

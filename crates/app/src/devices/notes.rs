@@ -9,14 +9,26 @@ use folkmoot_session::timeline::{Shown, ThreadShown};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::limits::{DEVICE_FORGOTTEN_DAYS, STAFF_LISTED, STRETCHES_SHOWN, THREADS_SHOWN};
+use crate::limits::{
+    DEVICE_FORGOTTEN_DAYS, MENTIONS_SHOWN, STAFF_LISTED, STRETCHES_SHOWN, THREADS_SHOWN,
+};
 
 const NAME: &str = "name";
 const SETTING: &str = "setting/";
 const COMMUNITY: &str = "community/";
 const DEVICE: &str = "device/";
 const THREAD: &str = "thread/";
+const MENTIONS: &str = "mentions/";
 const DAY_MS: u64 = 86_400_000;
+
+/// The mentions that one device has shown in one community.
+#[derive(Serialize, Deserialize)]
+struct Mentions {
+    /// Up to this Unix millisecond its stretches stand for them.
+    after: u64,
+    /// Dates and names.
+    shown: BTreeSet<(u64, String)>,
+}
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Notes {
@@ -136,6 +148,32 @@ impl Notes {
         marks.set(key, json!(joined(all)), now_ms)
     }
 
+    /// Call it before [`Self::note_shown`], with the mentions in that stretch. Returns whether any is news.
+    pub fn note_mentions(
+        &mut self,
+        community: CommunityId,
+        shown: Vec<(u64, String)>,
+        now_ms: u64,
+    ) -> bool {
+        let (marks, key) =
+            (self.marks.entry(community).or_default(), format!("{MENTIONS}{}", self.device));
+        let mut all = marks.get(&key).unwrap_or_else(|| {
+            let earlier =
+                marks.under::<Vec<[u64; 2]>>(&self.device).flat_map(|(_, stretches)| stretches);
+            Mentions {
+                after: earlier.map(|[_, until]| until).max().unwrap_or(0),
+                shown: BTreeSet::new(),
+            }
+        });
+        all.shown.extend(shown);
+        while all.shown.len() > MENTIONS_SHOWN
+            && let Some((date, _)) = all.shown.pop_first()
+        {
+            all.after = all.after.max(date);
+        }
+        marks.set(key, json!(all), now_ms)
+    }
+
     /// Takes the place of the thread that was shown longest ago, since a record never loses a key. Returns whether it is news.
     pub fn note_thread_shown(
         &mut self,
@@ -160,9 +198,16 @@ impl Notes {
     pub fn shown_elsewhere(&self, community: CommunityId) -> Shown {
         let mut shown = Shown::default();
         let Some(marks) = self.marks.get(&community) else { return shown };
+        let named = BTreeMap::from_iter(marks.under::<Mentions>(MENTIONS));
+        let elsewhere = named.iter().filter(|(device, _)| **device != self.device);
+        shown.mentions =
+            elsewhere.flat_map(|(_, it)| it.shown.iter().map(|(_, name)| name.clone())).collect();
         for (key, stretches) in marks.under::<Vec<[u64; 2]>>("") {
             let Some((device, channel)) = key.split_once('/') else { continue };
             if let Some(channel) = channel.parse().ok().filter(|_| device != self.device) {
+                let after = named.get(device).map_or(u64::MAX, |named| named.after);
+                let unnamed = stretches.iter().map(|&[from, until]| [from, until.min(after)]);
+                shown.mentions_in.entry(channel).or_default().extend(unnamed);
                 shown.channels.entry(channel).or_default().extend(stretches);
             }
         }

@@ -8,6 +8,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use rusqlite::{Connection, OptionalExtension, params};
 
@@ -30,7 +31,7 @@ pub(super) struct Origin {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Provenance {
-    /// It has no origin yet.
+    /// It is no copy, and needs a new origin.
     New,
     Original,
     Copy,
@@ -43,9 +44,28 @@ fn unless_missing<T>(result: io::Result<T>, path: &Path) -> Result<Option<T>> {
     }
 }
 
+/// The inode and change time, and where the file system knows its time of birth, that and who may use the file.
 fn birthmark(path: &Path) -> io::Result<String> {
     let file = fs::metadata(path)?;
-    Ok(format!("{} {} {}", file.ino(), file.ctime(), file.ctime_nsec()))
+    let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let rest = born.map(|born| {
+        format!(" {} {}:{}:{:o}", born.as_nanos(), file.uid(), file.gid(), file.mode())
+    });
+    Ok(format!("{} {} {}{}", file.ino(), file.ctime(), file.ctime_nsec(), rest.unwrap_or_default()))
+}
+
+fn compare(noted: &str, found: &str) -> Provenance {
+    let [noted, found] = [noted, found].map(|mark| Vec::from_iter(mark.split(' ')));
+    match (&noted[..], &found[..]) {
+        _ if noted.get(..3) == found.get(..3) => Provenance::Original,
+        // `chown` or `chmod` accounts for the change time.
+        ([inode, _, _, born, access], [same_inode, _, _, same_birth, new_access])
+            if (inode, born) == (same_inode, same_birth) && access != new_access =>
+        {
+            Provenance::New
+        }
+        _ => Provenance::Copy,
+    }
 }
 
 impl Origin {
@@ -96,8 +116,11 @@ pub(super) fn provenance(database: &Connection, folder: &Path) -> Result<Provena
     loop {
         let Some(origin) = Origin::read(database, folder)? else { return Ok(Provenance::New) };
         let path = folder.join(&origin.file);
-        if unless_missing(birthmark(&path), &path)?.as_ref() == Some(&origin.birthmark) {
-            return Ok(Provenance::Original);
+        if let Some(found) = unless_missing(birthmark(&path), &path)?
+            && let own @ (Provenance::Original | Provenance::New) =
+                compare(&origin.birthmark, &found)
+        {
+            return Ok(own);
         }
         // Another process may just have replaced it.
         if Origin::read(database, folder)? == Some(origin) {

@@ -1,0 +1,15 @@
+# `chown -R` gave up a home's queued work
+
+**Found by** a model that read the documents for limits that stood in for fixes.
+
+**How it showed.** The work was listed as given up.
+
+**Cause.** A copy is noticed by a file's change time, which `chown` and `chmod` move too.
+
+**Fix.** The origin also notes that file's time of birth, owner and mode. The same file under another owner or mode is no copy. Withdrawn work is as safe as before, since a withdrawal replaces the file.
+
+**Test.** `Fate::Shared` in `runtime/tests/queued_work.rs`.
+
+**Cost.** None.
+
+**Still open.** A move to another disk cannot be told from a copy, which must do none of its work. Nor can a `chown` that changes nothing be told from a restore in place.
