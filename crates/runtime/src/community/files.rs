@@ -27,7 +27,11 @@ impl Community {
     /// Send what it gives in the `files` of a post. Dropping the future stops the upload.
     pub async fn upload(&self, file: NewFile, watch: impl Watcher) -> Result<Attachment> {
         let prepared = self.prepare(file).await?;
-        self.put_prepared(&prepared, watch).await?;
+        if let Err(error) = self.put_prepared(&prepared, watch).await {
+            // Or each retry would leave more copies. The servers that took it are those that answer quickly.
+            _ = timeout(TIDYING_PATIENCE, self.discard(&prepared.attachment)).await;
+            return Err(error);
+        }
         Ok(prepared.attachment)
     }
 
@@ -53,13 +57,7 @@ impl Community {
                 let Some(thumbnail) = &thumbnail else { return Ok(()) };
                 blossom.put(thumbnail, &signer, &servers, &[], |_| ()).await
             };
-            if let Err(error) =
-                try_join(blossom.put(file, &signer, &servers, &[], &watch), thumbnail).await
-            {
-                // Or each retry would leave more copies. The servers that took it are those that answer quickly.
-                _ = timeout(TIDYING_PATIENCE, self.discard(attachment)).await;
-                return Err(error);
-            }
+            try_join(blossom.put(file, &signer, &servers, &[], &watch), thumbnail).await?;
         }
         let mut uploaded = lock(&blossom.uploaded);
         uploaded.extend(attachment.blobs().cloned());
