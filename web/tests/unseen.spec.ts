@@ -141,3 +141,21 @@ test("a queued edit, reaction and deletion are shown, and can be cancelled", asy
   await expect(changes).toHaveCount(0);
   await expect(row.locator(".markdown")).toContainText("Meet at six");
 });
+
+test("a second offline edit goes on from the first", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  const about = { post: await ada.bot.say("Monday at five"), channel: ada.bot.channel("general") };
+  const [row, box] = [ada.page.getByRole("article"), ada.page.locator("textarea")];
+  await expect(row).toContainText("Saved on");
+  await Promise.all(world.relays.map((relay) => relay.kill()));
+  await expect(ada.text("You’re offline.")).toBeVisible();
+  await ada.bot.call("edit", { ...about, text: "Friday at five" });
+  await expect(row.locator(".change")).toContainText("Queued");
+  await box.press("ArrowUp");
+  await expect(box).toHaveValue("Friday at five");
+  await box.press("Escape");
+  await expect(box).toHaveValue("");
+  await row.hover();
+  await row.getByRole("button", { name: "Edit" }).click();
+  await expect(box).toHaveValue("Friday at five");
+});

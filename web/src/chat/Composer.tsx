@@ -10,7 +10,7 @@ import { useNow } from "../state/time";
 import { IconButton } from "../ui/Button";
 import { count, duration, moment } from "../ui/format";
 import { Name, PersonLine, RoleBadge } from "../ui/Person";
-import { amend, type Editable, giveBack, type Intent, useChannelDraft } from "./drafts";
+import { amend, type Editable, editOf, giveBack, type Intent, useChannelDraft } from "./drafts";
 import { EmojiButton } from "./EmojiPicker";
 import type { Feed } from "./feed";
 import { prose } from "./markup";
@@ -175,7 +175,7 @@ function Editor({ channel, feed, onIntent }: Props) {
       sent && !ended.current.has(sent.id) && !own.some(({ id }) => id === sent.id)
         ? sent
         : own.findLast(({ deleted }) => !deleted);
-    if (post) onIntent({ kind: "edit", post });
+    if (post) onIntent(editOf(community, post));
   };
 
   const keyAction = ({ key, shiftKey, altKey }: KeyboardEvent) => {

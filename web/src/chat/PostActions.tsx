@@ -20,7 +20,7 @@ import { complain, openDialog } from "../state/overlays";
 import { goTo, threadHref } from "../state/route";
 import { IconButton } from "../ui/Button";
 import { FormDialog, Menu, MenuItem } from "../ui/Overlay";
-import type { Intent } from "./drafts";
+import { editOf, type Intent } from "./drafts";
 import { EmojiButton } from "./EmojiPicker";
 import { linkTo } from "./links";
 import { gist } from "./markup";
@@ -68,7 +68,7 @@ export function PostActions({ post, inThread, onIntent }: Props) {
           onPress={() => goTo(threadHref(community.id, post.channel, post.id))}
         />
       )}
-      {mine && <IconButton icon={Pencil} label="Edit" onPress={() => onIntent({ kind: "edit", post })} />}
+      {mine && <IconButton icon={Pencil} label="Edit" onPress={() => onIntent(editOf(community.id, post))} />}
       <Menu trigger={<IconButton icon={Ellipsis} label="More" />}>
         <MenuItem icon={Copy} onAction={() => navigator.clipboard.writeText(post.text).catch(complain)}>
           Copy text

@@ -3,10 +3,20 @@
 import { create } from "zustand";
 import type { Person, Post } from "../api/types";
 import { keepSealed } from "../state/sealed";
+import { useStore } from "../state/store";
 
 export type Editable = Pick<Post, "id" | "text">;
 /** An edit holds its own text, so that it never replaces what was being written. */
 export type Intent = { kind: "reply"; post: Pick<Post, "id" | "author"> } | { kind: "edit"; post: Editable };
+
+/** An edit goes on from the last one that waits to be sent. */
+export function editOf(community: string, { id, text }: Editable): Intent {
+  for (const { change, progress } of useStore.getState().seats[community]?.deliveries.values() ?? []) {
+    const waits = progress.state === "queued" || progress.state === "sending";
+    if (waits && change?.kind === "edit" && change.post === id) text = change.text;
+  }
+  return { kind: "edit", post: { id, text } };
+}
 
 export interface Draft {
   text: string;
