@@ -9,3 +9,6 @@
 **Fix.** None has been tried. It takes a change of the fold, or a repair that signs the newer decision again.
 
 **Test.** `hostile::old_decisions::an_old_decision_on_one_relay`. It is expected to fail.
+
+**Later.** A model that tried to break the fixes found that the signer was told that such an action had been set aside (`set-aside-action-happens`). While a relay is out of reach, the reason says that it may still take effect.
+`hostile::old_decisions::a_signed_action_that_is_set_aside` shows that.

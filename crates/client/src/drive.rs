@@ -225,7 +225,9 @@ impl Client {
         if let Some(epoch) = self.core.awaited_epoch(&self.fold).filter(|_| was_settled) {
             self.catch_up.hear_of(&mut self.core, &self.fold, epoch);
         }
-        let ends_a_term = self.staff.ends_a_term(&self.core, &self.fold, &self.keys);
+        // A suspended event may be the ending that a flood is meant to hold up.
+        let ends_a_term = self.staff.ends_a_term(&self.core, &self.fold, &self.keys)
+            || self.signer.has_suspended();
         for (author, bytes) in self.core.net.take_odd_events() {
             Floods::count_signed(&self.core, &self.fold, &mut self.ledger, author, bytes, true);
             self.narrowing.note(&mut self.core, &self.fold, author, bytes);
@@ -333,7 +335,9 @@ impl Client {
         }
         let ((readiness, _), in_doubt) = (self.readiness(pass), self.withdrawals.is_in_doubt());
         let has_queued = self.outbox.queued_scopes(&self.fold).next().is_some();
-        let in_doubt = in_doubt || has_queued && self.staff.shuts_anyone_out(&self.fold);
+        let in_doubt = in_doubt
+            || has_queued
+                && (self.staff.shuts_anyone_out(&self.fold) || self.signer.has_delayed(&self.core));
         let outside = self.standing.refusal().filter(|_| readiness.has_heard_all());
         self.outbox.drive(
             &mut self.core,
@@ -350,7 +354,8 @@ impl Client {
     }
 
     fn drive_steward(&mut self, pass: &mut Pass) {
-        let ready = self.readiness(pass).0.may_sign_unasked();
+        let ready =
+            self.readiness(pass).0.may_sign_unasked() && !self.signer.has_delayed(&self.core);
         let has_started = self.readiness(pass).0.has_started();
         let (pen, epochs, pieces, junk) =
             (self.signer.pen(), &self.epochs, &mut self.pieces, self.reader.junk);
@@ -372,7 +377,9 @@ impl Client {
 
     fn drive_staff(&mut self, pass: &mut Pass) {
         if !self.fold.news.in_fold() {
-            let ready = self.readiness(pass).0.may_sign() && !self.withdrawals.is_in_doubt();
+            let ready = self.readiness(pass).0.may_sign()
+                && !self.withdrawals.is_in_doubt()
+                && !self.signer.has_delayed(&self.core);
             let Self { core, fold, keys, signer, staff, steward, .. } = self;
             signer.confirm(core, fold);
             let (mut pen, ready) = (signer.pen(), ready && !signer.log.signed.in_fold());

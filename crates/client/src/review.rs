@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use folkmoot_protocol::control::{Action, ControlEvent};
+use folkmoot_protocol::ids::Scope;
 use tracing::warn;
 
 use crate::limits::FRESH;
@@ -29,7 +30,10 @@ impl Client {
             return;
         }
         self.core.net.attend(&self.core.io);
-        if self.signer.has_delayed(&self.core) && self.can_review() {
+        if self.signer.has_delayed(&self.core)
+            && self.can_review()
+            && self.signer.has_heard_targets(&mut self.core, &self.fold)
+        {
             let overtaken = self.signer.unpublished(&self.core, &self.fold).find(|event| {
                 let mut known = Known::by_signer_of([&***event]);
                 self.signer.unsaved_ids().for_each(|own| known.add_own(own));
@@ -73,6 +77,16 @@ impl Client {
                 };
                 known.later(&fold.authority, readmits).next().is_some()
             }
+            Action::Succeed { heir, bans, .. } => {
+                let puts_out = |later: &ControlEvent| {
+                    !matches!(later.action(), Action::Kick { scope: Scope::Channel(_), .. })
+                        && later.action().removed().contains(heir)
+                };
+                bans.is_empty()
+                    && *heir != core.key()
+                    && known.later(&fold.authority, puts_out).next().is_some()
+            }
+            action if known.would_void_a_removal(&fold.authority, action) => true,
             action => self
                 .view()
                 .command_for(action)
@@ -102,10 +116,11 @@ impl Client {
             self.signer.discard(&mut self.core, event.id());
             let command = match event.action() {
                 Action::Succeed { .. }
-                    if known.later(&authority, is_succession).next().is_some() =>
+                    if known.later(&authority, is_succession).next().is_some()
+                        || self.is_overtaken(event, &known) =>
                 {
                     warn!(
-                        "a change of owner that this device never published has been dropped, since another was made"
+                        "a change of owner that this device never published has been dropped, since another was made or its heir is out"
                     );
                     None
                 }

@@ -7,15 +7,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Field};
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
 use super::{Signer, Unsaved};
 use crate::core::Core;
-use crate::limits::STAFF_WATCHED;
+use crate::limits::{REFRESH, STAFF_WATCHED};
 use crate::log::fold::Fold;
+use crate::net::Topic;
 use crate::record::Key;
-use crate::wake::{Change, Part};
+use crate::wake::Change;
 use crate::{Output, RelayList, Write};
 
 /// Whether a later decision could be overruled by it.
@@ -36,6 +38,18 @@ fn is_emergency(action: &Action) -> bool {
         || RelayList::set_by(action).is_some_and(|list| !list.lost.is_empty())
 }
 
+/// Those whose terms `action` may end. Once it is in the fold they are no longer staff.
+pub fn former_staff_among(authority: &Authority, action: &Action) -> Vec<MemberKey> {
+    let targets = match action {
+        Action::Demote { target } => std::slice::from_ref(target),
+        Action::Kick { scope: Scope::Community, targets, .. } | Action::Ban { targets, .. } => {
+            targets
+        }
+        _ => &[],
+    };
+    targets.iter().copied().filter(|&key| authority.grants(key).next().is_some()).collect()
+}
+
 impl Unsaved {
     pub(super) fn is_delayed(&self, core: &Core) -> bool {
         self.sent.is_none()
@@ -54,6 +68,14 @@ impl Signer {
 
     pub fn has_emergency(&self) -> bool {
         self.unsaved.iter().any(|each| is_emergency(each.event.action()))
+    }
+
+    /// Whether we have what was published by those whose terms a delayed decision ends. They cannot make us wait for long.
+    pub fn has_heard_targets(&mut self, core: &mut Core, fold: &Fold) -> bool {
+        self.unpublished(core, fold)
+            .all(|event| former_staff_among(&fold.authority, event.action()).is_empty())
+            || core.net.hearing(Topic::FormerStaff).len() >= core.net.quorum()
+            || core.io.due(*self.awaits_targets.get_or_insert(core.io.now) + REFRESH)
     }
 
     pub fn has_suspended(&self) -> bool {
@@ -105,10 +127,11 @@ impl Signer {
 
     /// The delayed decisions have been compared with a fresh reading of the relays, and may go out.
     pub fn release_delayed(&mut self, core: &mut Core) {
+        self.awaits_targets = None;
         for each in self.unsaved.iter_mut().filter(|each| each.is_delayed(core)) {
             each.checked = Some(core.io.now);
         }
-        core.io.raise(Change::Progress(Part::Signer));
+        core.io.raise(Change::Readiness);
     }
 
     /// In the order of signing. Each must then be [put back](Self::put_back) or [discarded](Self::discard).

@@ -19,6 +19,7 @@ use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::NostrId;
 use tracing::warn;
 
+pub use self::delayed::former_staff_among;
 pub use self::pen::{Pen, Signed};
 pub use self::reread::{EndingPermit, Reread};
 use crate::Refusal;
@@ -55,6 +56,8 @@ pub struct Signer {
     latest: LatestSecond,
     /// Something was delayed at our last turn, so its review has been asked for.
     was_delayed: bool,
+    /// Since when that has waited only for what former staff have published.
+    awaits_targets: Option<Duration>,
 }
 
 /// How many of our envelopes have the newest date, which is a Unix second.

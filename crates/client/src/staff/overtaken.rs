@@ -14,7 +14,9 @@ use folkmoot_protocol::limits::MAX_BATCH;
 use super::removals;
 use crate::core::Core;
 use crate::log::fold::Fold;
+use crate::log::rules;
 use crate::signing::actions::only_takes_away;
+use crate::signing::{confirmation, former_staff_among};
 use crate::{Setting, StaffCommand};
 
 /// The control events that a command's author had taken into account.
@@ -47,6 +49,22 @@ impl Known {
     pub fn is_overtaken(&self, core: &Core, fold: &Fold, command: &StaffCommand) -> bool {
         self.overtaken_by(core, fold, command).is_some()
             || !self.spared(core, fold, command).is_empty()
+    }
+
+    /// Whether `action` ends a term under which someone has since been removed or restricted. Signed anew, it leaves that standing.
+    pub fn would_void_a_removal(&self, authority: &Authority, action: &Action) -> bool {
+        let targets = former_staff_among(authority, action);
+        let is_theirs = |event: &ControlEvent| {
+            let mut chain =
+                rules::with_grants(authority, event.id()).filter_map(|id| authority.event(id));
+            chain.any(|each| targets.contains(&each.signer()))
+        };
+        !targets.is_empty()
+            && authority.events().chain(authority.waiting()).any(|event| {
+                (event.action().is_removal() || confirmation::is_needed(event))
+                    && !self.includes(authority, event.id())
+                    && is_theirs(event)
+            })
     }
 
     pub fn add_own(&mut self, event: EventId) {

@@ -12,6 +12,7 @@ use tracing::warn;
 
 use crate::core::Core;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::net::{Incoming, Purpose, Search, SearchId};
 use crate::record::Key;
 
@@ -77,8 +78,22 @@ impl Backlog {
         self.streamed >= REQUESTS_BACKLOG / 2
     }
 
+    /// What was asked since the checkpoint may have expired, or have stayed on former relays. Then only what the relays hold counts.
+    fn may_have_lost_retractions(&self, core: &Core, fold: &Fold) -> bool {
+        let (until, list) = (self.checkpoint.until, fold.relay_list_edit());
+        let listed_at = list.and_then(|edit| fold.authority.event(edit)).map(|edit| edit.at());
+        !core.net.expired_at(until, core.io.unix_s()).is_empty()
+            || listed_at > Some(until + REQUESTS_OVERLAP.as_secs())
+    }
+
     /// For once the stream has been read. `founded` is the date of the genesis.
-    pub fn drive(&mut self, core: &mut Core, founded: u64) {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, founded: u64) {
+        if !self.is_joined
+            && !self.checkpoint.unanswered.is_empty()
+            && self.may_have_lost_retractions(core, fold)
+        {
+            (self.checkpoint, self.streamed) = (Checkpoint::default(), REQUESTS_BACKLOG);
+        }
         if self.paging.is_none() && !self.is_read() {
             let streamed_since = super::oldest_request(core);
             let until = (!self.may_be_cut()).then_some(streamed_since);

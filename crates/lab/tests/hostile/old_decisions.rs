@@ -261,3 +261,44 @@ fn an_old_decision_on_one_relay_that_was_down_overrules_a_newer_one() {
     moot.wait(90);
     known_bug("old-decision-on-one-relay", moot.fold(OWNER).rank(meg) == Rank::ADMIN);
 }
+
+#[test]
+fn a_delayed_demotion_voids_no_ban() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let demotion = Command::Staff(StaffCommand::Demote(moot.key(ANN)));
+        let laptop = laptop_that_signed(&mut moot, OWNER, vec![demotion]);
+        stop(&mut moot, [OWNER]);
+        moot.ban(ANN, moot.key(XAN));
+        set_steward(&mut moot, laptop, true);
+        moot.wait(20);
+        assert_eq!(moot.fold(YUL).rank(moot.key(ANN)), Rank::MEMBER);
+        assert!(moot.fold(YUL).is_banned(moot.key(XAN)));
+    }
+}
+
+#[test]
+fn a_delayed_hand_over_does_not_crown_the_banned() {
+    let mut moot = Moot::on(3, true);
+    let gift = Command::Succeed(hand_over(&moot, XAN).into());
+    let laptop = laptop_that_signed(&mut moot, OWNER, vec![gift]);
+    moot.ban(ANN, moot.key(XAN));
+    moot.restart_with_records(laptop);
+    moot.wait(20);
+    assert_eq!([YUL, laptop].map(|each| moot.fold(each).owner()), [Some(moot.key(OWNER)); 2]);
+}
+
+#[test]
+fn a_signed_action_that_is_set_aside_is_said_to_be_in_doubt_while_a_relay_is_down() {
+    for is_down in [true, false] {
+        let mut moot = Moot::on(3, true);
+        let grant = Command::Staff(grant(moot.key(XAN), Rank::ADMIN));
+        let laptop = laptop_that_signed(&mut moot, OWNER, vec![grant]);
+        is_down.then(|| moot.stop_relay(2));
+        moot.ban(ANN, moot.key(XAN));
+        moot.restart_with_records(laptop);
+        moot.wait(20);
+        let reason = moot.members[laptop].client.queued_work().remove(0).set_aside.unwrap();
+        assert_eq!(reason.contains("when that relay is back"), is_down);
+    }
+}

@@ -3,6 +3,7 @@
 use folkmoot_client::{Command, InviteTerms, Outcome, StaffCommand};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::request::Ask;
+use folkmoot_protocol::wire::Place;
 
 use crate::member_roles::{give, role, view};
 use crate::moot::*;
@@ -75,4 +76,30 @@ fn leaves_and_picks_outlast_a_week_and_so_does_taking_them_back() {
         let is_in = |member| view.authority().is_member(Scope::Community, moot.key(member));
         assert_eq!([XAN, YUL].map(is_in), [false, true]);
     }
+}
+
+#[test]
+fn a_stored_request_does_not_outlive_its_retraction() {
+    let mut moot = Moot::on(3, true);
+    moot.boast = Box::new(|_, info| info.features.retention_s = Some(2 * 24 * 3600));
+    let invite = moot.invite();
+    stop(&mut moot, [OWNER]);
+    moot.command(YUL, Command::Leave);
+    moot.wait(2);
+    moot.restart_with_records(ANN);
+    moot.wait(5);
+    stop(&mut moot, [ANN]);
+    moot.command(YUL, Command::Join(invite.into()));
+    moot.wait(5);
+    moot.pass_days(8);
+    // Both have expired.
+    let address = moot.address.control.address(Place::Requests);
+    for relay in moot.relays.iter_mut().flatten() {
+        relay.delete_at(address);
+    }
+    moot.members[ANN].is_steward = true;
+    moot.restart_with_records(ANN);
+    moot.wait(20);
+    assert!(moot.fold(ANN).is_member(Scope::Community, moot.key(YUL)));
+    assert_eq!(moot.members[ANN].client.status().hold, None);
 }

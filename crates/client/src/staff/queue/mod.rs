@@ -106,6 +106,8 @@ struct Job {
     task: Option<Task>,
     /// The other commands that shared the event which it was [taken back](StaffQueue::take_back) from.
     sharers: Vec<Task>,
+    /// That event may be on a relay that was out of reach when it was discarded.
+    may_be_out: bool,
     /// When this client took it on.
     taken: Duration,
     /// Sorts as the jobs were asked for.
@@ -199,6 +201,7 @@ impl StaffQueue {
     pub fn restore(&mut self, name: [u8; 16], record: &[u8]) -> Result<(), DecodeError> {
         let job = Job {
             task: None,
+            may_be_out: false,
             sharers: Vec::new(),
             taken: Duration::ZERO,
             name,
@@ -231,6 +234,7 @@ impl StaffQueue {
         self.jobs.push_back(Job {
             task,
             sharers: Vec::new(),
+            may_be_out: false,
             taken: core.io.now,
             name,
             order,
@@ -262,6 +266,7 @@ impl StaffQueue {
         let job = Job {
             task: tasks.pop(),
             sharers: tasks,
+            may_be_out: core.net.read() != core.net.all(),
             taken: core.io.now,
             name,
             order,
@@ -413,6 +418,12 @@ impl StaffQueue {
     fn close(&mut self, core: &mut Core, fold: &Fold, job: Job, done: Done) {
         core.io.delete(Key::Staff(job.name));
         core.io.raise(Change::Progress(Part::Staff));
+        let done = done.map_err(|refusal| match job.may_be_out {
+            true => Refusal::Invalid(format!(
+                "{refusal}. But it had been signed, and if a relay that is out of reach has a copy, it takes effect when that relay is back"
+            )),
+            false => refusal,
+        });
         match (job.task, done) {
             (task, Ok((events, invite))) => {
                 self.note_own_events(core, fold, &events);
