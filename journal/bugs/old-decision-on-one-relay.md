@@ -12,3 +12,5 @@
 
 **Later.** A model that tried to break the fixes found that the signer was told that such an action had been set aside (`set-aside-action-happens`). While a relay is out of reach, the reason says that it may still take effect.
 `hostile::old_decisions::a_signed_action_that_is_set_aside` shows that.
+In that story the action was a grant, which brought back an account that an admin had banned since. So whoever discards such a grant also kicks its holder, which ends that term if it turns up
+(`a_grant_that_was_set_aside_and_turns_up`). The ban is then shielded, so the account is out but not banned. Old settings, demotions and bans, and grants to present members, can still win.

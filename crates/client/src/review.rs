@@ -94,6 +94,26 @@ impl Client {
         }
     }
 
+    /// A relay that is out of reach may hold a discarded grant, which would shield its holder from a junior's later removal. A kick
+    /// of ours ends that term whenever it turns up.
+    fn forestall_return(&mut self, discarded: &ControlEvent, known: &Known) {
+        let (authority, net) = (&self.fold.authority, &self.core.net);
+        if let Action::Grant { to, .. } = *discarded.action()
+            && net.read() != net.all()
+            && !authority.is_member(Scope::Community, to)
+            && known
+                .later(authority, |later| {
+                    later.action().is_removal() && later.action().removed().contains(&to)
+                })
+                .next()
+                .is_some()
+        {
+            let reason = "so that a withdrawn grant cannot bring them back".into();
+            let kick = StaffCommand::Kick { scope: Scope::Community, targets: vec![to], reason };
+            self.staff.push(&mut self.core, &self.fold, None, kick);
+        }
+    }
+
     fn settle_suspended(&mut self) {
         let events = self.signer.take_suspended();
         for (place, event) in events.iter().enumerate() {
@@ -114,6 +134,7 @@ impl Client {
                 continue;
             }
             self.signer.discard(&mut self.core, event.id());
+            self.forestall_return(event, &known);
             let command = match event.action() {
                 Action::Succeed { .. }
                     if known.later(&authority, is_succession).next().is_some()

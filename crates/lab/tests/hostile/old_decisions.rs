@@ -302,3 +302,25 @@ fn a_signed_action_that_is_set_aside_is_said_to_be_in_doubt_while_a_relay_is_dow
         assert_eq!(reason.contains("when that relay is back"), is_down);
     }
 }
+
+#[test]
+fn a_grant_that_was_set_aside_and_turns_up_lets_nobody_back() {
+    let mut moot = Moot::on(3, true);
+    let xan = moot.key(XAN);
+    stop(&mut moot, ANN..=YUL);
+    moot.swallowing = vec![0, 1];
+    moot.command(OWNER, Command::Staff(grant(xan, Rank::ADMIN)));
+    moot.wait(3);
+    let signed = moot.fold(OWNER).terms(xan)[0].grant;
+    stop(&mut moot, [OWNER]);
+    moot.swallowing.clear();
+    let away = moot.stop_relay(2);
+    moot.restart_with_records(ANN);
+    moot.ban(ANN, xan);
+    moot.restart_with_records(OWNER);
+    moot.wait(20);
+    moot.relays[2] = away;
+    moot.wait(90);
+    let fold = moot.fold(ANN);
+    assert!(fold.is_placed(signed) && !fold.is_member(Scope::Community, xan));
+}
