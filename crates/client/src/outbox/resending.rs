@@ -104,8 +104,11 @@ impl Resending {
         let Some(found) = found.flatten() else { return Way::Unknown };
         self.0.remove(&intent.id);
         let unheard = core.net.count().saturating_sub(found.answered.len());
-        let stays =
-            !found.holders.is_empty() || (is_saved && (widens || unheard >= core.saved_acks()));
+        let stays = match is_saved {
+            true => widens || !found.holders.is_empty() || unheard >= core.saved_acks(),
+            // Followers wait for no relays that are too few to have saved a message, so they may have passed its date.
+            false => found.holders.len() >= core.saved_acks(),
+        };
         let earlier = stays.then(|| Earlier::new(sealed, &intent.content, &earlier));
         earlier.flatten().map_or(Way::Afresh, Way::AsItWas)
     }

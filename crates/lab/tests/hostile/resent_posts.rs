@@ -165,3 +165,28 @@ fn a_post_that_never_left_goes_out_under_the_new_key_alone() {
     come_back(&mut moot);
     assert_eq!([YUL, XAN].map(|member| moot.shown(member).contains(&WORDS)), [true, false]);
 }
+
+#[test]
+fn a_post_that_one_relay_took_reaches_followers_though_its_audience_has_grown() {
+    let mut moot = Moot::on(5, true);
+    moot.swallowing = (1..5).collect();
+    moot.tamper = Box::new(|passing| match (passing.relay, passing.member) {
+        (0, member) if member != MEG => Vec::new(),
+        _ => vec![passing.frame],
+    });
+    moot.command(MEG, Command::Send { channel: moot.general(), body: Body::text(WORDS) });
+    moot.wait(3);
+    assert_eq!(moot.members[MEG].client.outbox().len(), 1);
+    moot.members[MEG].running = false;
+    moot.swallowing.clear();
+    moot.set(OWNER, Field::WithholdHistory, Setting::Flag(true));
+    let invite = moot.invite();
+    moot.arrive(&invite);
+    moot.wait(20);
+    moot.members[OWNER].running = false;
+    moot.wait(100);
+    moot.members[MEG].events.clear();
+    come_back(&mut moot);
+    assert_eq!(sealed_under(&moot, MEG), [moot.epoch()]);
+    assert!(moot.shown(YUL).contains(&WORDS));
+}
