@@ -10,6 +10,8 @@ Found by a model that sent ordinary files and words.
 
 We know of no library that removes metadata from all these formats in place, as a stream and in WebAssembly, so the parsers are our own. `file-format` takes any text with `wide` as its second word for QuickTime, and some with two Gs for MPEG-TS, so those two are checked again.
 
+A model that tried to break the fix found that an Ogg video which begins with its sound passed for music, and that WMA, music with a cover and chapter titles were refused. The streams of those formats are now looked at.
+
 **Test.** `files::metadata::tests` in `folkmoot-runtime`.
 
 **Cost.** Raw files, AVI and the like need `--keep-metadata`. A raw file used to lose its position and keep its serial number; now it keeps all or is not sent. Sounds, documents and archives are not cleaned.

@@ -46,6 +46,8 @@ fn free(scan: &mut Scan<'_>, part: Part) {
 struct Contents {
     /// Where each chunk of each track starts, and for those that stay, where it ends if that is known.
     chunks: Vec<(u64, Option<u64>)>,
+    /// The tracks of chapter titles.
+    chapters: Vec<u64>,
     has_movie: bool,
     has_items: bool,
     /// Its samples are listed piece by piece, and not in the movie's tables.
@@ -70,7 +72,7 @@ pub fn file(scan: &mut Scan<'_>) -> Option<()> {
             _ => free(scan, part),
         }
     }
-    let Contents { mut chunks, has_movie, has_items, is_fragmented, loses_a_track } = contents;
+    let Contents { mut chunks, has_movie, has_items, is_fragmented, loses_a_track, .. } = contents;
     chunks.sort_unstable();
     for (place, &(start, end)) in chunks.iter().enumerate() {
         let next_box = structure.get(structure.partition_point(|bytes| bytes.start <= start));
@@ -98,7 +100,8 @@ fn movie(
         let part = next(scan, &mut rest)?;
         match &part.name {
             b"trak" if depth == 0 => {
-                let track = tracks::read(scan, part.body.clone())?;
+                contents.chapters.extend(tracks::chapters(scan, part.body.clone()));
+                let track = tracks::read(scan, part.body.clone(), &contents.chapters)?;
                 let end = |(start, end)| (start, if track.stays { end } else { Some(start) });
                 contents.chunks.extend(track.chunks.iter().copied().map(end));
                 contents.has_movie |= track.stays;

@@ -46,7 +46,7 @@ pub fn file(scan: &mut Scan<'_>) -> Option<()> {
         if id == CODING {
             CODINGS.iter().find(|coding| scan.has(body, coding))?;
             is_video |= scan.has(body, b"V_");
-        } else if id == ATTACHMENTS {
+        } else if id == ATTACHMENTS && is_video {
             return None;
         } else if [TAGS, DATE, TITLE, CHECKSUM, PADDING.into()].contains(&id) {
             let length_bytes = (end - at - 1).min(8);

@@ -135,13 +135,19 @@ fn may_have_metadata(start: &[u8]) -> bool {
     use FileFormat::*;
     let has_packets =
         |first: usize, bytes: usize| (0..4).all(|n| start.get(first + n * bytes) == Some(&b'G'));
+    let has = |mark: &[u8]| start.windows(mark.len()).any(|found| found == mark);
     match FileFormat::from_bytes(start) {
         // Two letters tell these, which a text can have.
         Mpeg2TransportStream => has_packets(0, 188),
         BdavMpeg2TransportStream => has_packets(4, 192),
         // One word tells this. A real one is made of boxes.
         AppleQuicktime => false,
-        AdvancedSystemsFormat => true,
+        // These hold sound alone, unless one of their streams is of pictures.
+        AdvancedSystemsFormat => has(b"\xc0\xef\x19\xbc\x4d\x5b\xcf\x11"),
+        _ if start.starts_with(b"OggS") => {
+            [&b"\x80theora"[..], b"OVP80", b"\x01video", b"BBCD\0"].into_iter().any(has)
+        }
+        _ if start.starts_with(b"nut/multimedia") => true,
         // Pixels alone.
         WindowsBitmap
         | WindowsIcon

@@ -211,6 +211,8 @@ fn any_other_file_is_left_exactly_as_it_is() {
         b"the wide world".to_vec(),
         b"BMW drivers, please move your cars".to_vec(),
         video(b"M4A "),
+        b"\x30\x26\xb2\x75\x8e\x66\xcf\x11\xa6\xd9\x00\xaa\x00\x62\xce\x6c sound".to_vec(),
+        [&webm(b"A_OPUS")[..], b"\x19\x41\xa4\x69\x85cover"].concat(),
     ];
     for file in plain.into_iter().chain(others) {
         assert!(cleaned(&file).unwrap() == file);
@@ -277,7 +279,8 @@ fn a_video_loses_its_gps_track_and_its_makers_boxes() {
 
 #[test]
 fn a_picture_or_video_that_is_not_understood_is_refused() {
-    let starts: [&[u8]; 5] = [
+    let starts: [&[u8]; 6] = [
+        b"OggS\0\x02 \x01vorbis OggS\0\x02 \x80theora",
         b"FUJIFILMCCD-RAW 0201",
         b"II+\0\x08\0\0\0",
         b"RIFF\0\0\0\0AVI LIST",

@@ -17,9 +17,16 @@ pub struct Track {
     pub chunks: Vec<(u64, Option<u64>)>,
 }
 
+/// The number of the track that has this one's chapter titles.
+pub fn chapters(scan: &mut Scan<'_>, track: Range<u64>) -> Option<u64> {
+    let references = find(scan, track, b"tref")?;
+    let numbers = find(scan, references, b"chap")?;
+    scan.number(numbers.start, 4)
+}
+
 /// Fails for subtitles, which are part of the video, but are where drones write their place.
-pub fn read(scan: &mut Scan<'_>, track: Range<u64>) -> Option<Track> {
-    let media = find(scan, track, b"mdia")?;
+pub fn read(scan: &mut Scan<'_>, track: Range<u64>, chapters: &[u64]) -> Option<Track> {
+    let media = find(scan, track.clone(), b"mdia")?;
     let handler = find(scan, media.clone(), b"hdlr")?;
     let kind = scan.array(handler.start + 8)?;
     let information = find(scan, media, b"minf")?;
@@ -32,7 +39,14 @@ pub fn read(scan: &mut Scan<'_>, track: Range<u64>) -> Option<Track> {
             let is_bare = chunks.first().is_none_or(|&(start, _)| is_bare_frame(scan, start));
             is_bare.then_some(Track { stays: true, chunks })
         }
-        b"text" | b"sbtl" | b"subt" | b"subp" | b"clcp" => None,
+        b"text" => {
+            let header = find(scan, track, b"tkhd")?.start;
+            let dates = if scan.number(header, 1)? == 1 { 16 } else { 8 };
+            chapters
+                .contains(&scan.number(header + 4 + dates, 4)?)
+                .then_some(Track { stays: true, chunks })
+        }
+        b"sbtl" | b"subt" | b"subp" | b"clcp" => None,
         _ => Some(Track { stays: &kind == b"soun", chunks }),
     }
 }
