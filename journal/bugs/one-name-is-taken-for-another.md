@@ -6,7 +6,7 @@ Found by a model that ran a community by the manual alone.
 
 **Cause.** Names were compared in lower case alone, and the `@` was stripped from only one side. A mention ended at any mark.
 
-**Fix.** `label::as_seen` is the one form in which names are compared: NFKC, lower case, single blanks and no invisible characters. A leading `@` tells no two apart, so such twins are ambiguous, and their labels work. `_` and `-` before a letter continue a word. An invisible character straight after an `@` still stops a mention, since bots rely on that.
+**Fix.** `label::as_seen` is the one form in which names are compared: NFKC, lower case, single blanks and no invisible characters. A leading `@` tells no two apart, so such twins are ambiguous, and their labels work. `_` before a letter continues a word. So does `-` after a role, but not after a person: the first fix broke `@ann-san`. An invisible character straight after an `@` still stops a mention, since bots rely on that.
 
 **Test.** `names::tests` and `label::tests` in `folkmoot-session`.
 

@@ -19,6 +19,11 @@ pub(crate) fn as_seen(name: &str) -> String {
     Vec::from_iter(folded.trim().split(' ').filter(|word| !word.is_empty())).join(" ")
 }
 
+/// A name as it is looked up. People put an @ before one, and so that cannot tell two apart.
+pub(crate) fn bare(name: &str) -> String {
+    as_seen(name).trim_start_matches('@').into()
+}
+
 pub(crate) fn is_invisible(c: char) -> bool {
     CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(c)
 }
@@ -49,8 +54,8 @@ pub(crate) fn unused<'a>(
     used: impl IntoIterator<Item = &'a str>,
 ) -> Result<String> {
     let name = checked(what, name.trim().trim_start_matches('#'))?;
-    let seen = as_seen(&name);
-    match used.into_iter().any(|used| as_seen(used) == seen) {
+    let seen = bare(&name);
+    match used.into_iter().any(|used| bare(used) == seen) {
         true => Err(Error::Taken { what, name }),
         false => Ok(name),
     }
@@ -91,7 +96,7 @@ mod tests {
 
     #[test]
     fn case_and_invisible_characters_do_not_make_a_name_new() {
-        for name in ["Owner", "# owner", "Ow\u{200d}ner", "Ｏwner"] {
+        for name in ["Owner", "# owner", "@owner", "Ow\u{200d}ner", "Ｏwner"] {
             assert!(
                 matches!(unused("role", name, ["owner"]), Err(Error::Taken { .. })),
                 "{name:?}"
