@@ -87,7 +87,10 @@ def await_safety(folder: Path) -> None:
 def others_lead(brokers: str, own: str) -> bool:
     command = [str(Path(__file__).with_name("broker")), "describe", brokers]
     described = subprocess.run(command, capture_output=True, text=True)
-    return described.returncode == 0 and not {"none", own} & set(re.findall(r"\sLeader: (\S+)", described.stdout))
+    if {"none", own} & set(re.findall(r"\sLeader: (\S+)", described.stdout)):
+        print("No other broker leads. If that lasts, run: broker elect", brokers, file=sys.stderr)
+        return False
+    return described.returncode == 0
 
 
 if __name__ == "__main__":

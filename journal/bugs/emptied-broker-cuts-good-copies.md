@@ -2,7 +2,7 @@
 
 **Found by.** A model that read the documents' limits.
 
-**How it showed.** Only the guide kept an operator from starting an emptied broker while none led. Kafka can then elect it.
+**How it showed.** Only the guide kept an operator from starting an emptied broker while none led. Kafka then elects it, if it was the last to lead, and a new process gets 0 of 20 events. A first test emptied the broker that had led before the crash, and passed without the fix: Kafka hands the lead on as it notices each crash.
 
 **Cause.** Nothing checked.
 

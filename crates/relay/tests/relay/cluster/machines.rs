@@ -76,11 +76,10 @@ impl Machines {
     /// What the guide says to do when none leads.
     pub fn elect(&mut self) {
         self.until("a broker leads", |machines| {
-            let run =
-                |verb: &str| Command::new(BROKER).args([verb, &machines.list()]).output().unwrap();
-            run("elect");
-            let described = String::from_utf8(run("describe").stdout).unwrap();
-            described.contains("Leader:") && !described.contains("Leader: none")
+            Command::new(BROKER).args(["elect", &machines.list()]).output().unwrap();
+            // For a moment, Kafka may name a broker that is down as the only one in sync.
+            let described = machines.describe();
+            described.split('\t').any(|field| field.starts_with("Isr:") && field.contains(','))
         });
     }
 
@@ -199,14 +198,19 @@ impl Machines {
         });
     }
 
+    /// What the brokers say of the usual topic.
+    pub fn describe(&self) -> String {
+        let output = Command::new(BROKER).arg("describe").arg(self.list()).output().unwrap();
+        let lines = String::from_utf8(output.stdout).unwrap();
+        lines.lines().filter(|line| line.contains("moot-relay")).collect()
+    }
+
     /// Waits until all three brokers are in sync, and gives the one that leads.
     #[track_caller]
     pub fn leader(&mut self) -> usize {
         let mut leader = None;
         self.until("all brokers are in sync", |machines| {
-            let output =
-                Command::new(BROKER).arg("describe").arg(machines.list()).output().unwrap();
-            let line = String::from_utf8(output.stdout).unwrap();
+            let line = machines.describe();
             let field =
                 |name| line.split(name).nth(1).and_then(|rest| rest.split_whitespace().next());
             leader = field("Leader:").and_then(|number| number.parse::<usize>().ok());

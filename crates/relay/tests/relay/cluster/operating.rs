@@ -1,5 +1,8 @@
 //! Conversions, backups, imports and restores. Brokers are slow to start, so several stories share a set.
 
+#[path = "../../../../lab/tests/hostile/known_bug.rs"]
+mod known_bug;
+
 use std::fs;
 use std::io::Write;
 
@@ -9,7 +12,7 @@ use nostr::Keys;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::load::CHAT;
+use super::load::{CHAT, Socket};
 use super::machines::{Machines, said};
 use super::{copy, list, save};
 use crate::client::{Client, metric, now, sign, wait_until};
@@ -51,6 +54,7 @@ fn an_operators_commands_lose_nothing() {
     a_topic_with_one_replica_is_refused(machines);
     a_large_event_does_not_wreck_a_conversion(machines);
     a_converted_relay_serves_the_whole_under_its_name_with_its_listing_and_one_share(machines);
+    rewritten_notes_do_not_fill_the_common_share(machines);
     a_backup_has_what_other_processes_acknowledged(machines);
     an_import_reaches_every_process(machines);
     catching_up_does_not_undo_a_deletion(machines);
@@ -117,6 +121,17 @@ fn a_converted_relay_serves_the_whole_under_its_name_with_its_listing_and_one_sh
             sent.iter().map(|it| it.to_json().unwrap().len() as u64).sum::<u64>()
         );
     }
+}
+
+fn rewritten_notes_do_not_fill_the_common_share(machines: &mut Machines) {
+    let (author, first) = (Keys::generate(), now());
+    let versions = [0, 1].map(|later| sign(&author, 30_078, first + later, &[["d", "marks"]], ""));
+    publish(machines, &versions);
+    let used = metric(&machines.urls()[0], "share_used_bytes{part=\"common\"}");
+    known_bug::known_bug(
+        "rewritten-notes-fill-a-clusters-share",
+        used == versions[1].to_string().len() as u64,
+    );
 }
 
 fn a_backup_has_what_other_processes_acknowledged(machines: &mut Machines) {
@@ -218,12 +233,31 @@ fn restored_torn_damaged_or_emptied_brokers_lose_nothing() {
     (machines.relays, machines.brokers) = Default::default();
     let mut bytes = fs::read(&segments[leader]).unwrap();
     bytes[9] ^= 16;
-    fs::write(&segments[leader], bytes).unwrap();
+    fs::write(&segments[leader], &bytes).unwrap();
     assert!(machines.refusal_to_start(leader).contains("is damaged"));
+    bytes[9] ^= 16;
+    fs::write(&segments[leader], bytes).unwrap();
 
-    // The last leader is emptied and started first, and cuts no good copy.
-    machines.empty_broker(leader);
+    // The broker that Kafka would elect once all are back is emptied, and cuts no good copy.
+    (0..3).filter(|&index| index != leader).for_each(|index| machines.start_broker(index));
+    let mut favourite = None;
+    machines.start_relay(0);
+    machines.until("none leads", |machines| {
+        let described = machines.describe();
+        favourite =
+            (0..3).find(|index| described.contains(&format!("LastKnownElr: {}", index + 1)));
+        // If Kafka elects one of the two instead, the process comes to listen.
+        favourite.is_some() || Socket::connect(&machines.urls()[0]).is_ok()
+    });
+    let emptied = favourite.unwrap_or(leader);
+    (machines.relays, machines.brokers) = Default::default();
+    machines.empty_broker(emptied);
     start_brokers(machines);
+    machines.until("it is held back, or some broker leads", |machines| {
+        let described = machines.describe();
+        said(&machines.broker_data(emptied)).contains("No other broker leads")
+            || described.contains("Leader:") && !described.contains("Leader: none")
+    });
     machines.elect();
     machines.leader();
     begin_anew(machines, "--kafka-topic=moot-relay");
