@@ -26,11 +26,8 @@ SECOND_DEVICES = ["m0", "ada"]
 
 
 def roll_back(data: str, copy: str) -> None:
-    """Puts a stopped relay's folder back as a disk's snapshot would: its manifest stays the same file, so it cannot tell."""
-    shutil.copyfile(f"{copy}/manifest", f"{data}/manifest")
-    os.replace(f"{data}/manifest", f"{copy}/manifest")
-    shutil.rmtree(data)
-    os.rename(copy, data)
+    """Puts a stopped relay's folder back as a disk's snapshot would, so that it cannot tell."""
+    subprocess.run([os.path.join(os.path.dirname(__file__), "../scripts/roll-back"), data, copy], check=True)
 
 
 class Unfinished(Exception):

@@ -12,7 +12,7 @@ The engine treats whatever it cannot read as unfinished work, and nothing outsid
 - The file `manifest` has the last stamp. It is overwritten before each `OK`, and synced once a second.
 - `store/check.rs` reads the folder before the engine does. Counts must follow each other through the journals and reach the manifest's.
   Tables must have flushed all that the journals do not reach back to. Each table's list of files must match its checksum.
-- The manifest also has its own inode and time of creation, as they were when the store took its name. Any other store is named and dated
+- The manifest also has its own inode and time of creation, and the change time of the empty file `origin`, as they were when the store took its name. Any other store is named and dated
   when it first serves. That one rule covers backups, imports, mirrors, copies and a lost manifest.
 - A damaged store is refused, and not mended in place. `export` then reads each file by itself and keeps what has a valid signature.
 - `folder.rs` is the one place that opens a folder, and knows what a cluster leaves in it.

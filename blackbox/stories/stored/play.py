@@ -122,6 +122,8 @@ async def play(moot, number):
         facts, homes = json.loads((stage.path / "facts.json").read_text()), stage.path / "homes"
         shutil.copytree(homes / "ana", homes / "copy")
         make_original(homes)
+        for journal in stage.path.rglob("*.jnl"):
+            journal.touch()  # As if the relays had served from these files. They would take copies for restored ones.
         stage.questions = list(facts["shown"]["meg"])
 
         await homes_open_without_the_relays(stage, facts)

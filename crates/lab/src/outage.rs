@@ -76,13 +76,10 @@ impl Host<'_> {
                 self.resume().await?;
                 clock.sleep_until(during.end).await;
                 self.stop().await;
-                // As in a disk's snapshot, our relay's manifest stays the same file. It would notice a copy.
-                let [manifest, old] = [data, &backup].map(|folder| folder.join("manifest"));
-                if old.exists() {
-                    std::fs::copy(&old, &manifest).and_then(|_| std::fs::rename(manifest, old))?;
-                }
-                std::fs::remove_dir_all(data)?;
-                std::fs::rename(backup, data)?;
+                let mut roll_back = std::process::Command::new("sh");
+                roll_back.args(["-c", include_str!("../../../scripts/roll-back"), "sh"]);
+                let status = roll_back.arg(data).arg(backup).status()?;
+                anyhow::ensure!(status.success(), "cannot roll a relay's folder back");
                 self.resume().await?;
                 self.count(index)
             }

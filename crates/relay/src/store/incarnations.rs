@@ -73,10 +73,14 @@ impl Tables {
         Ok(self.manifest()?.set_named(false)?)
     }
 
-    /// In the second format, a backup that had never been started had one incarnation and no date.
-    pub(super) fn served_an_earlier_release(&self) -> Result<bool, Error> {
-        let may_be_a_backup = self.format()? == 2 && self.birth()?.is_none();
-        Ok(self.incarnations()?.len() > usize::from(may_be_a_backup))
+    /// In the second format, a backup that had never been started had one incarnation and no date. The formats before it
+    /// dated no store, and keep their names wherever they lie.
+    pub(super) fn served_an_earlier_release(&self, is_a_copy: bool) -> Result<bool, Error> {
+        let starts = self.incarnations()?.len();
+        Ok(match self.format()? {
+            2 => !is_a_copy && starts > usize::from(self.birth()?.is_none()),
+            _ => starts > 0,
+        })
     }
 
     /// Begins the incarnation in which a relay serves. A store that has no name, or has forfeited it, gets a new one and this `birth`.

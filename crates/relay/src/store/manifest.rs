@@ -1,5 +1,6 @@
 //! The one file outside the engine that says what the engine must hold, and whether the store may keep its name.
 
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -8,23 +9,38 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 
 use super::stamp::Stamp;
-use crate::disk::Slot;
+use super::{VERSION_FILE, journal};
+use crate::disk::{Slot, unless_missing};
 
 pub const MANIFEST: &str = "manifest";
+/// An empty file that the relay never touches again. A copy that is put back over the folder does.
+pub const ORIGIN: &str = "origin";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Contents {
-    /// That of this file when the store took its name. A copy of the folder lacks whatever the original has acknowledged since.
+    /// That of the folder when the store took its name. A copy of the folder lacks whatever the original has acknowledged since.
     named_in: Option<Birthmark>,
     /// That of the last commit. It is written before the commit is acknowledged, and synced within a second.
     pub stamp: Stamp,
 }
 
-/// What a file shares with none of its copies.
+/// What a folder shares with none of its copies.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Birthmark {
+    /// The manifest's, as is `created_at`.
     inode: u64,
     created_at: Option<Duration>,
+    origin_changed_at: (i64, i64),
+}
+
+/// Whether the folder's files were put there after its last commit. An earlier release's folder has nothing else to go by.
+pub fn was_copied_since_it_served(data: &Path) -> io::Result<bool> {
+    let Some((_, newest)) = journal::files(data)?.pop() else { return Ok(false) };
+    let [journal, version] =
+        [newest, data.join(VERSION_FILE)].map(|it| unless_missing(it.metadata()));
+    Ok(journal?.zip(version?).is_some_and(|(journal, version)| {
+        (version.ctime(), version.ctime_nsec()) > (journal.mtime(), journal.mtime_nsec())
+    }))
 }
 
 #[derive(Debug)]
@@ -47,10 +63,16 @@ impl Manifest {
         stamp: Stamp,
         predates_manifests: bool,
     ) -> io::Result<Self> {
+        let origin = File::options().append(true).create(true).open(data.join(ORIGIN))?;
+        let origin = origin.sync_all().and_then(|()| origin.metadata())?;
         let slot = Slot::open(data, MANIFEST)?;
         let about = slot.0.metadata()?;
         let created_at = about.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-        let birthmark = Birthmark { inode: about.ino(), created_at };
+        let birthmark = Birthmark {
+            inode: about.ino(),
+            created_at,
+            origin_changed_at: (origin.ctime(), origin.ctime_nsec()),
+        };
         let named_in =
             found.map_or(predates_manifests.then_some(birthmark), |found| found.named_in);
         let contents = Contents { named_in, stamp };

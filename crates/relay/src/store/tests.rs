@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use secp256k1::{Keypair, SECP256K1};
 use tempfile::TempDir;
 
+use super::manifest::ORIGIN;
 use super::*;
 use crate::event::Verified;
 use crate::tests::client::{sign, wait_until};
@@ -107,8 +108,11 @@ impl Folder {
     }
 
     fn put_back(&self, files: &Files) {
-        fs::remove_dir_all(&self.data).unwrap();
-        for (path, bytes) in files {
+        for path in disk::entries(&self.data).unwrap().iter().filter(|path| !path.ends_with(ORIGIN))
+        {
+            fs::remove_file(path).or_else(|_| fs::remove_dir_all(path)).unwrap();
+        }
+        for (path, bytes) in files.iter().filter(|(path, _)| !path.ends_with(ORIGIN)) {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             if path.ends_with(MANIFEST) {
                 fs::hard_link(self.root.path().join(MANIFEST), path).unwrap();
@@ -308,4 +312,38 @@ fn a_damaged_table_does_not_look_healthy_and_an_export_goes_on_past_the_damage()
     assert!(matches!(crate::export(&folder.data, &mut lines), Err(Error::PartialExport(_))));
     let imported = crate::import(&folder.root.path().join("new"), &lines[..]).unwrap();
     assert!((1..=5).contains(&(folder.saved.len() as u64 - imported.stored)), "{imported}");
+}
+
+#[test]
+fn a_copy_that_is_restored_in_place_does_not_keep_its_name() {
+    let mut folder = Folder::new();
+    let copy = files_in(&folder.data);
+    folder.serve(|folder, tables| folder.save(tables, 1));
+    copy.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    assert_eq!(Store::open(&folder.data).unwrap().tables().unwrap().name().unwrap(), None);
+}
+
+#[test]
+fn a_copy_from_before_the_upgrade_does_not_keep_its_name_and_the_original_does() {
+    let name = Incarnation([7; _]);
+    for is_a_copy in [false, true] {
+        let data = tempfile::tempdir().unwrap();
+        let old = Database::builder(data.path()).open().unwrap();
+        let [marks, ..] =
+            TABLES.map(|name| old.keyspace(name, KeyspaceCreateOptions::default).unwrap());
+        let starts = vec![folkmoot_feeds::Position { incarnation: name, offset: 0 }];
+        for (key, value) in [("v", vec![2]), ("b", encoded(&1_u64)), ("i", encoded(&starts))] {
+            marks.insert(key, value).unwrap();
+        }
+        drop((marks, old));
+        if is_a_copy {
+            // A copy's files are new, and keep their old dates.
+            File::open(data.path().join("0.jnl"))
+                .unwrap()
+                .set_modified(std::time::UNIX_EPOCH)
+                .unwrap();
+        }
+        let store = Store::open(data.path()).unwrap();
+        assert_eq!(store.tables().unwrap().name().unwrap(), (!is_a_copy).then_some(name));
+    }
 }

@@ -178,11 +178,8 @@ impl Relay {
     /// Comes back at once on that copy, which clients cannot tell from a restart.
     pub fn roll_back(&mut self, backup: PathBuf) {
         self.kill();
-        // As in a disk's snapshot, the manifest stays the same file. The relay would notice a copy.
-        let [manifest, old] = [&self.data, &backup].map(|folder| folder.join("manifest"));
-        fs::copy(&old, &manifest).and_then(|_| fs::rename(manifest, old)).unwrap();
-        fs::remove_dir_all(&self.data).unwrap();
-        fs::rename(backup, &self.data).unwrap();
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/roll-back");
+        assert!(Command::new(script).arg(&self.data).arg(backup).status().unwrap().success());
         self.start();
     }
 
