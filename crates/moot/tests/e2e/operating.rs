@@ -286,3 +286,21 @@ fn the_share_goes_to_a_new_owner() {
     ana.say("on our own share");
     known_bug::known_bug("stolen-key-keeps-the-share", common() == before);
 }
+
+#[test]
+fn a_former_store_is_not_trusted_again() {
+    let mut world = World::on(Kind::Ours, 1);
+    let [ana, _] = world.admit(["ana", "bob"]);
+    let (copy, data) = (world.relays[0].back_up(), world.relays[0].data().to_owned());
+    let original = data.with_extension("original");
+    let mut swap = |out: &std::path::Path, into: &std::path::Path| {
+        world.relays[0].kill();
+        std::fs::rename(&data, out).and_then(|()| std::fs::rename(into, &data)).unwrap();
+        world.relays[0].start();
+    };
+    swap(&original, &copy);
+    world.owner.ok(["ban", "bob"]);
+    swap(&copy, &original);
+    let is_saved = ana.start(["send", "general", "after the ban"]).wait().success();
+    known_bug::known_bug("former-store-is-trusted-again", !is_saved);
+}
