@@ -10,6 +10,11 @@
 
 So that an absent owner does not stop a community whose relays are replaced one by one, all staff vouch for stores that they have refilled while they had enough witnesses. Their word counts only when every relay has answered, which is when no word was needed before.
 
+**Two stalls that this fix caused,** found by a model that tried to break it. The old rule had hidden that vouchers go missing.
+
+- `vouchers-die-with-the-owner`: after a change of owner, nobody's voucher counted, and the heir saw no need for one. Staff check on each connection that a replaced store has theirs or the owner's, and earlier owners count as staff.
+- `move-exits-0-and-members-stall`: a move or rescue onto stores that look replaced ended before any audit. The owner vouches as soon as a store has the start and the heads of her log, and her command stays for that.
+
 **Cost.** After most relays lose their data together, nobody else can send or sign until the owner's app or steward has been online. That includes a community on one relay.
 
 **What is left.** A device of the owner's that is itself behind goes on from what it knows. No relay can tell it better.

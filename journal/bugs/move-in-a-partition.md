@@ -24,7 +24,7 @@ Holding back only the owner was proposed, and is too little: any member, or her 
 We first asked for a majority. That kept a community with four full relays of eight from adding any, and half meets every majority too. `publish_again` also leaves out the start of the log while there are too few witnesses.
 
 **Its cost.** One merge for each change of the listed relays, and one look-up by each member who is online then. If most old relays are full, it takes a rescue to leave them.
-If an earlier version changed the list, the owner has signed nothing since, and most of the old relays are gone, members wait for her rescue. A refill that the owner orders by hand still makes witnesses, since a rescue uses it.
+At first this also held for lists by earlier versions, which nobody confirms: a tester grew one relay to five, upgraded, stopped the first, and nobody could send (`upgrade-stalls-a-grown-list`). So a list says by a final line break that it will be confirmed, which earlier versions read past. A refill that the owner orders by hand still makes witnesses, since a rescue uses it.
 
 **Tests.** In `hostile::witnesses`: `relays_that_are_added_behind_a_partition_…`, `nor_do_they_when_…` and `nor_if_one_of_the_absent_…`.
 For the second fix, all of `hostile::list_changes`.

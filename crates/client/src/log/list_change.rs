@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::ControlEvent;
+use folkmoot_protocol::control::{ControlEvent, Field, Value};
 use folkmoot_protocol::ids::EventId;
 
 use crate::RelayList;
@@ -22,9 +22,12 @@ pub struct ListChange {
 }
 
 impl ListChange {
-    /// `None` for the first list, one of the same relays, a rescue, and one that the owner has confirmed.
+    /// `None` for the first list, one of the same relays, a rescue, and one that the owner has confirmed. So it is for one
+    /// without a final line break, which is by an earlier version and will never be confirmed. `edit` is the newest.
     pub fn unconfirmed(authority: &Authority, edit: EventId) -> Option<Self> {
         let new = RelayList::set_by(authority.event(edit)?.action())?;
+        let Some((Value::Plain(text), _)) = authority.edition(Field::Relays) else { return None };
+        text.ends_with('\n').then_some(())?;
         let (before, old) = RelayList::history(authority)
             .filter(|(event, _)| event.id() != edit && authority.in_past(event.id(), edit))
             .last()?;

@@ -93,7 +93,7 @@ impl RelayList {
             Scope::Community => format!("{UNCOPIED}{COMMUNITY}"),
             Scope::Channel(channel) => format!("{UNCOPIED}{channel}"),
         });
-        Vec::from_iter(self.listed.iter().cloned().chain(former).chain(uncopied)).join("\n")
+        Vec::from_iter(self.listed.iter().cloned().chain(former).chain(uncopied)).join("\n") + "\n"
     }
 
     /// The list that the owner has signed, if it is a sound one.

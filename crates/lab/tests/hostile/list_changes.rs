@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use folkmoot_client::{Command, Event, RelayList, Setting, StaffCommand};
-use folkmoot_protocol::control::Field;
+use folkmoot_protocol::control::{Action, Draft, Edit, Field, Value};
 use folkmoot_protocol::ids::Scope;
 use moot_lab::simulate::{Relay, RelayPlot};
 
@@ -139,4 +139,20 @@ fn a_new_device_needs_no_old_relay_once_the_owner_has_confirmed_the_list() {
         moot.wait(5);
         assert_eq!(sealed_under(&moot, device), [moot.epoch()]);
     }
+}
+
+#[test]
+fn a_list_that_an_earlier_version_has_grown_needs_no_old_relay() {
+    let mut moot = with_spare_relays(1, true);
+    let edits = vec![Edit { field: Field::Relays, value: Value::Plain(urls(0..5).join("\n")) }];
+    moot.forge(OWNER, Draft { under: None, ..moot.draft(OWNER, Action::Edit { edits }) });
+    moot.wait(5);
+    moot.command(OWNER, Command::Fill(urls(1..5)));
+    moot.wait(5);
+    stop(&mut moot, OWNER..=YUL);
+    moot.stop_relay(0);
+    moot.restart_as_stored(YUL);
+    say(&mut moot, YUL);
+    moot.wait(10);
+    assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
 }

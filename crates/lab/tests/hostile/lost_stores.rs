@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Hold, StaffCommand};
+use folkmoot_client::{Command, Hold, StaffCommand, Succession};
 use folkmoot_protocol::ids::Scope;
 
 use crate::known_bug::known_bug;
@@ -126,4 +126,52 @@ fn an_old_link_leads_to_no_old_key() {
     };
     assert!(!sends_under_the_old_key(false));
     known_bug("old-link-old-key", !sends_under_the_old_key(true));
+}
+
+fn assert_a_new_device_sends(moot: &mut Moot) {
+    stop_everyone(moot);
+    let device = moot.second_device(YUL);
+    moot.wait(10);
+    say(moot, device);
+    moot.wait(10);
+    assert_eq!(sealed_under(moot, device).len(), 1);
+}
+
+#[test]
+fn vouchers_do_not_die_with_the_owner() {
+    for bans_the_founder in [false, true] {
+        let mut moot = Moot::on(1, true);
+        wipe(&mut moot, [0]);
+        moot.wait(60);
+        let paper = crate::successions::paper(&moot);
+        let succession = Succession { paper, heir: moot.key(ANN), theft: None };
+        crate::successions::try_to_succeed(&mut moot, OWNER, succession).unwrap();
+        if bans_the_founder {
+            moot.ban(ANN, moot.key(OWNER));
+            moot.restart_with_records(ANN);
+        }
+        moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+        assert_a_new_device_sends(&mut moot);
+    }
+}
+
+#[test]
+fn the_owner_has_vouched_for_added_relays_with_fast_clocks_when_her_command_ends() {
+    let mut moot = Moot::on(1, true);
+    moves::stop(&mut moot, ANN..=YUL);
+    moot.members[OWNER].is_steward = false;
+    let ahead = moot.unix_s() + 60;
+    moot.boast = Box::new(move |relay, info| {
+        info.features.store.iter_mut().filter(|_| relay > 0).for_each(|it| it.created_at = ahead)
+    });
+    moot.restart_with_records(OWNER);
+    let mut change = Move::new(&mut moot);
+    change.list(0..5, 0..0);
+    change.finish(Command::Fill(moves::urls(1..5)));
+    drop(change);
+    assert!((0..500).any(|_| {
+        moot.tick();
+        !moot.members[OWNER].client.status().busy
+    }));
+    assert_a_new_device_sends(&mut moot);
 }
