@@ -12,7 +12,7 @@ use folkmoot_runtime::protocol::message::Body;
 use folkmoot_runtime::session::names;
 use folkmoot_runtime::session::staff::MemberRoleFields;
 use folkmoot_runtime::session::timeline::Page;
-use folkmoot_runtime::{Community, Duty, Error, Home, Identity, Result};
+use folkmoot_runtime::{Community, Duty, Home, Identity, Result};
 use futures_util::{StreamExt, stream};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -183,7 +183,7 @@ async fn play(deed: Deed, fate: Fate) -> Result<()> {
     let allowed = match (fate, &answer) {
         (Fate::Copied, _) => 0..=0,
         (_, Ok(())) => 1..=1,
-        (_, Err(Error::Undecided(_) | Error::Unconfirmed { .. })) => 0..=1,
+        (_, Err(error)) if error.to_string().contains("may or may not") => 0..=1,
         (_, Err(_)) => 0..=0,
     };
     for _ in 0..2 {

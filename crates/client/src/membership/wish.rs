@@ -69,3 +69,14 @@ pub fn withdraw_leaves(core: &mut Core, round: u32, until: u64) {
 pub fn is_leave_withdrawn(core: &Core, withdrawn: &Withdrawn, round: u32, at: u64) -> bool {
     withdrawn.has_any_of(stay(core, round, at)..=stay(core, round, u64::MAX))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leave_that_was_stored_without_a_date_is_read() {
+        let stored = (1_u8, 7_u32).to_bytes();
+        assert!(matches!(Wish::read(&stored), Ok(Wish::Leave { round: 7, at: 0 })));
+    }
+}

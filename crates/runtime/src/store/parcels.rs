@@ -18,11 +18,11 @@ fn name(blob: &Blob) -> String {
 
 async fn open(path: PathBuf) -> Result<Database> {
     let schema = "CREATE TABLE blocks (at INTEGER PRIMARY KEY, bytes BLOB NOT NULL)";
-    make_room().await?;
     blocking(move || open_database(&path, schema, &[], "FULL")).await
 }
 
 pub(crate) async fn keep(folder: &Path, (blob, sealed): &(Blob, Spool)) -> Result<()> {
+    make_room().await?;
     let mut database = open(folder.join(name(blob))).await?;
     for at in (0..sealed.size()).step_by(BLOCK_BYTES) {
         let sealed = sealed.clone();
