@@ -12,4 +12,6 @@
 
 **Cost.** A file that is still on its way at the send is written once more, and that connection's later calls wait for it. While a file is being encrypted, its post is still only in the page, which says so.
 
+**Tried first.** With a write-ahead log and small pages, a post with 30 MB was not queued within a minute in a private window.
+
 **Not chosen.** IndexedDB in the page would have needed its own sealing, order and hand-over between tabs, and the command line could not have seen the post.

@@ -24,6 +24,9 @@ async fn open(path: PathBuf) -> Result<Database> {
 pub(crate) async fn keep(folder: &Path, (blob, sealed): &(Blob, Spool)) -> Result<()> {
     make_room().await?;
     let mut database = open(folder.join(name(blob))).await?;
+    // Each write is a call to another process in some browsers. No post names the file until it is whole, so it needs no log.
+    let few_writes = "PRAGMA journal_mode = OFF; PRAGMA page_size = 65536; VACUUM";
+    database = blocking(move || Ok(database.execute_batch(few_writes).map(|()| database)?)).await?;
     for at in (0..sealed.size()).step_by(BLOCK_BYTES) {
         let sealed = sealed.clone();
         database = blocking(move || {
