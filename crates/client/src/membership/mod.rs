@@ -106,7 +106,11 @@ impl Standing {
             Some(
                 Wish::Leave { round, .. } | Wish::Retract(Retraction { stays: true, round, .. }),
             ) if fold.is_member() => {
-                let (round, at) = (*round, core.io.unix_s());
+                let (round, now) = (*round, core.io.unix_s());
+                let at = match self.wish {
+                    Some(Wish::Leave { at, .. }) => wish::date_of_leave(at, now).max(now),
+                    _ => now,
+                };
                 let retraction = Retraction { stays: true, invite, round, at, saved_at: None };
                 if let Some(Wish::Leave { at, .. }) = self.wish {
                     wish::withdraw_leaves(core, round, at);
@@ -147,7 +151,9 @@ impl Standing {
                     &self.wish
                 {
                     withdrawals::withdraw(core, staying.name(core));
-                    at = retraction.saved_at.map_or(retraction.date(at) + 1, |_| at);
+                    at = retraction.saved_at.map_or(retraction.date(at) + 1, |saved| {
+                        saved.max(at).max(retraction.at + 1)
+                    });
                 }
                 self.made = Some(core.io.now);
                 self.set(core, fold, keys, Wish::Leave { round, at });
@@ -493,14 +499,10 @@ impl Standing {
                 }
                 return;
             }
-            // A new date would beat a retraction, but stewards do not read an old request.
             Some(Wish::Leave { at, .. }) if fold.is_settled() => {
                 let (at, now) = (self.date(core, *at), core.io.unix_s());
                 self.recheck = Recheck::Needed;
-                (
-                    if at <= now && now - at < REQUESTS_KEPT.as_secs() / 2 { at } else { now },
-                    Ask::Leave,
-                )
+                (wish::date_of_leave(at, now), Ask::Leave)
             }
             Some(Wish::Retract(retraction))
                 if retraction.saved_at.is_none() && fold.is_settled() =>

@@ -8,7 +8,7 @@ use folkmoot_protocol::ids::{InviteId, Scope};
 
 use super::Wish;
 use crate::core::Core;
-use crate::limits::RESUME_SLACK_S;
+use crate::limits::{CHANGES_OF_MIND_S, RESUME_SLACK_S};
 use crate::log::fold::Fold;
 use crate::log::{invites, roles, rules};
 
@@ -30,7 +30,7 @@ codec_struct!(Retraction { stays, invite, round, at, saved_at });
 impl Retraction {
     /// A request to leave may be dated by a clock whose correction may have been rounded the other way.
     pub fn date(&self, now_s: u64) -> u64 {
-        if self.stays { now_s + 1 } else { self.at }
+        if self.stays { self.at.clamp(now_s + 1, now_s + CHANGES_OF_MIND_S) } else { self.at }
     }
 
     /// Whether the member has been removed or admitted since.

@@ -7,6 +7,7 @@ use folkmoot_protocol::ids::Scope;
 
 use super::retraction::Retraction;
 use crate::core::Core;
+use crate::limits::{CHANGES_OF_MIND_S, REQUESTS_KEPT};
 use crate::log::fold::Fold;
 use crate::withdrawals::{self, Name, Withdrawn};
 
@@ -51,6 +52,13 @@ pub fn was_admitted_since(core: &Core, fold: &Fold, second: u64) -> bool {
         .admissions(Scope::Community, core.key())
         .last()
         .is_some_and(|it| it.at() >= second)
+}
+
+/// The date for a request to leave that was made `at`. A new one would beat a retraction, but stewards do not read an old request.
+/// One that closely follows a retraction lies a little ahead.
+pub fn date_of_leave(at: u64, now: u64) -> u64 {
+    let usable = now.saturating_sub(REQUESTS_KEPT.as_secs() / 2)..=now + CHANGES_OF_MIND_S;
+    if usable.contains(&at) { at } else { now }
 }
 
 /// The withdrawal of every leave in `round` up to a Unix second. A device cannot know which leaves the others hold, so the

@@ -130,6 +130,24 @@ fn other_devices_old_retraction_leaves_a_later_membership() {
 }
 
 #[test]
+fn last_leave_is_lost() {
+    for ticks in [5, 50, 100, 150] {
+        let (mut moot, invite) = leaving();
+        join(&mut moot, MEG, &invite);
+        (0..ticks).for_each(|_| moot.tick());
+        moot.command(MEG, Command::Leave);
+        moot.wait(1);
+        moot.members[MEG].running = false;
+        moot.restart_with_records(OWNER);
+        moot.wait(30);
+        assert!(
+            !moot.fold(OWNER).is_member(Scope::Community, moot.key(MEG)),
+            "after {ticks} ticks"
+        );
+    }
+}
+
+#[test]
 fn leave_on_other_device_leaves_the_request() {
     let mut moot = Moot::new();
     let terms = InviteTerms { needs_approval: true, ..InviteTerms::default() };
