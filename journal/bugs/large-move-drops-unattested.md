@@ -16,4 +16,6 @@ And readers went by the number of members now, not when the message was sent.
 The copier had judged an envelope by trying to open it, which needs a placed rotation of one of her own scopes. She now goes by the epochs that it names, which the control key shows.
 The tests are `it_does_so_too_if_the_owner_lacks` and `and_in_a_large_private_channel`. The second passed at first, because the lender stayed long enough to copy the channel himself.
 
-**What is left.** A refill does not copy such envelopes unless its copier has the key. If it did, one made-up rotation would have every comparison download strangers' junk for good.
+**Refills** lost such a message too, once each relay had been wiped in turn. A steward's refill of a relay that has lost data now copies these envelopes (`so_does_a_stewards_refill`). After a made-up rotation it then downloads strangers' junk as well.
+
+**What is left.** Ordinary members' refills do not copy them, or one made-up rotation would have every member download that junk.

@@ -127,6 +127,17 @@ fn a_move_of_a_large_community_copies_what_nobody_has_attested_to() {
     }
 }
 
+#[test]
+fn so_does_a_stewards_refill() {
+    let mut moot = talk_without_attesting(true);
+    for relay in 0..3 {
+        moot.relays[relay].as_mut().unwrap().wipe();
+        moot.wait(200);
+    }
+    let general = moot.general();
+    assert_xan_reads_it(&mut moot, general);
+}
+
 /// Xan has the key, so he reads whatever the new relays were given.
 fn assert_xan_reads_it(moot: &mut Moot, channel: ChannelId) {
     moot.restart_with_records(XAN);

@@ -257,7 +257,7 @@ impl Pass {
             }
             job.begin(core, fold, keys);
         }
-        if job.terms.is_requested {
+        if job.terms.takes_unattested {
             self.chat.unattested = subject.unattested(fold, keys);
         }
         let mut search =

@@ -186,7 +186,16 @@ impl Watch {
             && (from_s + STALE_S < newest_s || (from_s == 0 && is_doubted));
         let is_thrifty = self.role == Role::Member && !has_lost;
         let (subject, audit) = (self.subject, reason.is_audit().then(|| self.audit_allowance()));
-        let terms = Terms { subject, since, until, reach, is_requested: false, is_thrifty, audit };
+        let terms = Terms {
+            subject,
+            since,
+            until,
+            reach,
+            is_requested: false,
+            takes_unattested: has_lost && self.role != Role::Member,
+            is_thrifty,
+            audit,
+        };
         let ticket = context.comparisons.start(context.core, terms, sources, targets);
         if is_bookmarked {
             self.bookmarked = Some(Bookmarked { ticket, began: context.core.io.now });
