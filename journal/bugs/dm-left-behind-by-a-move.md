@@ -11,3 +11,5 @@
 **Cost.** Retired relays see members ask for addresses that they knew already, for up to 30 days. The first `dms` after a change waits up to 6 s for them. If they were off and the other never returns, the conversation's reads exit with 4 for good.
 
 **Not done.** Dropping the expiry for all. Every first message to a member from before the move would then read as incomplete until it was answered.
+
+**Too wide at first.** A second tester found reads that waited for good for the voucher of someone who had been kicked. A device that has an ended conversation whole now vouches for both, and otherwise that wait expires as it did. The test is `hostile::direct_moves::ended_conversation_is_incomplete_for_good`. Retired relays are also tried once however long ago the move was.

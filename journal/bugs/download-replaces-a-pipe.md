@@ -4,8 +4,10 @@
 
 **Cause.** The finished file was renamed over whatever was there.
 
-**Fix.** A pipe or a device is written to, and a link is followed.
+**Fix.** A pipe, a device or an open descriptor is written to.
 
 **Tests.** `e2e::moved_files::download_replaces_a_pipe`.
 
 **Cost.** None.
+
+**A failed attempt.** The first fix also followed links. A second tester found that `--to /dev/fd/1 >> all` then replaced `all`.

@@ -11,3 +11,5 @@
 **Cost.** One more entry in the log, which earlier programs pass over.
 
 **Not done.** Letting readers count all the relays ever dropped against each earlier list. A community that began on one relay, and dropped it dead years later, would be incomplete for good. So what the owner could copy when she added relays is taken to be on them.
+
+**Given up once.** A second tester found that an empty private channel held up every later change as well. One whose last member had gone when it was given up is no longer owed (`given_up_channel_blocks_every_change`).

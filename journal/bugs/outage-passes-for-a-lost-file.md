@@ -11,3 +11,5 @@
 **Cost.** A member whose file really went with a server is warned until they give it up.
 
 **Not done.** Letting a stranded file hold the owner's next change. The servers that she leaves do not have it, and one forged record would stop every later move.
+
+**Too wide at first.** A second tester found that an author was warned at every command of a file that had expired before a clean move. Files that a change has dealt with are no longer their author's debt (`expired_file_is_stranded`). For one in a conversation the device still cannot tell.

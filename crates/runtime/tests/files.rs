@@ -40,6 +40,8 @@ enum Mood {
     Says(&'static str, u16),
     /// Sends a download on to a relative address.
     Redirects,
+    /// Answers 403 to all but WebSockets.
+    PassesOnlySockets,
 }
 
 struct Server {
@@ -66,13 +68,14 @@ async fn front(
             }
             return tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop);
         }
-        Mood::Says(..) | Mood::Redirects => {
-            let mut head = [0; 200];
+        Mood::Says(..) | Mood::Redirects | Mood::PassesOnlySockets => {
+            let mut head = [0; 1_000];
             let length = client.peek(&mut head).await?;
             let head = String::from_utf8_lossy(&head[..length]);
             let path = head.split(' ').nth(1).unwrap_or_default();
             let answer = match mood {
                 Mood::Says(start, status) if head.starts_with(start) => format!("{status} So"),
+                Mood::PassesOnlySockets if !head.contains("websocket") => "403 No".into(),
                 Mood::Redirects if head.starts_with("GET") && path.len() == 65 => {
                     format!("307 There\r\nLocation: /store{path}")
                 }
@@ -563,4 +566,26 @@ async fn move_to_servers_that_expire_files() {
     sleep(retention + Duration::from_secs(2)).await;
     let refusal = world.owner.set_file_servers(urls(&brief), false).await.unwrap_err().to_string();
     assert!(refusal.contains("older ones would be lost"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn error_page_retires_a_relay_with_its_files() {
+    let (folder, old, new) =
+        (tempfile::tempdir().unwrap(), Server::start().await, Server::start().await);
+    old.be(PASSES_ALL);
+    let home =
+        Home::create(folder.path().join("home"), "olive", Identity::generate(), None).unwrap();
+    let owner = home.found("Commons", vec![old.url.replace("http", "ws")], Duty::StandIn).await;
+    let mut world = World { owner: owner.unwrap(), servers: Vec::new(), relay: old, folder };
+    world.owner.until(|status| status.hold.is_none()).await.unwrap();
+    let file = world.upload(b"x").await.unwrap();
+    world.post(std::slice::from_ref(&file)).await;
+    world.owner.close().await.unwrap();
+    world.relay.be(Mood::PassesOnlySockets);
+    world.owner = home.connect(world.owner.id(), Duty::StandIn).await.unwrap();
+    let refused = world.owner.set_relays(vec![new.relay.url()]).await;
+    assert!(matches!(refused, Err(Error::Files(FileError::NotCopied(_)))), "{refused:?}");
+    world.relay.be(PASSES_ALL);
+    world.owner.retire_former_relays(false).await.unwrap();
+    assert!(new.has(&file.blob));
 }

@@ -259,6 +259,7 @@ impl Direct {
             if has_choices {
                 self.restoring.drive(core, fold, keys, is_all_kept && fold.is_member());
             }
+            self.note_endings(core, fold, is_all_kept && !has_backlog);
             self.vouching.watch(core);
             if !has_choices || self.restoring.is_on_a_majority(core, fold) {
                 let has_all = is_all_kept && !has_backlog;
@@ -269,6 +270,27 @@ impl Direct {
             }
         }
         self.table.drive(core, fold);
+    }
+
+    /// A conversation that has ended, and of which nothing is left behind, cannot come to lack anything on this device.
+    fn note_endings(&mut self, core: &mut Core, fold: &mut Fold, has_all: bool) {
+        let (all, authority) = (fold.conversations.clone(), fold.authority.clone());
+        for entry in all.iter() {
+            let (past, has_ended) = (entry.past, entry.has_ended(&authority));
+            let is_whole = has_all
+                && fold.is_settled()
+                && entry.state() == ConversationState::Open
+                && all.heard.contains(&entry.channel)
+                && entry.activity.unkept_from.is_none()
+                && (all.left_until <= past.vouched_until.max(past.salvaged_until)
+                    || !all.lacks_choices && past.began > Some(all.left_until));
+            let until = match past.salvaged_until {
+                Past::FOR_GOOD if !has_ended => 0,
+                _ if has_ended && is_whole => Past::FOR_GOOD,
+                _ => continue,
+            };
+            self.table.update_past(core, fold, entry.channel, |past| past.salvaged_until = until);
+        }
     }
 
     /// Works out what changes and wipes of the relays may have left behind.

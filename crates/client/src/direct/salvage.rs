@@ -36,7 +36,8 @@ impl Direct {
     pub fn salvage(&self, core: &Core, fold: &Fold) -> Option<Salvage> {
         let (authority, departures) = (&fold.authority, self.departures.as_ref()?);
         let (until, now) = (departures.until(), core.io.unix_s());
-        if now >= until.saturating_add(CARRYING_AWAITED_S) || !fold.is_member() {
+        let tries_again = now < until.saturating_add(CARRYING_AWAITED_S);
+        if until == 0 || !fold.is_member() {
             return None;
         }
         // Former relays may still be saving messages.
@@ -49,7 +50,7 @@ impl Direct {
             fold.conversations.lacks_choices.then_some(own).into_iter().chain(all)
         {
             let after = settled_until(core, fold, departures, peer, past);
-            if after < until {
+            if after < until && (tries_again || past.sought_until < until) {
                 relays.extend(departures.lists_since(after).flatten().cloned());
                 addresses.push(address);
                 is_new |= past.sought_until < until;

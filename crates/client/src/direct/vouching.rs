@@ -17,7 +17,7 @@ use crate::ConversationState;
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::{CONTROL_LIFETIME, RESTORE_WINDOW};
-use crate::log::conversations::{Entry, edit};
+use crate::log::conversations::{Entry, Past, edit};
 use crate::log::departures::Departures;
 use crate::log::fold::Fold;
 use crate::record::Key;
@@ -117,6 +117,7 @@ impl Vouching {
             let own = if lacks_earlier { came } else { 0 };
             // A device that has all of the conversation speaks for the other too, who may never be back.
             let theirs = match is_kept && wipes.are_bridged() {
+                _ if has_until == Past::FOR_GOOD => Some(0),
                 true if moved > 0 && past.salvaged_until >= moved => Some(0),
                 true if wiped > moved => Some(if has_until >= moved { 0 } else { moved }),
                 _ => None,

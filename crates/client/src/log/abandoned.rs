@@ -48,3 +48,13 @@ pub fn losses(authority: &Authority, scope: Scope) -> Vec<(&ControlEvent, Vec<St
     };
     (0..all.len()).filter_map(loss).collect()
 }
+
+/// Whether all that was ever said in a private `scope` has been given up, since its last member had gone by then.
+pub fn is_wholly(authority: &Authority, scope: Scope) -> bool {
+    authority.member_count(scope) == 0
+        && losses(authority, scope).iter().any(|(until, _)| {
+            let former = super::rules::former_members(authority, scope);
+            let mut removals = former.iter().flat_map(|&member| authority.removals(scope, member));
+            !former.is_empty() && removals.all(|it| authority.in_past(it.event.id(), until.id()))
+        })
+}

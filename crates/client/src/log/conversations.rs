@@ -71,6 +71,11 @@ pub struct Past {
     pub sought_until: u64,
 }
 
+impl Past {
+    /// As `salvaged_until`, it says that the other has been removed, and that all which they ever wrote is on this disk.
+    pub const FOR_GOOD: u64 = u64::MAX - 1;
+}
+
 codec_struct!(Past { began, vouched_until, salvaged_until, sought_until });
 
 #[derive(Debug, Clone)]

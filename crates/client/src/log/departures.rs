@@ -108,6 +108,7 @@ impl Departures {
             departures,
             vouched_from: own.max(vouched_from(peer)),
             vouched_until: entry.past.vouched_until,
+            remaining_from: if entry.has_ended(authority) { own } else { u64::MAX },
             began: if all.lacks_choices { 0 } else { entry.past.began.unwrap_or(u64::MAX) },
         }
     }
@@ -126,6 +127,8 @@ pub struct Uncarried {
     /// The Unix second from which both have vouched for what they wrote, and one up to which they did so earlier.
     vouched_from: u64,
     vouched_until: u64,
+    /// The first of those for the member alone, if the other has been removed and so can never vouch.
+    remaining_from: u64,
     /// The conversation is not known to have been there before this second.
     began: u64,
 }
@@ -138,7 +141,7 @@ impl Uncarried {
     /// One that began later can lack only a request that never came, which its sender's return would deliver like any other.
     fn awaits(&self, departure: &Departure, now: u64) -> bool {
         !self.is_vouched(departure)
-            && (self.began <= departure.until
+            && ((self.began..=self.remaining_from).contains(&departure.until)
                 || now < departure.until.saturating_add(CARRYING_AWAITED_S))
     }
 
@@ -170,7 +173,13 @@ mod tests {
             let departure =
                 Departure { change: EventId([1; 32]), until: 100, relays: vec!["ws://old".into()] };
             let (departures, vouched_from) = (vec![departure], u64::MAX);
-            let page = Uncarried { departures, vouched_from, vouched_until: 0, began };
+            let page = Uncarried {
+                departures,
+                vouched_from,
+                vouched_until: 0,
+                remaining_from: u64::MAX,
+                began,
+            };
             page.gap(&[], 365 * 86_400).unwrap().is_firm()
         };
         assert!(is_firm_a_year_on(99) && !is_firm_a_year_on(101));

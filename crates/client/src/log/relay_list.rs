@@ -177,4 +177,5 @@ pub fn has_history(fold: &Fold, list: EventId, scope: Scope) -> bool {
     let mut rotations = authority.rotations(scope);
     scope == Scope::Community
         || rotations.any(|rotation| !authority.in_past(list, rotation.event.id()))
+            && !super::abandoned::is_wholly(authority, scope)
 }

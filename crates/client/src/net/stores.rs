@@ -57,6 +57,11 @@ impl Net {
         self.stores.insert(url, store);
     }
 
+    /// The URLs of all that are kept.
+    pub fn named_stores(&self) -> impl Iterator<Item = &String> {
+        self.stores.keys()
+    }
+
     /// The present run of a relay with feeds.
     pub fn incarnation(&self, relay: RelayId) -> Option<Incarnation> {
         self.relays.get(&relay)?.incarnation

@@ -247,3 +247,14 @@ fn a_removed_member_can_open_no_voucher() {
     assert!(!vouchers.is_empty());
     assert!(vouchers.iter().all(|it| Voucher::open(&it.content, &pair).is_err()));
 }
+
+#[test]
+fn ended_conversation_is_incomplete_for_good() {
+    let mut moot = talked(OLD.end, true);
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(60);
+    Move::new(&mut moot).in_full();
+    moot.wait(60);
+    history(&mut moot, YUL, XAN);
+    assert_eq!((uncarried(&moot, YUL), copies_on(&moot, NEW.start)), (Some(false), 3));
+}

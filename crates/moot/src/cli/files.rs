@@ -134,7 +134,7 @@ async fn download(
         Some(number) => post.files.get(number.wrapping_sub(1)..number).context(has.clone())?,
         None => &post.files,
     };
-    let is_output = to == Path::new("-");
+    let is_output = ["-", "/dev/stdout", "/dev/fd/1"].map(Path::new).contains(&to);
     let is_folder =
         !is_output && (to.is_dir() || to.as_os_str().as_encoded_bytes().ends_with(b"/"));
     ensure!(

@@ -157,6 +157,11 @@ fn download_replaces_a_pipe() {
     olive.ok(["download", &id, "--to", pipe.to_str().unwrap()]);
     assert!(!pipe.is_file());
     assert_eq!(reader.join().unwrap(), b"minutes");
+
+    let (all, mut shell) = (write(olive, "all", b"earlier "), std::process::Command::new("sh"));
+    shell.args(["-c", r#"exec "$@" 3>>"$0""#, &all, crate::harness::MOOT]);
+    olive.start_with(shell, ["download", &id, "--to", "/dev/fd/3"]).exits(0);
+    assert_eq!(std::fs::read(all).unwrap(), b"earlier minutes");
 }
 
 #[test]
@@ -267,4 +272,18 @@ fn dropping_the_only_relay_that_takes_files_warns_of_them() {
     post(olive, ["send", "general"]);
     let dropped = olive.start(["relays", "remove", "--anyway", ours.url()]).exits(0);
     assert!(dropped.errors().contains("Some files could not be copied"));
+}
+
+#[test]
+fn expired_file_is_stranded() {
+    let (world, mut old, new) = on_a_server();
+    let [ana] = world.admit(["ana"]);
+    post(&ana, ["send", "general"]);
+    old.lose_files();
+    // The log's dates are in seconds.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    world.owner.ok(["servers", "set", &as_server(&new)]);
+    old.kill();
+    assert!(!ana.start(["channels"]).exits(0).errors().contains("files"));
+    ana.ok(["servers", "copy"]);
 }

@@ -66,3 +66,16 @@ fn thiefs_relays_are_not_copied() {
     hal.ok(["relays", "remove", den.url()]);
     assert_eq!(hal.read(), ["before", "on his relay"]);
 }
+
+#[test]
+fn given_up_channel_blocks_every_change() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ada], olive) = (world.admit(["ada"]), &world.owner);
+    olive.ok(["grant", "ada", "admin"]);
+    ada.ok(["channel", "create", "board", "--private"]);
+    ada.ok(["send", "board", "the minutes"]);
+    olive.ok(["kick", "ada"]);
+    let [second, third] = ["second", "third"].map(|name| world.spare_relay(name));
+    olive.ok(["relays", "set", "--anyway", second.url()]);
+    olive.ok(["relays", "set", third.url()]);
+}

@@ -194,6 +194,7 @@ impl Community {
     }
 
     pub(super) async fn files_owed(&self, view: &View) -> Result<Vec<Scope>> {
+        self.signer().await?;
         let may_have_files = self.0.blossom.may_have_files(&Server::former(view)).await;
         let change = view.file_move().filter(|_| may_have_files);
         let mut owed = self.file_receipts(change, Vec::new()).await?;
@@ -233,6 +234,9 @@ impl Community {
         }
         let mut sweep = Sweep::new(self, &view, Server::listed(&view), drained);
         sweep.run(|_| true).await?;
+        if let lost @ 1.. = sweep.copying.tally().lost {
+            tracing::warn!("no relay has {lost} of the files and thumbnails any more");
+        }
         sweep.check_retention(&Server::listed(&view), &going).await?;
         sweep.await_receipts(&view, &going, waits).await
     }

@@ -66,7 +66,12 @@ impl Community {
         copying.copy(own).await.and(copying.copy_posted(&posted).await)?;
         if !gives_up {
             let now_s = self.signer().await?.now_s;
-            let posted = posted.iter().map(|posted| (&posted.blob, posted.age_s(now_s)));
+            // The last change has copied the rest, or found them gone, or given them up.
+            let unsettled = posted.iter().filter(|posted| {
+                view.conversation(posted.channel).is_some()
+                    || posted.at_ms / 1000 >= view.last_file_move_at()
+            });
+            let posted = unsettled.map(|posted| (&posted.blob, posted.age_s(now_s)));
             let mut all = unsent.iter().map(|blob| (blob, 0)).chain(posted);
             all.try_for_each(|(blob, age_s)| copying.check_not_stranded(blob, age_s))?;
         }

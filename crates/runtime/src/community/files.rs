@@ -143,10 +143,13 @@ impl Community {
         self.read(query).await
     }
 
+    /// What any work on servers needs of the client. Only a relay with a document names its store.
     pub(super) async fn signer(&self) -> Result<Signer> {
-        let keys =
-            self.0.handle.call(|client, _| (client.file_keys(), client.clock_correction_ms()));
-        let ((member, write_key), correction_ms) = keys.await?;
+        let look = self.0.handle.call(|client, _| {
+            (client.file_keys(), client.clock_correction_ms(), client.relays_with_named_stores())
+        });
+        let ((member, write_key), correction_ms, documented) = look.await?;
+        *lock(&self.0.blossom.documented) = documented;
         let now_ms = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
         let now_s = now_ms.saturating_add_signed(correction_ms) / 1000;
         Ok(Signer { member, write_key, now_s, since: Instant::now() })

@@ -118,6 +118,8 @@ pub(crate) struct Blossom {
     offers: Mutex<HashMap<String, Offer>>,
     /// When each server last failed to say in time whether it has a file.
     hung: Mutex<HashMap<String, Instant>>,
+    /// The relays that are known to have a document, so that any other answer is a proxy's.
+    pub documented: Mutex<Vec<String>>,
     /// When each last said that it has a file and did not give it, and what it takes to see that.
     caught: Mutex<HashMap<String, (Instant, Proof)>>,
     /// What this process has uploaded lately. A post may yet name it, so a change of servers must copy it.
@@ -128,8 +130,8 @@ pub(crate) struct Blossom {
 
 impl Blossom {
     pub fn new(sockets: WebSockets, folder: PathBuf) -> Self {
-        let (offers, hung, caught, uploaded, attached) = Default::default();
-        Self { sockets, folder, offers, hung, caught, uploaded, attached }
+        let (offers, hung, documented, caught, uploaded, attached) = Default::default();
+        Self { sockets, folder, offers, hung, documented, caught, uploaded, attached }
     }
 
     async fn ask(
@@ -147,7 +149,10 @@ impl Blossom {
         let Some(relay) = &server.relay else { return Ok(()) };
         match self.offer(server).await {
             // Some relays speak only WebSocket, or do not let a browser read their answer.
-            Err(Fault::Unreachable(_)) if self.sockets.lacks_document(relay) => {
+            Err(Fault::Unreachable(_))
+                if self.sockets.lacks_document(relay)
+                    && !lock(&self.documented).contains(relay) =>
+            {
                 Err(Fault::NotAServer)
             }
             offer => offer?.takes_files.then_some(()).ok_or(Fault::NotAServer),
@@ -184,6 +189,9 @@ impl Blossom {
         let mut document = self.document(server).await?;
         // While a relay is down, a proxy before it may answer anything.
         if let (false, Some(relay)) = (document.is_object(), &server.relay) {
+            if lock(&self.documented).contains(relay) {
+                return Err(Fault::Unreachable("something else answers in its place".into()));
+            }
             let url = relay.parse().map_err(|_| Fault::NotAServer)?;
             let socket = timeout(SERVER_PATIENCE, self.sockets.net.handshake(&url)).await;
             socket.map_err(|_| Fault::Slow)?.map_err(unreachable)?;

@@ -62,17 +62,17 @@ impl Spool {
 
     /// Writes all of it to `path` or nothing. Without `replace`, fails if there is a file there.
     ///
-    /// With it, a link is followed, and a pipe or a device is written to.
+    /// With it, a pipe, a device or an open descriptor such as `/dev/fd/3` is written to, and not replaced.
     pub async fn save(&self, path: impl AsRef<Path>, replace: bool) -> Result<()> {
         let (spool, path) = (self.clone(), path.as_ref().to_owned());
         let save = move |path: &Path| {
             let mut bytes = BufReader::with_capacity(BLOCK_BYTES, picture::Cursor::new(&spool));
-            if replace && path.metadata().is_ok_and(|there| !there.is_file()) {
-                return io::copy(&mut bytes, &mut File::options().write(true).open(path)?)
+            let is_descriptor =
+                path.is_symlink() && ["/dev", "/proc"].iter().any(|it| path.starts_with(it));
+            if replace && (is_descriptor || path.metadata().is_ok_and(|there| !there.is_file())) {
+                return io::copy(&mut bytes, &mut File::options().append(true).open(path)?)
                     .map(drop);
             }
-            let target = path.canonicalize().ok().filter(|_| replace);
-            let path = target.as_deref().unwrap_or(path);
             let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
             let mut draft = tempfile::NamedTempFile::new_in(folder.unwrap_or(Path::new(".")))?;
             io::copy(&mut bytes, &mut draft)?;
