@@ -87,7 +87,18 @@ enum Shelf {
     #[default]
     OnDisk,
     Asked,
+    /// The answer that is on its way may lack what has been kept since.
+    Outdated,
     Loaded(BTreeMap<ShortId, Kept>),
+}
+
+impl Shelf {
+    fn forget(&mut self) {
+        *self = match self {
+            Self::Asked | Self::Outdated => Self::Outdated,
+            Self::OnDisk | Self::Loaded(_) => Self::OnDisk,
+        };
+    }
 }
 
 #[derive(Debug, Default)]
@@ -111,7 +122,8 @@ impl Restoring {
             .into_keys()
             .for_each(|url| core.io.delete(Key::Restored(url)));
         self.abandon(core, |_, _| true);
-        (self.tries, self.shelf) = Default::default();
+        self.tries.clear();
+        self.shelf.forget();
     }
 
     pub fn load(&mut self, core: &mut Core, fold: &Fold, records: &[(Vec<u8>, Vec<u8>)]) {
@@ -120,10 +132,12 @@ impl Restoring {
             let kept = Kept::from_bytes(value).ok()?;
             fold.conversations.contains(kept.channel).then_some((id, kept))
         };
-        if matches!(self.shelf, Shelf::Asked) {
-            self.shelf = Shelf::Loaded(records.iter().filter_map(read).collect());
-            core.io.raise(Change::Progress(Part::Direct));
-        }
+        self.shelf = match self.shelf {
+            Shelf::Asked => Shelf::Loaded(records.iter().filter_map(read).collect()),
+            Shelf::Outdated => Shelf::OnDisk,
+            Shelf::OnDisk | Shelf::Loaded(_) => return,
+        };
+        core.io.raise(Change::Progress(Part::Direct));
     }
 
     /// A few relays that are slow to answer keep no command waiting.
@@ -194,7 +208,7 @@ impl Restoring {
             matches!(audit.stage, Stage::Loading | Stage::Listing(..) | Stage::Giving(_))
         };
         if !self.audits.values().any(needs_shelf) {
-            self.shelf = Shelf::OnDisk;
+            self.shelf.forget();
         }
     }
 
