@@ -321,3 +321,44 @@ A model that wrote no product code judged these from the diffs: the three that h
 | `World::admit` waits for its steward's outbox to empty before it kills the steward | As strict | It is set-up, and no assertion changed. Those tests no longer kill a steward in the middle of an admission by chance. The check under load does |
 | In the check under load, a member with two devices no longer mentions his own account | As strict, says a second reader | No client reports such a mention. Each post still names two others |
 | `succession_spreads` counts from when each app can first get the succession | Not checked by anyone else | This reader wrote it. Every earlier case keeps its deadline. Five seeds that had no cases now have 82 |
+
+## Changes that came with the fixes for restored relays, moves and resent posts
+
+A model that wrote none of these changes read the altered lines of existing tests, harnesses and checkers from 0fc936e to 2d0e5d7e. It judged from the diffs and the product's code, and ran no test. No existing scenario changed in that time.
+
+| Weaker | Why | Now |
+| --- | --- | --- |
+| `listing_cost::a_feed_that_keeps_up` compares a feed's order with a list's, and not with the order of sending, after it failed once | The old test was wrong, since an envelope that waits for the store is overtaken. But that this caused the failure was reasoned and not reproduced, and a reversed batch would pass | Not mended |
+| `a_damaged_file_never_grows_or_panics` allows a refusal, and cuts files within 600 bytes for 300 | Refusing is the fix, but the test would pass if every damaged file were refused. The seed gives other inputs, and headers are hit less often | Not mended |
+| `files.spec.ts` inspects the page before any message waits for its files | The row of a waiting message lost its checks of text, width and accessibility | Not mended |
+| The relays that `deleted_by_former_staff` rebuilds pass for stock ones | Its new device used to read by feeds on most seeds, and does on none. Eight relays that announce new stores would rightly hold its send | **Accepted.** Only a stock relay obeys such a deletion, and the verdict is the same |
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| The black box, the lab and the end-to-end tests put an old disk back with `scripts/roll-back` | As strict | A relay notices a plain copy, which would have made the fault easier. Tried on a real relay: the store keeps its name after the script, and takes another after a copy |
+| The lab names its copy of the history, and `stored/play.py` touches the journals that it unpacks | As strict | Both stand for folders that have served all along. `positions.rs` and the store's tests cover copies |
+| `a_store_that_was_made_by_an_import_has_no_date` is replaced by its opposite | Stricter | It asserted the bug. Five restored, imported, mirrored or copied folders must each get a new name and date |
+| A member can no longer send after a wipe of five or eight of eight relays, in `witnesses.rs`, or of all, in `e2e/relays.rs` | As strict, at a cost | Those cases asserted the leak. `lost_stores.rs` requires the wait, and the send after the refill. Nobody can send until that refill |
+| `dates_of_stores_cost_a_first_start_nothing` allows a round trip when five relays are wiped and none is down | Accepted | That start must ask for vouchers, and the test requires it to. The other five cases keep their limits |
+| `a_backup_of_a_busy_relay` and `a_ban_that_raced_a_demotion` wait for the owner's voucher | As strict, at a cost | Every assertion stays, and the first also requires exit code 4 before it. A community whose only relay is restored waits for its owner |
+| `assert_the_owner_waits_for_the_first_relays` orders its copy whether or not the list is saved | As strict | The last assertion always needed the copy. It had also needed the list to be saved behind the partition, which was the bug |
+| `whole_pages::lose` deletes an event in place, and wipes no relay | As strict | The page must be doubted for the lost event, and not for the wipe. `unattested.rs` still wipes, and has cases in which that gives no doubt |
+| `attestations.rs` also withholds a pushed key | As strict | It closes another way for the key to arrive. The assertions are the same |
+| `a_commit_that_is_torn_anywhere` puts back the manifest from before that commit | As strict | The holes and the assertion are the same. It had required an acknowledged commit to be dropped in silence |
+| The upgrade's fixture has an `index` table, and `events` may keep its placeholder | Stricter | Real stores have that table. No event may stay, and a second format is played |
+| The relay's test client passes over pings | As strict | Any other frame, or a timeout, ends it as before |
+| `direct_sends_complete` excuses a post that its own deletion cancelled | As strict | The post must have been deleted, and the client must have said so. If it is called cancelled, no copy may have left. It had not been run when this was judged |
+| `succession_spreads` does not count an app that already had the succession | As strict | Such a case could not fail |
+| `large-burst-holds-sends` is tried at six timings | Stricter about a fix | It is still an expected failure. The first timing is the old one, and all six must hold before the bug counts as fixed |
+| The fold's reference ends a pending resignation at a later grant of as high a rank | As strict | The rule changed in the protocol, and the two must still agree exactly |
+| A simulated second device keeps its identity when it restarts | As strict | It had come back as a stranger |
+| The simulator's disks obey `Write::Discard`, and `layers.rs` lists `review` in the top layer | As strict | Both follow the product. No other module moved |
+| `another_run_finds_the_gaps` is told which seconds were received, and has no live channel | As strict | The gaps are the same. The store does not decide what is live, and `reconnecting.rs` tests the part that does |
+| A ruled-out edit leaves the first text, and not a marked new one | Stricter | The old test asserted `blocked-member-edits` |
+| `servers set` must fail while a private channel's file is uncopied | Stricter | The file must be fetched meanwhile, and the command must succeed after the copy |
+| `of_two_moves_at_once_only_one_signs_a_list` counts edits of the list, and not all events | As strict | A merge may confirm the list. A second list still fails it |
+| The metadata fixtures have tracks, pixels and more secrets | As strict | The old video and TIFF had no tables that led to their frames, and such files are refused. The assertions are the same |
+| `files.spec.ts` requires a later text to wait behind an upload, and both to outlast a kill | Stricter | It had asserted that the text overtakes. Retry stays in `site/files.spec.ts` |
+| `markup.spec.ts` no longer has emphasis inside a Latin word | As strict | That was `asterisks-vanish`. A Chinese sentence shows that no space is added around emphasis |
+| `unseen.spec.ts` jumps to the newest post before it expects a read channel | Stricter | It had relied on `glance-marks-all-read`, and asserts the opposite |
+| The tests of pairing, of a large record, of the archive's upgrade and of the cluster's leader follow new interfaces and tables | As strict | Every assertion stays, and the first two gain some |
