@@ -777,8 +777,10 @@ fn so_is_one_that_no_steward_saw() {
         OLD.for_each(|relay| moot.publish_to(relay, frame));
     }
     moot.restart_with_records(OWNER);
-    moot.wait(15);
-    assert!(!moot.fold(OWNER).holds(made));
+    // Catching up does not bring it. Her first comparison of the log comes later.
+    moot.wait(2);
+    assert!(moot.members[OWNER].client.status().caught_up && !moot.fold(OWNER).holds(made));
+    moot.wait(13);
     Move::new(&mut moot).in_full();
     name(&mut moot, OWNER);
     assert!(read_afresh(&mut moot, channel).0.contains("meanwhile"));
