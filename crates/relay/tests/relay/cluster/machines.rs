@@ -156,6 +156,8 @@ impl Machines {
         self.until("the topic is made", |machines| {
             let mut command = Command::new("java");
             command.args(["-cp", KAFKA, "org.apache.kafka.tools.TopicCommand", "--create"]);
+            // A request that timed out while the brokers were starting may have made it all the same.
+            command.arg("--if-not-exists");
             command.args(["--bootstrap-server", &machines.list()]).args(options.split(' '));
             command.output().unwrap().status.success()
         });
