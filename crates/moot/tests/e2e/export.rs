@@ -29,7 +29,7 @@ fn an_export_has_what_a_reader_is_shown_with_its_files_or_says_what_it_lacks() {
     let edited = ann.field(["send", "general", "draft", "--file", &path("plans.txt")], "id");
     let [deleted, removed] =
         ["oops", "rude"].map(|text| ann.field(["send", "general", text], "id"));
-    ann.ok(["dm", "bo", "between us"]);
+    ann.ok(["dm", &bo.key(), "between us"]);
     bo.ok(["dms", "accept", "ann"]);
     bo.ok(["read", "general", "--limit", "3"]);
     olive.ok(["read", "general", "--limit", "3"]);
