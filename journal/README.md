@@ -10,6 +10,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Ordering concurrent edits](ordering-concurrent-edits.md)
 - [The new formats](the-new-formats.md): files, threads, direct messages, roles, and the request key that changes
 - [Successions](successions.md): handing a community over, and replacing the owner's key
+- [A decision that was signed and never published](delayed-decisions.md)
 - [Member roles](member-roles.md), and mentioning everyone without a subscription. [The review of what building them changed](reviewing-member-roles.md)
 - [Key distribution](key-distribution.md), and [dealing cohorts ahead](dealing-ahead.md)
 - [Binding a key to its rotation](binding-a-key-to-its-rotation.md)
@@ -34,6 +35,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Catching up without a clock](catching-up.md), and [what a client drops](what-a-client-drops.md)
 - [How often channel addresses move](channel-addresses.md)
 - [Refilling a relay](refilling-a-relay.md), [refilling each one apart](refilling-each-relay-apart.md), and [checking new relays](checking-new-relays.md)
+- [What a move owes](what-a-move-owes.md)
 - [Relays that push on a tick](relays-that-push-on-a-tick.md)
 - [Signature cost](signature-cost.md), [naming sets of authors](naming-sets-of-authors.md), [what the control plane costs](what-the-control-plane-costs.md), and [the same by its profile](the-control-plane-by-its-profile.md)
 
@@ -41,6 +43,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 - [Its side of feeds](the-relays-side-of-feeds.md), [fan-out](relay-fan-out.md), [queries from memory](relay-queries-from-memory.md), [the storage engine](relay-storage-engine.md), [envelopes in a log](envelopes-in-a-log.md), and [what a relay costs](what-a-relay-costs.md)
 - [Sharing its disk](sharing-a-relays-disk.md): quotas, passes, retention and backups
+- [A store proves that it is whole](a-store-proves-itself.md)
 - [A relay on several machines](a-relay-on-several-machines.md)
 
 ## The client, the command line and the app
@@ -54,6 +57,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Driving the client](driving-the-client.md), and [several processes on one home](several-processes-on-one-home.md)
 - [What a returning member is shown](catching-up-on-chat.md), and [traces in private channels](private-traces.md)
 - [Storing messages](storing-messages.md), and [what the disk cannot say about queued work](what-the-disk-cannot-say.md)
+- [Judging at reading](judging-at-reading.md)
 - [One reader of history](one-reader-of-history.md), [stored gaps](stored-gaps.md), [incomplete answers](incomplete-answers.md), and [keys that a page lacks](keys-that-a-page-lacks.md)
 - [Unread marks and mentions](unread-marks-and-mentions.md), and [what counts as read](what-counts-as-read.md)
 - [The client in a browser](the-client-in-a-browser.md), and [invites that open in one](invites-that-open-in-a-browser.md)

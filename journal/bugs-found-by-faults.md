@@ -89,7 +89,7 @@ Each correction was checked by the author of the checker, who did not make it.
 
 ## Still open
 
-This is how things stood then. The [known issues](../docs/known-issues.md) are the bugs that are open now, and the [threat model](../docs/security/threat-model.md) has the limits that remain.
+This is how things stood then. The [known issues](../README.md#known-issues) are the bugs that are open now, and the [threat model](../docs/security/threat-model.md) has the limits that remain.
 
 - **A liar can frame honest primaries**, by announcing envelopes that it minted itself and gave the others late or never.
   That costs latency, at most the grace (4 s then, 1 s now), and no message. This is reasoned: no scenario does it.

@@ -49,7 +49,7 @@ announcement and not the message. It now runs with no steward.
 
 ## Still open
 
-This is how things stood then. The [known issues](../docs/known-issues.md) are the bugs that are open now, and the [threat model](../docs/security/threat-model.md) has the limits that remain.
+This is how things stood then. The [known issues](../README.md#known-issues) are the bugs that are open now, and the [threat model](../docs/security/threat-model.md) has the limits that remain.
 
 - A community that sets `send_quorum` to 3 lets a message go when only three relays are in reach and all have acknowledged it.
 - Members pass on the rotation, but not its past or its keys. Those reach a relay from the signer, or from a steward's refill.

@@ -85,7 +85,7 @@ A plain cap on restarts would not have done for the first: the admin could use t
 
 ## Open
 
-This is how things stood then. The [known issues](../docs/known-issues.md) are the bugs that are open now, and the [threat model](../docs/security/threat-model.md) has the limits that remain.
+This is how things stood then. The [known issues](../README.md#known-issues) are the bugs that are open now, and the [threat model](../docs/security/threat-model.md) has the limits that remain.
 
 All were found by reading, and are in the [threat model](../docs/security/threat-model.md#relays).
 

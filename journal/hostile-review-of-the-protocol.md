@@ -80,7 +80,7 @@ the cohorts leave someone else out. Backdating works in history.
 
 ## Open
 
-This is how things stood then. The [known issues](../docs/known-issues.md) are the bugs that are open now, and the [threat model](../docs/security/threat-model.md) has the limits that remain.
+This is how things stood then. The [known issues](../README.md#known-issues) are the bugs that are open now, and the [threat model](../docs/security/threat-model.md) has the limits that remain.
 
 Four more were closed by [the next review](hostile-review-of-the-client.md#left-open-by-the-first-review).
 

@@ -107,7 +107,7 @@ Three causes. The first two are the client's, and each has a plot in `races.rs` 
 
 ## Open
 
-This is how things stood then. The [known issues](../docs/known-issues.md) are the bugs that are open now, and the [threat model](../docs/security/threat-model.md) has the limits that remain.
+This is how things stood then. The [known issues](../README.md#known-issues) are the bugs that are open now, and the [threat model](../docs/security/threat-model.md) has the limits that remain.
 
 The first and third were seen, and the rest are from reading. Those on filters, on merging and on `--mirror` have since been
 fixed: see [the stalls](bugs/relay-stalls.md) and [the mirror](bugs/mirror-never-ends.md).

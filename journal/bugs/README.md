@@ -1,7 +1,7 @@
 # Bugs
 
 Each file tells how one bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
-The [known issues](../../docs/known-issues.md) say which are open, and [the guide to the tests](../../docs/development/testing.md#one-test) how to run a test by its name.
+The [known issues](../../README.md#known-issues) say which are open, and [the guide to the tests](../../docs/development/testing.md#one-test) how to run a test by its name.
 
 ## Changing relays
 
@@ -27,6 +27,15 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 - [A move leaves a deleted private channel behind](move-drops-deleted-channels.md)
 - [During a move to more relays, a read does not miss the few former ones](few-former-relays-hide-a-message.md)
 - [A change of relays that was set aside held up the next for ever](set-aside-move-holds-the-next.md)
+- [Adding relays beside failing ones never ended](adding-relays-hangs-beside-failing-ones.md)
+- [A member's first command after a move exited with 4](first-command-after-a-move-is-incomplete.md)
+- [History that the owner gave up read as whole](given-up-history-reads-as-whole.md)
+- [A move leaves requests to join behind](move-drops-requests.md)
+- [A change of relays showed each relay the passes for the others](move-hands-passes-to-other-relays.md)
+- [A move retired relays that were also listed servers](move-retires-relays-that-are-listed-servers.md)
+- [An unpublished list of relays overruled a later move](old-list-of-relays-comes-back.md)
+- [Reissuing a void change of relays left the history behind](reissued-move-leaves-history-behind.md)
+- [What members wrote on a thief's relays is not copied back](thiefs-relays-are-not-copied.md)
 
 ## Refilling a relay
 
@@ -74,6 +83,14 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 - [Pages stayed partial long after relays had stopped sending junk](junk-once-spoils-history.md)
 - [Backdated reactions got round a timeout](backdated-reactions.md)
 - [A post that overtook its author's ban stayed on the page](post-after-ban-stays.md)
+- [An emptied relay's answer was kept as final](emptied-relays-answer-is-final.md)
+- [An export after leaving had no private channels](export-after-leaving-drops-private-channels.md)
+- [A page of a followed channel was called whole while offline](offline-page-is-called-whole.md)
+- [A poll missed a post between two wrong clocks](poll-misses-a-post-between-two-clocks.md)
+- [A follower who came back never stored a removed member's posts](returner-loses-a-kicked-members-posts.md)
+- [Following closed gaps that it had not filled](search-and-export-skip-posts.md)
+- [`read --follow` into a stalled pipe never told of a deletion](slow-follower-loses-changes.md)
+- [Posts that staff had hidden stayed out of search and exports after the undo](undone-purge-stays-out-of-exports.md)
 
 ## The relay's disk
 
@@ -84,6 +101,20 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 - [A relay on a failing disk never answered again](writer-hangs.md)
 - [A relay that was killed during its first start never started again](first-start.md)
 - [An upgraded relay hid its old data](upgrade.md)
+- [Some copies of a store kept its name](copy-restored-in-place-keeps-its-name.md)
+- [A damaged table looked healthy](damaged-table-looks-healthy.md)
+- [An envelope that imitated a commit kept the relay down](envelope-imitates-a-commit.md)
+- [A flipped commit number overwrote envelopes](flipped-commit-number-overwrites.md)
+- [Health under a path was always 200](health-under-a-path-is-always-200.md)
+- [A kill forgot the new write key](kill-forgets-the-new-write-key.md)
+- [`lost+found` stopped the expiry of files](lost-and-found-stops-file-expiry.md)
+- [One missing file deleted a whole table](missing-marker-deletes-the-log.md)
+- [An older journal was cut in silence](older-journal-is-cut-in-silence.md)
+- [A paused export blocked backups](paused-export-blocks-backups.md)
+- [Queries stopped while writes failed](queries-stop-while-writes-fail.md)
+- [Going back one release hid envelopes](rollback-hides-envelopes.md)
+- [Root's backup locked the relay out](roots-backup-locks-the-relay-out.md)
+- [A restored store kept a name, and had no date](second-restore-keeps-the-store.md)
 
 ## Sends under a stale key
 
@@ -103,6 +134,14 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 - [A moderator hid her own rotation, so that nobody could send or ban her](irremovable.md)
 - [The relays that hold a rotation are slower than those that hide it](slow-holders.md)
 - [One member had a ban that nobody else got](shown-to-one.md)
+- [An action at the end of a burst was missed](action-after-a-burst-is-missed.md)
+- [Keys that were dealt before a ban were signed after it](dealt-keys-outlive-a-ban.md)
+- [Relays that had all lost their data vouched for an old key](emptied-old-relays-take-a-stale-post.md)
+- [A queued post went out before the queued ban's rotation](queued-post-overtakes-a-ban-now.md)
+- [A new device took a restored relay for a witness](restored-relay-vouches-to-a-new-device.md)
+- [A steward on a slow line left the banned reading for minutes](shift-change.md)
+- [A steward among liars can give a banned account a new key](steward-rotates-past-a-ban.md)
+- [A wiped relay's word that something does not exist was believed](wiped-relays-deny.md)
 
 ## Hostile and former staff
 
@@ -165,6 +204,11 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 - [Many addresses together can exhaust a relay](many-addresses-exhaust-a-relay.md)
 - [A client downloaded a message that never ended](endless-fragments.md)
 - [One liar kept a mirror from ending](mirror-never-ends.md)
+- [Allowing a proxy to mirror allowed everyone](allow-mirror-opens-to-all.md)
+- [A reverse proxy queued chat ahead of bans and OKs](proxy-queues-chat-ahead-of-a-ban.md)
+- [Rewritten notes filled the common share](rewritten-notes-fill-the-common-share.md)
+- [A share stayed full after its chat had expired](share-stays-full-after-expiry.md)
+- [A stolen key keeps the community's share](stolen-key-keeps-the-share.md)
 
 ## Losses and leaks
 
@@ -177,6 +221,9 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 - [An open tab gave the passphrase to whoever took the port](open-tab-gives-the-passphrase.md)
 - [A tab said that the app had stopped, while it was running](tab-says-the-app-has-stopped.md)
 - [The key was left in the clear](key-left-in-the-clear.md)
+- [Edits and deletions did not share the fate of a post that was still in the outbox](cancelled-posts-edit-goes-out.md)
+- [A post that was sent again reached people who may not read it, and changed its place](resent-post-changes-its-audience.md)
+- [A post that was sent again came back after its deletion](resent-post-undoes-its-deletion.md)
 
 ## Wrong answers
 
@@ -200,6 +247,166 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 - [One damaged community stopped all the others](one-damaged-community-stops-all.md)
 - [A suspended process hung the rest](suspended-process-hangs-the-rest.md)
 - [Smaller faults of the app and the command line](smaller-app-faults.md)
+- [Edits, deletions and removals were saved and had no effect](api-saves-what-has-no-effect.md)
+- [`send --lines` gave the wrong number](lines-are-misnumbered.md)
+- [There is no rescue without the owner's key](no-rescue-without-the-owners-key.md)
+- [One name was taken for another](one-name-is-taken-for-another.md)
+- [A new device called itself caught up on the founder's part of the log](recover-denies-a-member-after-two-owners.md)
+- [A removed member could open later vouchers](removed-member-opens-vouchers.md)
+- [A caller never heard that its message was saved](saved-message-stays-queued.md)
+- [A short stall froze the app's list of members](short-stall-freezes-the-roster.md)
+- [A slow answer was taken for a wrong clock](slow-handshake-sets-the-clock-back.md)
+
+## Joining and leaving
+
+- [Someone added to a private channel could never read what followed](added-member-misses-later-posts.md)
+- [A newcomer without history could never read what followed her approval](approved-newcomer-misses-later-posts.md)
+- [An heir was told that nobody was waiting](heir-never-sees-earlier-requests.md)
+- [A leave just after a retraction went unanswered](last-leave-is-lost.md)
+- [Another device repeated a wish that the member had given up](other-device-repeats-a-wish.md)
+- [Requests vanished behind a raid, or after a week](raid-buries-an-applicant.md)
+- [A stored request outlived its retraction](stored-request-outlives-its-retraction.md)
+- [An invite without history opened it by turning void](void-invite-opens-history.md)
+- [A void member's key opened a private channel's later topic](void-member-reads-a-private-topic.md)
+
+## Direct messages
+
+- [Added relays lack a member's blocks and requests](added-relays-lack-blocks-and-requests.md)
+- [A new device knew of no block after a move](block-is-left-behind-by-a-move.md)
+- [A blocked member went on writing by edits, and search went by a text that was not shown](blocked-member-edits.md)
+- [Closing a conversation ended its block](closing-lifts-a-block.md)
+- [Saved direct messages were never listed](dm-from-one-who-left-never-comes.md)
+- [`moot dm sam` went to the member who had been called sam](dm-goes-to-a-names-former-holder.md)
+- [A conversation that a move left behind passed for whole after 30 days](dm-left-behind-by-a-move.md)
+- [A request under 500 later mentions never came](dm-under-mentions.md)
+- [A direct message after a move did not reach a new device](new-message-after-a-move-is-never-listed.md)
+- [Blocks did not hold, and closing hid messages that nobody had seen](offline-reply-lifts-a-block.md)
+- [Search on a new device skipped blocked and closed conversations](search-skips-conversations.md)
+- [A file that an operator had taken down stopped every move](takedown-blocks-moves.md)
+- [A conversation passed for whole on relays that had all been wiped](wiped-conversation-passes-for-whole.md)
+
+## Homes and devices
+
+- [`forget` in the app dropped queued work and the recovery key](api-forget-drops-queue-and-recovery-key.md)
+- [The app ignored the passphrase for a new home](app-ignores-the-passphrase-of-a-new-home.md)
+- [A site whose data was cleared called a message kept](cleared-site-calls-a-message-kept.md)
+- [Two copies of a home share no read marks](copied-home-shares-no-read-marks.md)
+- [One damaged page stopped the app, and was not named](damaged-page-stops-the-app.md)
+- [An empty passphrase passed for protection](empty-passphrase-protects.md)
+- [A command that failed was carried out](failed-command-is-carried-out.md)
+- [A fast clock stopped devices on relays that tell no time](fast-clock-stops-devices-on-strfry.md)
+- [Full storage shut a sound community, and allowed no backup](full-storage-shuts-a-sound-community.md)
+- [Linking claimed a device that had nothing](link-claims-a-device.md)
+- [A link code dropped the last slash of a relay's path](link-code-drops-the-last-slash.md)
+- [The list of communities dropped its oldest](list-drops-communities.md)
+- [`chown -R` gave up a home's queued work](moved-home-drops-outbox.md)
+- [Removing an unreachable community unlisted it for good](offline-forget-unlists-for-good.md)
+- [A program from before an upgrade took queued work, and gave it up](old-program-takes-the-outbox.md)
+- [A byte order mark became part of a passphrase, or spoilt a key](passphrase-file-with-bom.md)
+- [A passphrase left the bare key in the browser](passphrase-leaves-the-bare-key.md)
+- [A refused `forget` ended every follow](refused-forget-ends-follows.md)
+- [A community that was joined again did not reach the other device](rejoined-community-does-not-follow.md)
+- [Removing the one relay that kept old chat lost it](remove-leaves-only-forgetful-relays.md)
+- [A restored home left again](restored-home-leaves-again.md)
+- [A running app missed what commands did in its home](running-app-misses-a-join.md)
+- [Drafts lay in the clear in the browser's profile](unsent-words-lie-bare-on-disk.md)
+- [A private channel that 0.1.0 queued is set aside](upgrade-mishandles-queued-private-channels.md)
+
+## Clusters
+
+- [A cluster's backup lacked acknowledged events](backup-lacks-acknowledged.md)
+- [The brokers' check missed damage, and refused torn writes](broker-check-misses-damage.md)
+- [A cluster multiplied its shares](cluster-multiplies-quotas.md)
+- [A converted relay served a part, as a new store, without its listings](converted-relay-serves-part.md)
+- [Catching up undid a deletion](deletion-undone-by-catching-up.md)
+- [An emptied broker could cut the good copies](emptied-broker-cuts-good-copies.md)
+- [An import stayed on one process](import-stays-on-one-process.md)
+- [An interrupted conversion emptied the folder](interrupted-conversion-empties-the-folder.md)
+- [A large event wrecked a conversion](large-event-wrecks-a-conversion.md)
+- [A log's loss went unnoticed](loss-after-the-last-envelope.md)
+- [A topic with one replica was accepted](topic-with-one-replica.md)
+
+## Mentions and unread marks
+
+- [A closed tab lost its read marks for other devices](closed-tab-loses-read-marks.md)
+- [A deleted mention's notification keeps its words](deleted-mention-stays-notified.md)
+- [A mention that an edit added was counted but not announced, and a rebuilt store lost its mentions](edit-mention-has-no-event.md)
+- [Names and edits: a renamed member was not mentioned, a request could mention, and a name taken back did not count](edit-misses-a-renamed-member.md)
+- [A glance at a channel marked all of it read](glance-marks-all-read.md)
+- [A hand-over swallows the former owner's mention of everyone](hand-over-swallows-an-everyone.md)
+- [A mention that no device had shown counted as read](late-mention-counts-as-read.md)
+- [A mention from before a lockdown never reached a member who came back during it](lockdown-swallows-earlier-mentions.md)
+- [What an earlier version could not read never came](mention-before-an-upgrade-never-comes.md)
+- [A returner got only the newest 32 mentions of everyone](old-calls-are-dropped.md)
+- [A restarted bot missed just the posts that named it](restarted-bot-misses-posts-that-name-it.md)
+- [A newcomer's search made old channels unread](search-makes-old-channels-unread.md)
+
+## The app's screens
+
+- [Closing one tab locks the other](closing-a-tab-locks-the-other.md)
+- [A forced reload took the new version](forced-reload-takes-the-new-version.md)
+- [Half an emoji lost the message](half-an-emoji-loses-the-message.md)
+- [A short outage of the site's host ended notifications](hosts-blip-ends-notifications.md)
+- [After a link to the newest post, the timeline did not follow](link-to-the-newest-does-not-follow.md)
+- [A menu stayed on screen after Escape](menu-stays-after-escape.md)
+- [Another tab turned notifications on again](other-tab-turns-notifications-on.md)
+- [A link was drawn with another host than its own](reversed-link-shows-another-host.md)
+- [A second offline edit undid the first](second-offline-edit-undoes-the-first.md)
+- [Small faults of the app's screens](small-faults-of-the-screens.md)
+- [Asterisks, leading numbers and escapes in links were not shown as typed](text-is-not-shown-as-typed.md)
+- [The up arrow edited a cancelled post](up-arrow-after-cancel-loses-the-text.md)
+- [A tab that woke showed old text, and hid a hole](woken-tab-shows-a-deleted-post.md)
+
+## Staff decisions, roles and owners
+
+- [A delayed demotion voided a ban that was saved days later](delayed-demotion-voids-a-ban.md)
+- [Editing a staff role changed nothing for its holders](edited-role-keeps-its-powers.md)
+- [A grant to a banned account was saved, and gave it the request key](grant-to-the-banned-succeeds.md)
+- [A hand-over left private channels with nobody to pass on their keys](hand-over-strands-private-channels.md)
+- [An heir who had asked to leave was told that she was leaving](heir-has-asked-to-leave.md)
+- [An heir's home kept the founder's key, and only that home had the history](heir-keeps-the-founders-key.md)
+- [A moderator's leave voided her saved ban](leave-voids-a-saved-ban.md)
+- [An admin who resigned or was lowered kept her roles' channels](lowered-admin-keeps-reading.md)
+- [An old decision that reached one relay can overrule a newer one](old-decision-on-one-relay.md)
+- [An unpublished hand-over voided all that the new owner had done](old-hand-over-voids-the-new-owners-ban.md)
+- [An older pick gave back a role that staff had taken](older-pick-overrules-a-take.md)
+- [A promotion brought back a removed post](promotion-brings-back-a-removed-post.md)
+- [A demotion left a closed role](queued-demotion-leaves-a-role.md)
+- [Queued work was set aside wrongly, or overruled a newer ban](queued-revoke-of-two-is-dropped-for-one.md)
+- [A deleted staff role kept a holder](queued-role-deletion-leaves-a-holder.md)
+- [The raid tools chose holders of member roles](raid-tools-choose-role-holders.md)
+- [An old resignation ended a later grant](resignation-undoes-a-later-grant.md)
+- [A second take undid the heir's own removals](retake-undoes-own-bans.md)
+- [A role past the limit hid an old one](roles-past-the-limit-push-out-old-ones.md)
+- [A thief's other account outlived the take](take-keeps-whom-the-thief-let-past-approval.md)
+- [A take with `--ban` voided that moderator's bans, and did not say so](take-with-a-ban-lets-others-back-unlisted.md)
+- [Threads and pins exited 0 with posts missing](threads-and-pins-drop-their-doubts.md)
+- [A time of day, or milliseconds, chose the wrong members for a ban](time-of-day-bans-the-whole-day.md)
+- [An undo took too much, left things behind or misdescribed them](undo-does-the-wrong-thing.md)
+- [Undoing each of two bans leaves the account banned](undoing-two-bans-leaves-one.md)
+- [A void private channel could not be named again](void-private-channel-cannot-be-reissued.md)
+
+## Files
+
+- [A deleted file outlasted a move, a closed store and a restored backup](deleted-file-comes-back.md)
+- [A deleted file stayed on a server, and nobody was told](deleted-file-stays.md)
+- [A download replaced a pipe with a plain file](download-replaces-a-pipe.md)
+- [Files lay only on servers that let them expire](files-expire-before-their-posts.md)
+- [A second file's path is posted as text](glob-posts-a-local-path.md)
+- [An owner without the early keys left their files behind](heirs-move-drops-earlier-files.md)
+- [A bare Motion JPEG is cut to one frame](motion-jpeg-is-cut-to-one-frame.md)
+- [A move left behind the files of posts that the owner's device did not show](move-drops-hidden-files.md)
+- [A change succeeded without the files of private channels](move-drops-private-files.md)
+- [A post with a file was not queued](offline-file-is-never-sent.md)
+- [Files went to too few servers, or to one that could not be read](other-peoples-file-servers.md)
+- [A former server's outage gave files up for good](outage-passes-for-a-lost-file.md)
+- [Pictures and videos were sent with their place, and cleaning destroyed a TIFF](pictures-keep-their-place.md)
+- [A rescue copied no files, and giving up never named them](rescue-copies-no-files.md)
+- [A server that only said that it had a file was never given it](server-only-says-it-has-a-file.md)
+- [Commands neither carried nor deleted files](short-commands-leave-files.md)
+- [A steward did not notice a relay that lost only its files](steward-misses-lost-files.md)
+- [Files on a voided list's server could not be copied back](take-strands-files-on-a-voided-list.md)
+- [Deleting one post took another's file](two-posts-share-a-file.md)
 
 ## Found by attacking those fixes
 

@@ -1,4 +1,4 @@
-//! The mark of a test that shows an open bug. `docs/known-issues.md` lists each such bug.
+//! The mark of a test that shows an open bug. The README lists each such bug.
 
 /// Expects the promise that the bug `name` breaks not to have `held`. A test's control is asserted outside this call.
 #[track_caller]
