@@ -1,5 +1,8 @@
 //! What a command answers stays true, whichever write the disk fails at, and whether the home is then reopened or copied.
 
+#[path = "../../lab/tests/hostile/known_bug.rs"]
+mod known_bug;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -32,6 +35,8 @@ enum Fate {
     Copied,
     /// The same, but only the permissions of its files change.
     Shared,
+    /// The same, but it is moved: by renaming, or as to another disk, by copying it and removing the original.
+    Moved { renames: bool },
     /// The disk takes so many writes of records and then fails, for a while or until the program has ended.
     Fails { after: u32, heals: bool, online: bool },
 }
@@ -165,12 +170,21 @@ async fn play(deed: Deed, fate: Fate) -> Result<()> {
     }
     let closed = meg.close().await;
     set_writes_left(&files, u32::MAX);
-    if let Fate::Copied = fate {
+    if let Fate::Copied | Fate::Moved { renames: false } = fate {
         answer.clone().and(closed)?;
         let copy = folder.path().join("copy");
         let copied = std::process::Command::new("cp").arg("-a").args([home.dir(), &copy]).status();
         assert!(copied.unwrap().success());
+        if let Fate::Moved { .. } = fate {
+            std::fs::remove_dir_all(home.dir()).unwrap();
+        }
         home = Home::open(copy, None)?;
+    }
+
+    if let Fate::Moved { renames: true } = fate {
+        let moved = folder.path().join("moved");
+        std::fs::rename(home.dir(), &moved).unwrap();
+        home = Home::open(moved, None)?;
     }
 
     if let Fate::Shared = fate {
@@ -182,6 +196,7 @@ async fn play(deed: Deed, fate: Fate) -> Result<()> {
     is_open.store(true, Ordering::SeqCst);
     let allowed = match (fate, &answer) {
         (Fate::Copied, _) => 0..=0,
+        (Fate::Moved { renames: false }, _) => 0..=1,
         (_, Ok(())) => 1..=1,
         (_, Err(error)) if error.to_string().contains("may or may not") => 0..=1,
         (_, Err(_)) => 0..=0,
@@ -190,9 +205,18 @@ async fn play(deed: Deed, fate: Fate) -> Result<()> {
         let meg = home.connect(id, Duty::Member).await?;
         let times = deed.count(&meg, &objects).await?;
         assert!(allowed.contains(&times), "{deed:?}, {fate:?}: {answer:?}, and done {times} times");
+        if let Fate::Moved { renames: false } = fate {
+            known_bug::known_bug("moved-home-drops-outbox", times == 1);
+        }
         meg.close().await?;
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_moved_home_keeps_its_outbox() -> Result<()> {
+    play(Deed::Post, Fate::Moved { renames: true }).await?;
+    play(Deed::Post, Fate::Moved { renames: false }).await
 }
 
 /// `SEED` chooses other faults.

@@ -12,6 +12,7 @@ use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing, epoch_ref};
 use folkmoot_protocol::wire::{Envelope, KIND, Received, Tag};
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::stop;
 
@@ -439,4 +440,22 @@ fn closing_lifts_a_block() {
     assert!(moot.members[YUL].client.handle_command(now, close).is_err());
     dm(&mut moot, XAN, YUL, "abuse");
     assert!(got(&moot, YUL).is_empty());
+}
+
+#[test]
+fn a_lockdown_hides_no_earlier_request() {
+    let is_listed = |locks_down: bool| {
+        let mut moot = Moot::on(3, true);
+        stop(&mut moot, [YUL]);
+        dm(&mut moot, XAN, YUL, "hello");
+        moot.wait(12);
+        if locks_down {
+            moot.set(ANN, Field::Lockdown, Setting::Number(moot.unix_s()));
+        }
+        moot.restart_with_records(YUL);
+        moot.wait(30);
+        state(&moot, YUL, XAN) == Some(ConversationState::Request)
+    };
+    assert!(is_listed(false));
+    known_bug("lockdown-hides-an-earlier-request", is_listed(true));
 }

@@ -175,3 +175,28 @@ fn the_owner_has_vouched_for_added_relays_with_fast_clocks_when_her_command_ends
     }));
     assert_a_new_device_sends(&mut moot);
 }
+
+#[test]
+fn an_owners_stale_device_vouches_for_no_old_key_after_a_wipe() {
+    let keys_used = |wiped: usize| {
+        let mut moot = Moot::on(3, true);
+        let laptop = moot.second_device(OWNER);
+        moot.wait(10);
+        moves::stop(&mut moot, ANN..=laptop);
+        let old = moot.epoch();
+        lock_xan_out(&mut moot);
+        stop_everyone(&mut moot);
+        wipe(&mut moot, 0..wiped);
+        moot.members[laptop].is_steward = true;
+        moot.restart_with_records(laptop);
+        moot.wait(60);
+        moot.restart_with_records(YUL);
+        say(&mut moot, YUL);
+        moot.wait(60);
+        (sealed_under(&moot, YUL), old)
+    };
+    let (used, old) = keys_used(1);
+    assert!(!used.is_empty() && !used.contains(&old));
+    let (used, old) = keys_used(3);
+    known_bug("stale-owner-vouches", !used.contains(&old));
+}

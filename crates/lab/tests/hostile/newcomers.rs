@@ -5,6 +5,7 @@ use folkmoot_protocol::control::{Field, Permissions, Rank};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::invite::Invite;
 
+use crate::known_bug::known_bug;
 use crate::member_roles::{say, view};
 use crate::moot::*;
 use crate::moves::{VAULT, stop};
@@ -162,4 +163,30 @@ fn a_greeter_admits_nobody_who_would_be_left_without_a_key() {
     moot.restart_with_records(OWNER);
     moot.wait(20);
     assert!(view(&moot, nina).keyring().secret(moot.epoch()).is_some());
+}
+
+#[test]
+fn a_newcomer_without_history_misses_no_post_from_before_her_rotation() {
+    let reads_the_welcome = |is_a_steward_online: bool| {
+        let mut moot = Moot::on(3, true);
+        let (to, permissions) = (moot.key(XAN), Permissions::ADMIT);
+        moot.order(OWNER, StaffCommand::Grant { to, rank: Rank(5), permissions, role: None });
+        let invite = invite_without_history(&mut moot, OWNER, true);
+        let (nina, general) = (moot.arrive(&invite), moot.general());
+        moot.wait(10);
+        stop(&mut moot, (!is_a_steward_online).then_some(OWNER));
+        moot.order(XAN, StaffCommand::Approve(vec![moot.key(nina)]));
+        moot.wait(20);
+        assert!(moot.fold(YUL).is_member(Scope::Community, moot.key(nina)));
+        say(&mut moot, YUL, general, "welcome");
+        moot.wait(60);
+        moot.restart_with_records(OWNER);
+        moot.wait(30);
+        say(&mut moot, YUL, general, "later");
+        let readable = readable_by(&moot, nina);
+        assert!(readable.contains(&"later".into()));
+        readable.contains(&"welcome".into())
+    };
+    assert!(reads_the_welcome(true));
+    known_bug("newcomer-misses-posts-before-her-rotation", reads_the_welcome(false));
 }

@@ -242,13 +242,12 @@ fn of_what_was_signed_and_not_published_only_the_overtaken_part_is_set_aside() {
     }
 }
 
-#[test]
-fn an_old_decision_on_one_relay_that_was_down_overrules_a_newer_one() {
+fn megs_rank_after_a_demotion_and_a_grant(swallowing: Vec<usize>) -> Rank {
     let mut moot = Moot::on(3, true);
     let (meg, laptop) = (moot.key(MEG), moot.second_device(OWNER));
     moot.wait(5);
     stop(&mut moot, OWNER..=YUL);
-    moot.swallowing = vec![0, 1];
+    moot.swallowing = swallowing;
     moot.command(laptop, Command::Staff(StaffCommand::Demote(meg)));
     moot.wait(3);
     stop(&mut moot, [laptop]);
@@ -259,7 +258,14 @@ fn an_old_decision_on_one_relay_that_was_down_overrules_a_newer_one() {
     moot.order(OWNER, grant(meg, Rank::ADMIN));
     moot.relays[2] = away;
     moot.wait(90);
-    known_bug("old-decision-on-one-relay", moot.fold(OWNER).rank(meg) == Rank::ADMIN);
+    moot.fold(OWNER).rank(meg)
+}
+
+#[test]
+fn an_old_decision_on_one_relay_that_was_down_overrules_a_newer_one() {
+    assert_eq!(megs_rank_after_a_demotion_and_a_grant(Vec::new()), Rank::ADMIN);
+    let rank = megs_rank_after_a_demotion_and_a_grant(vec![0, 1]);
+    known_bug("old-decision-on-one-relay", rank == Rank::ADMIN);
 }
 
 #[test]

@@ -5,9 +5,10 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::Place;
 
+use crate::known_bug::known_bug;
 use crate::member_roles::{give, role, view};
 use crate::moot::*;
-use crate::moves::stop;
+use crate::moves::{Move, stop};
 use crate::traffic::BOTH_KINDS;
 
 /// She asks by an invite that needs approval and never expires, and goes offline.
@@ -102,4 +103,22 @@ fn a_stored_request_does_not_outlive_its_retraction() {
     moot.wait(20);
     assert!(moot.fold(ANN).is_member(Scope::Community, moot.key(YUL)));
     assert_eq!(moot.members[ANN].client.status().hold, None);
+}
+
+#[test]
+fn a_move_drops_no_request() {
+    let is_listed = |moves: bool| {
+        let mut moot = Moot::on(3, true);
+        applicant(&mut moot);
+        if moves {
+            Move::new(&mut moot).in_full();
+        }
+        moot.restart_with_records(OWNER);
+        let device = moot.second_device(MEG);
+        moot.wait(60);
+        assert_eq!(moot.members[device].client.status().hold, None);
+        [OWNER, device].map(|staff| moot.members[staff].client.applicants().len()) == [1, 1]
+    };
+    assert!(is_listed(false));
+    known_bug("move-drops-requests", is_listed(true));
 }

@@ -2,12 +2,16 @@
 
 use std::ops::Range;
 
-use folkmoot_client::{Cause, Command, Event, Outcome, Progress, Refusal, StaffCommand};
+use folkmoot_client::{
+    Cause, Command, Event, Outcome, Progress, Refusal, StaffCommand, Succession,
+};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
 use moot_lab::simulate::{Relay, RelayPlot};
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
+use crate::successions::paper;
 
 const SURVIVOR: usize = 0;
 const LOST: Range<usize> = 1..5;
@@ -234,4 +238,22 @@ fn relays_that_were_only_cut_off_are_told_of_the_move_and_what_happened_there_is
         assert!(moot.fold(MEG).is_banned(moot.key(XAN)));
         assert_eq!(moot.members[MEG].client.status().hold, None);
     }
+}
+
+#[test]
+fn the_recovery_key_rescues_a_community_whose_owners_key_is_lost() {
+    let is_rescued = |are_relays_lost_first: bool| {
+        let mut moot = five_old_and_three_spare(true);
+        let take = Succession { paper: paper(&moot), heir: moot.key(ANN), theft: None };
+        stop(&mut moot, LOST.filter(|_| are_relays_lost_first));
+        only_run(&mut moot, &[ANN]);
+        finish(&mut moot, ANN, Command::Succeed(take.into()));
+        stop(&mut moot, LOST);
+        let now = moot.now();
+        let answer = moot.members[ANN].client.handle_command(now, Command::Rescue(new_urls()));
+        moot.wait(60);
+        answer.is_ok() && has_moved(&moot, ANN)
+    };
+    assert!(is_rescued(false));
+    known_bug("no-rescue-without-the-owners-key", is_rescued(true));
 }

@@ -9,6 +9,7 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
 
 use crate::hidden_pasts::sealed_under;
+use crate::known_bug::known_bug;
 use crate::moot::*;
 
 /// Xan posts ten times, `apart_ms` apart. Only two relays take those copies, and then the key changes.
@@ -189,4 +190,18 @@ fn a_post_that_one_relay_took_reaches_followers_though_its_audience_has_grown() 
     come_back(&mut moot);
     assert_eq!(sealed_under(&moot, MEG), [moot.epoch()]);
     assert!(moot.shown(YUL).contains(&WORDS));
+}
+
+#[test]
+fn a_post_whose_acknowledgements_were_all_lost_keeps_its_date() {
+    let keeps_its_date = |is_told| {
+        let mut moot = Moot::on(8, true);
+        post_and_stop(&mut moot, is_told);
+        let first = dates_read_by(&mut moot, YUL);
+        assert_eq!(first.len(), 1);
+        come_back(&mut moot);
+        dates_read_by(&mut moot, YUL) == first
+    };
+    assert!(keeps_its_date(true));
+    known_bug("resent-post-follows-its-answer", keeps_its_date(false));
 }

@@ -8,6 +8,7 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Body;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::throttle::Throttle;
 
@@ -554,7 +555,9 @@ fn read_of_a_post_under_a_lockdown(is_lost: bool) -> Option<Hidden> {
 fn with_no_staff_online_a_post_under_a_lockdown_is_only_marked_until_one_of_them_confirms_it() {
     let mut moot = under_a_lockdown(true);
     (OWNER..=MEG).for_each(|staff| moot.members[staff].running = false);
-    assert_eq!(read_of_a_later_post(&mut moot, "before the merge"), MARKED);
+    let unconfirmed = read_of_a_later_post(&mut moot, "before the merge");
+    assert!([MARKED, Some(Hidden::StaffOnly)].contains(&unconfirmed), "{unconfirmed:?}");
+    known_bug("unconfirmed-lockdown-shows-posts", unconfirmed == Some(Hidden::StaffOnly));
     moot.forge(MEG, moot.draft(MEG, Action::Merge { packed: false }));
     assert_eq!(read_of_a_later_post(&mut moot, "after it"), Some(Hidden::StaffOnly));
 }

@@ -4,6 +4,7 @@ use folkmoot_client::{Command, InviteTerms, Membership, Outcome, StaffCommand};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::invite::Invite;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 
 fn membership(moot: &Moot, member: usize) -> Membership {
@@ -110,8 +111,7 @@ fn other_device_joins_again_after_a_leave() {
     assert_eq!(moot.members[OWNER].client.applicants().len(), 0);
 }
 
-#[test]
-fn other_devices_old_retraction_leaves_a_later_membership() {
+fn membership_after_an_old_retraction(by_the_same_invite: bool) -> Membership {
     let mut moot = Moot::new();
     let terms = InviteTerms { needs_approval: true, ..InviteTerms::default() };
     let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else { panic!() };
@@ -122,11 +122,22 @@ fn other_devices_old_retraction_leaves_a_later_membership() {
     moot.wait(1);
     (moot.members[laptop].running, moot.swallowing) = (false, Vec::new());
     let (phone, open) = (moot.second_device(laptop), moot.invite());
-    join(&mut moot, phone, &open);
+    join(&mut moot, phone, if by_the_same_invite { &invite } else { &open });
     moot.wait(10);
+    if by_the_same_invite {
+        moot.order(OWNER, StaffCommand::Approve(vec![moot.key(laptop)]));
+        moot.wait(10);
+    }
+    assert_eq!(membership(&moot, phone), Membership::Member);
     moot.restart_with_records(laptop);
     moot.wait(60);
-    assert_eq!(membership(&moot, phone), Membership::Member);
+    membership(&moot, phone)
+}
+
+#[test]
+fn other_devices_old_retraction_leaves_a_later_membership() {
+    assert_eq!(membership_after_an_old_retraction(false), Membership::Member);
+    known_bug("old-retraction", membership_after_an_old_retraction(true) == Membership::Member);
 }
 
 #[test]

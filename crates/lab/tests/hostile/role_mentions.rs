@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Arrival, Command, Event, Refusal, Setting, StaffCommand};
+use folkmoot_client::{Arrival, Command, Event, Refusal, Setting, StaffCommand, Succession};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::roles::Crowd;
 
+use crate::known_bug::known_bug;
 use crate::member_roles::{audited, channel, give, refusal, role, take};
 use crate::moot::*;
 use crate::moves::{Move, NEW, stop};
+use crate::successions::{paper, try_to_succeed};
 use crate::traffic::BOTH_KINDS;
 
 fn body(crowd: Crowd, text: &str) -> Body {
@@ -153,4 +155,27 @@ fn old_calls_are_not_dropped() {
     assert_eq!(notified(&moot, YUL).len(), 70);
     restart_yul(&mut moot);
     assert_eq!(arrivals(&moot, YUL).count(), 0);
+}
+
+#[test]
+fn a_hand_over_swallows_no_mention_of_everyone() {
+    let is_notified = |hands_over: bool| {
+        let mut moot = Moot::on(3, true);
+        let general = moot.general();
+        stop(&mut moot, [YUL]);
+        mention(&mut moot, OWNER, general, Crowd::Everyone, "hear ye");
+        if hands_over {
+            let gift = Succession { paper: paper(&moot), heir: moot.key(ANN), theft: None };
+            try_to_succeed(&mut moot, OWNER, gift).unwrap();
+        }
+        moot.members[ANN].is_steward = true;
+        moot.restart_with_records(ANN);
+        moot.wait(20);
+        restart_yul(&mut moot);
+        moot.wait(30);
+        assert_eq!(moot.members[YUL].client.status().hold, None);
+        notified(&moot, YUL) == ["hear ye"]
+    };
+    assert!(is_notified(false));
+    known_bug("hand-over-swallows-an-everyone", is_notified(true));
 }

@@ -686,3 +686,33 @@ fn a_demotion_takes_effect_on_slow_relays_though_a_stranger_keeps_junk_among_the
     }
     assert_eq!(moot.fold(YUL).rank(moot.key(MEG)), Rank::MEMBER);
 }
+
+/// Meg rotates, and a second later signs 200 more rotations that do not cite it. Nothing is pushed to Yul.
+#[test]
+fn a_long_burst_hides_no_rotation() {
+    let keys_used_after_rotations_of = |bytes: usize| {
+        let mut moot = Moot::on(3, false);
+        moot.wait(100);
+        only_run(&mut moot, &[MEG, YUL]);
+        moot.restart_with_records(YUL);
+        moot.wait(1);
+        moot.tamper =
+            Box::new(|p| if p.member == YUL && p.live { Vec::new() } else { vec![p.frame] });
+        moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+        only_run(&mut moot, &[YUL]);
+        moot.wait(1);
+        for _ in 0..200 {
+            let scope = ChannelId::random(true, &mut moot.rng).scope();
+            moot.forge(MEG, moot.draft(MEG, Action::Rotate { scope, keys: vec![0; bytes].into() }));
+        }
+        moot.wait(11);
+        say(&mut moot, YUL);
+        moot.wait(10);
+        let newest = moot.fold(MEG).epoch(Scope::Community).unwrap();
+        (sealed_under(&moot, YUL), newest)
+    };
+    let (used, newest) = keys_used_after_rotations_of(100);
+    assert_eq!(used, [newest]);
+    let (used, newest) = keys_used_after_rotations_of(30_000);
+    known_bug("long-burst-hides-a-rotation", used.iter().all(|&epoch| epoch == newest));
+}

@@ -10,6 +10,7 @@ use folkmoot_protocol::wire::Place;
 use crate::attestations::{
     attestations_by_xan, flood, grow, purge, talk_with_no_other_staff_online,
 };
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, VAULT, stop, with_a_private_channel};
 use crate::refills::wipe;
@@ -18,8 +19,14 @@ use crate::traffic::*;
 use crate::whole_pages::{drop_envelopes_at, made_up_rotation, read_afresh, whole};
 
 const MARKED: (Vec<String>, bool) = (Vec::new(), true);
+
 /// A limit in the threat model: the read lacks an older program's message, and does not say so.
-const LEFT_OUT: (Vec<String>, bool) = (Vec::new(), false);
+#[track_caller]
+fn expect_an_unmarked_page(moot: &mut Moot) {
+    let (shown, is_marked) = read_afresh(moot);
+    assert!(shown.is_empty(), "{shown:?}");
+    known_bug("older-program-unmarked", is_marked);
+}
 
 /// The relays give the keys of this epoch to nobody but Xan, who has them.
 fn withhold_keys(moot: &mut Moot, epoch: EventId) -> Lies {
@@ -322,7 +329,7 @@ fn an_older_programs_message_marks_no_page_in_an_older_community_once_its_rotato
     moot.restart_with_records(OWNER);
     moot.wait(10);
     purge(&mut moot, MEG);
-    assert_eq!(read_afresh(&mut moot), LEFT_OUT);
+    expect_an_unmarked_page(&mut moot);
 }
 
 /// A reader sees the same when Meg has made her rotation up. It takes a link of the earlier form to let such programs in.
@@ -333,11 +340,11 @@ fn an_older_programs_message_marks_no_page_if_its_rotator_is_purged_or_older_too
     moot.restart_with_records(OWNER);
     moot.wait(10);
     purge(&mut moot, MEG);
-    assert_eq!(read_afresh(&mut moot), LEFT_OUT);
+    expect_an_unmarked_page(&mut moot);
 
     let mut moot = Moot::on(3, true);
     post_with_older_programs_alone(&mut moot);
-    assert_eq!(read_afresh(&mut moot), LEFT_OUT);
+    expect_an_unmarked_page(&mut moot);
 }
 
 #[test]

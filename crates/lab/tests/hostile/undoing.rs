@@ -6,6 +6,7 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_session::audit::{self, Late, Undo};
 use folkmoot_session::{names, staff};
 
+use crate::known_bug::known_bug;
 use crate::member_roles::{give, role, view};
 use crate::moot::*;
 use crate::successions::{last_entry, paper, try_to_succeed};
@@ -274,4 +275,18 @@ fn an_undo_ends_a_purge_and_keeps_the_ban_from_before_it() {
     undo_all(&mut moot, MEG);
     assert!(moot.fold(OWNER).is_banned(xan) && !view(&moot, OWNER).is_purged(xan));
     assert_eq!(plan(&moot, MEG).commands, []);
+}
+
+#[test]
+fn undoing_each_of_two_moderators_bans_lifts_the_ban() {
+    let is_lifted = |staff: &[usize]| {
+        let mut moot = Moot::on(3, true);
+        let xan = moot.key(XAN);
+        staff.iter().for_each(|&by| _ = moot.ban(by, xan));
+        assert!(moot.fold(OWNER).is_banned(xan));
+        staff.iter().for_each(|&by| _ = undo_all(&mut moot, by));
+        !moot.fold(OWNER).is_banned(xan)
+    };
+    assert!(is_lifted(&[MEG]) && is_lifted(&[ANN]));
+    known_bug("two-undos-leave-a-ban", is_lifted(&[MEG, ANN]));
 }

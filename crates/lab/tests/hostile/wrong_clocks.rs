@@ -7,6 +7,7 @@ use folkmoot_protocol::message::Body;
 use folkmoot_protocol::publish::Publisher;
 use moot_lab::simulate::Relay;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 
 /// The errors of the senders' clocks, in seconds.
@@ -134,7 +135,7 @@ fn where_relays_take_any_date_a_post_from_a_very_slow_clock_is_only_in_history()
     moot.restart_with_records(YUL);
     moot.command(YUL, Command::Follow { channel: moot.general(), since_ms });
     moot.wait(20);
-    assert!(!moot.shown(YUL).contains(&"late"));
+    known_bug("slow-clock-post-missed", moot.shown(YUL).contains(&"late"));
     moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 10 });
     moot.wait(20);
     assert!(moot.shown(YUL).contains(&"late"));
