@@ -36,6 +36,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [An unpublished list of relays overruled a later move](old-list-of-relays-comes-back.md)
 - [Reissuing a void change of relays left the history behind](reissued-move-leaves-history-behind.md)
 - [What members wrote on a thief's relays is not copied back](thiefs-relays-are-not-copied.md)
+- [A community that is got back after a move stays offline](get-mine-back-after-a-move.md)
 
 ## Refilling a relay
 
@@ -383,7 +384,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Threads and pins exited 0 with posts missing](threads-and-pins-drop-their-doubts.md)
 - [A time of day, or milliseconds, chose the wrong members for a ban](time-of-day-bans-the-whole-day.md)
 - [An undo took too much, left things behind or misdescribed them](undo-does-the-wrong-thing.md)
-- [Undoing each of two bans leaves the account banned](undoing-two-bans-leaves-one.md)
+- [Undoing each of two bans leaves the account banned](two-undos-leave-a-ban.md)
 - [A void private channel could not be named again](void-private-channel-cannot-be-reissued.md)
 
 ## Files
@@ -407,6 +408,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A steward did not notice a relay that lost only its files](steward-misses-lost-files.md)
 - [Files on a voided list's server could not be copied back](take-strands-files-on-a-voided-list.md)
 - [Deleting one post took another's file](two-posts-share-a-file.md)
+- [A steward without the early keys refills none of their files](keyless-steward-refills-no-files.md)
 
 ## Found by attacking those fixes
 

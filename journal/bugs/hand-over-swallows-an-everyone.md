@@ -6,4 +6,4 @@ Found by a model that tested the core from outside.
 
 **Cause.** By reading, `log/roles.rs` goes by the author's present rank.
 
-**Still open.** No fix has been tried, and there is no test.
+**Still open.** No fix has been tried. `hostile::role_mentions::a_hand_over_swallows_no_mention_of_everyone` is expected to fail.

@@ -6,4 +6,4 @@ Found by a model that tested the owner's tools from outside.
 
 **Cause.** By reading, `Subject::addresses` in `replication/comparison` has no `Place::Requests`.
 
-**Still open.** No fix has been tried, and there is no test.
+**Still open.** No fix has been tried. `hostile::old_requests::a_move_drops_no_request` is expected to fail.

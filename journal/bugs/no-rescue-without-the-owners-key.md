@@ -6,4 +6,4 @@ Found by a model that tested the owner's tools from outside.
 
 **Cause.** By reading, a succession is signed only when the client is caught up.
 
-**Still open.** No fix has been tried, and there is no test. `rescue` could take the recovery key.
+**Still open.** No fix has been tried. `hostile::rescue::the_recovery_key_rescues_a_community_whose_owners_key_is_lost` is expected to fail. `rescue` could take the recovery key.

@@ -12,6 +12,8 @@ We know of no library that removes metadata from all these formats in place, as 
 
 A model that tried to break the fix found that an Ogg video which begins with its sound passed for music, and that WMA, music with a cover and chapter titles were refused. The streams of those formats are now looked at.
 
+**Still open.** Matroska's track names and MP4's handler and compressor names stay (`track-names-stay`).
+
 **Test.** `files::metadata::tests` in `folkmoot-runtime`.
 
 **Cost.** Raw files, AVI and the like need `--keep-metadata`. A raw file used to lose its position and keep its serial number; now it keeps all or is not sent. Sounds, documents and archives are not cleaned.

@@ -6,4 +6,4 @@ Found by a model that tried to break the fixes to undoing.
 
 **Cause.** Probably each undo leaves the account banned for the other's ban, and the log has no record of an undo that signs nothing.
 
-**Still open.** No fix has been tried, and there is no test.
+**Still open.** No fix has been tried. `hostile::undoing::undoing_each_of_two_moderators_bans_lifts_the_ban` is expected to fail.
