@@ -13,3 +13,5 @@
 **Cost.** In a channel that is not followed, an edit or a deletion first makes one query, for at most 3 s. An edit that is written offline can still lose to one that it did not know of.
 
 **Considered.** Ordering edits by the earlier of their writing and their sending needs no query. But where no relay corrects a fast clock, the later edit would lose even when it knew of the earlier.
+
+**What the fix broke.** `caption-cannot-be-removed`: an edit to empty text was refused even if the post has files. The check looks for them, in the outbox and the store. The test is `a_caption_can_be_removed`.

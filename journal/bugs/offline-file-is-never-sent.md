@@ -15,3 +15,10 @@
 **Tried first.** With a write-ahead log and small pages, a post with 30 MB was not queued within a minute in a private window.
 
 **Not chosen.** IndexedDB in the page would have needed its own sealing, order and hand-over between tabs, and the command line could not have seen the post.
+
+**What the fix broke**, found by a model that tested it from outside. The tests are at the end of `runtime/tests/files.rs`.
+
+- `relay-restart-destroys-a-queued-file`. Every status counted as a refusal, so a proxy's 502 gave the post up in 15 s and deleted its file. 408, 429 and 5xx are `Fault::Busy`, and are waited out. 501 and 507 (no room) stay final, so that the member hears the reason.
+- `file-post-mutes-the-channel`. A file needs three servers and chat only two, so with one relay down later texts waited without bound. Once a try fails that began and ended with the relays in reach, later posts pass, except answers to that post. Going offline restores the order.
+- `moot outbox` said that it was incomplete, because `unsent` counted a post's list of files as an item. It reads the records of work to leave those out, which costs a decryption each.
+- `short-commands-never-send-a-queued-file`. Each command began the upload and exited. It stays for an upload that has not stalled, within its timeout. This one was checked from outside, and has no test here.

@@ -589,3 +589,76 @@ async fn error_page_retires_a_relay_with_its_files() {
     world.owner.retire_former_relays(false).await.unwrap();
     assert!(new.has(&file.blob));
 }
+
+fn captioned(files: &[Attachment]) -> Body {
+    PostParts { text: "look", reply_to: None, mentions: &[], thread: None, files }.into()
+}
+
+/// Queues a post with a file, which the only server answers with `status`.
+async fn queued_against(status: u16) -> (World, folkmoot_runtime::Sent) {
+    let world = World::new(1).await;
+    world.servers[0].be(Mood::Says("PUT", status));
+    let path = world.folder.path().join("a file.bin");
+    std::fs::write(&path, b"x").unwrap();
+    let file = world.owner.pack(NewFile::open(path).unwrap()).await.unwrap();
+    let general = names::channel(&world.owner.view().await.unwrap(), "general").unwrap().id;
+    let sent = world.owner.send_tracked(general, captioned(&[file])).await.unwrap();
+    (world, sent)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_queued_file_outlasts_a_restart_but_not_a_refusal() {
+    let passing = futures_util::future::join_all([408, 429, 502].map(queued_against)).await;
+    // This one begins later, so the others have failed as often when it is given up.
+    let (_world, mut too_large) = queued_against(413).await;
+    assert!(too_large.saved().await.unwrap_err().to_string().contains("413"));
+    for (world, mut sent) in passing {
+        assert_eq!(world.owner.unsent().await.unwrap(), 1);
+        assert!(futures_util::FutureExt::now_or_never(sent.saved()).is_none());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stalled_file_counts_once_and_does_not_mute_the_channel() {
+    let (world, mut sent) = queued_against(502).await;
+    assert_eq!(world.owner.unsent().await.unwrap(), 1);
+    tokio::time::timeout(UNHINDERED, world.send(Body::text("urgent"))).await.unwrap();
+    assert!(!world.owner.is_uploading().await.unwrap());
+    world.servers[0].be(Mood::Honest);
+    sent.saved().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_caption_can_be_removed() {
+    let world = World::new(1).await;
+    let of = world.send(captioned(&[world.upload(b"x").await.unwrap()])).await;
+    world.send(Body::Edit { of, text: String::new() }).await;
+    world.owner.flush_messages().await.unwrap();
+    let post = world.owner.post(of).await.unwrap().unwrap();
+    assert_eq!((post.text.as_str(), post.files.len()), ("", 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_waiting_post_takes_its_uploaded_file_along() {
+    let world = World::new(1).await;
+    let uploaded = [world.upload(b"x").await.unwrap(), world.upload(b"y").await.unwrap()];
+    world.servers[0].be(Mood::Says("PUT", 502));
+    let packed = NewFile::open(world.folder.path().join("a file.bin")).unwrap();
+    let files = [uploaded[0].clone(), world.owner.pack(packed).await.unwrap()];
+    let general = names::channel(&world.owner.view().await.unwrap(), "general").unwrap().id;
+    // One waits for a file of its own. The other has all of its files, and waits for the first.
+    let first = world.owner.send(general, captioned(&files)).await.unwrap();
+    let answer = PostParts {
+        text: "",
+        reply_to: Some(first),
+        mentions: &[],
+        thread: None,
+        files: &uploaded[1..],
+    };
+    let answer = world.owner.send(general, answer.into()).await.unwrap();
+    for (of, file) in [(answer, &uploaded[1]), (first, &uploaded[0])] {
+        assert!(world.servers[0].has(&file.blob));
+        world.send(Body::Delete { of }).await;
+        until("the file is deleted", || !world.servers[0].has(&file.blob)).await;
+    }
+}

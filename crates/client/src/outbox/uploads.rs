@@ -7,6 +7,7 @@ use folkmoot_protocol::ids::MessageId;
 
 use super::Outbox;
 use super::intent::Intent;
+use crate::core::Core;
 use crate::record::Key;
 use crate::wake::Change;
 use crate::{Client, Hold, Now, Refusal};
@@ -15,15 +16,30 @@ use crate::{Client, Hold, Now, Refusal};
 pub type Uploads = BTreeMap<MessageId, Vec<Attachment>>;
 
 impl Outbox {
-    /// A post also keeps its place behind one of those `waiting` for files.
+    /// A post also keeps its place behind one of those `waiting` for files. Behind a stalled one, only an answer to it does.
     pub(super) fn upload_hold(&self, intent: &Intent, waiting: &[Intent]) -> Option<Hold> {
-        if self.uploads.is_empty() || !intent.content.body.is_post() {
+        if self.uploads.is_empty() {
             return None;
-        } else if self.uploads.contains_key(&intent.id) {
+        }
+        let post = intent.content.body.post()?;
+        if self.uploads.contains_key(&intent.id) {
             return Some(Hold::Uploading);
         }
         let mut earlier = waiting.iter().filter(|it| it.content.channel == intent.content.channel);
-        earlier.any(|it| self.uploads.contains_key(&it.id)).then_some(Hold::EarlierMessages)
+        let holds =
+            |id| !self.stalled.contains(&id) || [post.reply_to, post.thread].contains(&Some(id));
+        earlier
+            .any(|it| self.uploads.contains_key(&it.id) && holds(it.id))
+            .then_some(Hold::EarlierMessages)
+    }
+
+    /// Lists all the files of a post that is about to be cancelled, so that the caller has the servers delete them.
+    pub(super) fn abandon_files(&mut self, core: &mut Core, id: MessageId) {
+        let post = self.queued.iter().find(|it| it.id == id).and_then(|it| it.content.body.post());
+        if let Some(files) = post.map(|post| post.files.to_vec()).filter(|it| !it.is_empty()) {
+            core.io.put(Key::Uploads(id), &files);
+            self.uploads.insert(id, files);
+        }
     }
 }
 
@@ -42,11 +58,33 @@ impl Client {
         self.outbox.queued.iter().any(|intent| intent.id == id)
     }
 
-    /// Lets the post go, or with a `failure` gives it up.
-    pub fn end_uploads(&mut self, now: Now, id: MessageId, failure: Option<Refusal>) {
+    /// Lets later posts pass one whose files the servers do not take at present.
+    pub fn stall_uploads(&mut self, id: MessageId) {
+        if !self.outbox.stalled.contains(&id) {
+            self.outbox.stalled.push(id);
+            self.core.io.raise(Change::Command);
+        }
+    }
+
+    /// Whether some queued post waits for an upload that has not stalled.
+    pub fn is_uploading(&self) -> bool {
+        self.outbox
+            .uploads
+            .keys()
+            .any(|id| self.is_queued(*id) && !self.outbox.stalled.contains(id))
+    }
+
+    /// Lets the post go, or with a `failure` gives it up. Returns the files that were listed for it.
+    pub fn end_uploads(
+        &mut self,
+        now: Now,
+        id: MessageId,
+        failure: Option<Refusal>,
+    ) -> Vec<Attachment> {
         self.advance(now);
         let Self { core, outbox, .. } = self;
-        outbox.uploads.remove(&id);
+        let files = outbox.uploads.remove(&id).unwrap_or_default();
+        outbox.stalled.retain(|it| *it != id);
         core.io.delete(Key::Uploads(id));
         core.io.raise(Change::Command);
         let place = outbox.queued.iter().position(|intent| intent.id == id);
@@ -55,5 +93,6 @@ impl Client {
         {
             intent.refuse(core, &mut outbox.given_up, refusal);
         }
+        files
     }
 }

@@ -18,7 +18,9 @@ impl Community {
     pub(super) async fn check_effect(&self, channel: ChannelId, body: &Body) -> Result<()> {
         let is_blank = |text: &str| text.trim().is_empty();
         let target = match *body {
-            Body::Edit { ref text, .. } if is_blank(text) => return refuse("the message is empty"),
+            Body::Edit { of, ref text } if is_blank(text) && !self.has_files(of).await? => {
+                return refuse("the message is empty");
+            }
             Body::Edit { of: post, .. }
             | Body::Delete { of: post }
             | Body::React { to: post, .. } => post,
@@ -37,6 +39,14 @@ impl Community {
             },
             _ => Ok(()),
         }
+    }
+
+    async fn has_files(&self, post: MessageId) -> Result<bool> {
+        if let Some(queued) = self.unsaved_contents().await?.iter().find(|it| it.id() == post) {
+            return Ok(queued.body.post().is_some_and(|post| !post.files.is_empty()));
+        }
+        let stored = self.read_stored(move |reader| reader.post(post)).await?;
+        Ok(stored.is_some_and(|post| !post.files.is_empty()))
     }
 
     /// An edit has to follow those from the member's other devices, and a deletion has to reach whomever they named.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
 
 use foldhash::HashSet;
-use folkmoot_client::{Accepted, Client, Command, Now, Refusal};
+use folkmoot_client::{Accepted, Client, Command, Hold, Now, Refusal};
 use folkmoot_protocol::file::{Attachment, Blob};
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::message::Body;
@@ -167,6 +167,15 @@ impl Community {
         Ok(())
     }
 
+    /// Whether a queued post's files are on their way, so that it is worth staying for.
+    pub async fn is_uploading(&self) -> Result<bool> {
+        Ok(self.0.handle.call(|client, _| client.is_uploading()).await?)
+    }
+
+    async fn reaches_relays(&self) -> Result<bool> {
+        Ok(!matches!(self.status().await?.hold, Some(Hold::Offline { .. })))
+    }
+
     /// Ready once the post has left the outbox. An error means that the community is closed.
     async fn until_unqueued(&self, id: MessageId) -> Result<()> {
         while self.0.handle.call(move |client, _| client.is_queued(id)).await? {
@@ -200,6 +209,7 @@ async fn carry_one(community: Weak<Inner>, id: MessageId, files: Vec<Attachment>
     let (mut pause, mut refusals) = (*PARCEL_PAUSES.start(), 0);
     let failure = loop {
         let (this, began) = (Community(community.upgrade()?), Instant::now());
+        let was_online = this.reaches_relays().await.ok()?;
         let placed = tokio::select! {
             biased;
             left = this.until_unqueued(id) => break Some(left.ok().map(|()| Refusal::Cancelled)?),
@@ -210,13 +220,19 @@ async fn carry_one(community: Weak<Inner>, id: MessageId, files: Vec<Attachment>
         if refusals >= PARCEL_REFUSALS {
             break Some(Refusal::Invalid(error.to_string()));
         }
+        if was_online && this.reaches_relays().await.ok()? {
+            this.0.handle.post(move |client, _| client.stall_uploads(id)).ok()?;
+        }
         tracing::debug!("a queued post's files are not uploaded yet: {error}");
         drop(this);
         sleep(pause.max(began.elapsed())).await;
         pause = (pause * 2).min(*PARCEL_PAUSES.end());
     };
-    let (this, has_failed) = (Community(community.upgrade()?), failure.is_some());
-    this.0.handle.post(move |client, now| client.end_uploads(now, id, failure)).ok()?;
+    let this = Community(community.upgrade()?);
+    let ended = this.0.handle.call(move |client, now| {
+        (failure.is_some() || !client.is_queued(id), client.end_uploads(now, id, failure))
+    });
+    let (has_failed, files) = ended.await.ok()?;
     this.flush().await.ok()?;
     this.remove_parcels(&files, false).await;
     for file in files.iter().filter(|_| has_failed) {

@@ -96,6 +96,9 @@ pub enum Fault {
     Slow,
     #[error("refused it ({0})")]
     Refused(String),
+    /// With a status that passes, as a proxy's does while the server behind it restarts.
+    #[error("refused it ({0})")]
+    Busy(String),
     #[error("does not have it")]
     Missing,
     #[error("gave something else")]

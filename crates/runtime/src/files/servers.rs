@@ -439,5 +439,11 @@ pub(super) fn unreachable(error: HttpError) -> Fault {
 fn refusal(Reply { status, reason, .. }: &Reply) -> Fault {
     let usual = || http::StatusCode::from_u16(*status).ok()?.canonical_reason();
     let reason = reason.as_deref().or_else(usual).unwrap_or_default();
-    Fault::Refused(format!("{status}: {:.100}", reason.replace(char::is_control, " ")))
+    let answer = format!("{status}: {:.100}", reason.replace(char::is_control, " "));
+    match status {
+        // It takes no uploads, or has no room for this one.
+        501 | 507 => Fault::Refused(answer),
+        408 | 429 | 500.. => Fault::Busy(answer),
+        _ => Fault::Refused(answer),
+    }
 }
