@@ -8,7 +8,7 @@
 
 **Fix.** `outbox/amendments.rs`. An amendment waits until its post is saved, and takes over its addressees. Cancelling or refusing a post ends its edits and reactions, and later ones are refused. Deleting a post that waits cancels it. The stories that wait for both to be saved therefore cannot be played to their end.
 
-**Test.** The last three in `hostile::slow_mode`.
+**Test.** The three on amendments in `hostile::slow_mode`.
 
 **Cost.** Each amendment looks through the outbox. One that follows its post at once waits a round trip longer.
 

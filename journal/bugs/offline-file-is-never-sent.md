@@ -22,3 +22,4 @@
 - `file-post-mutes-the-channel`. A file needs three servers and chat only two, so with one relay down later texts waited without bound. Once a try fails that began and ended with the relays in reach, later posts pass, except answers to that post. Going offline restores the order.
 - `moot outbox` said that it was incomplete, because `unsent` counted a post's list of files as an item. It reads the records of work to leave those out, which costs a decryption each.
 - `short-commands-never-send-a-queued-file`. Each command began the upload and exited. It stays for an upload that has not stalled, within its timeout. This one was checked from outside, and has no test here.
+- `restored-home-deletes-a-saved-posts-file`. A restored home gives up what was queued, and the files of such a post were discarded as a cancelled one's are, though the post had gone out since the backup. Its list of uploads is dropped with it, so nothing is deleted from the servers. If it never went out, they may keep ciphertext that nobody can read. Its test is in `hostile::slow_mode`.

@@ -25,7 +25,18 @@ const LAYERS: &[&[&str]] = &[
     &["steward"],
     &["staff"],
     &["moving"],
-    &["client", "drive", "start", "relocation", "ownership", "review", "lab", "testing", "lib"],
+    &[
+        "client",
+        "drive",
+        "start",
+        "relocation",
+        "ownership",
+        "review",
+        "uploading",
+        "lab",
+        "testing",
+        "lib",
+    ],
 ];
 
 fn layer(module: &str) -> Option<usize> {

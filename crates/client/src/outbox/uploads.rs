@@ -9,10 +9,9 @@ use super::Outbox;
 use super::intent::Intent;
 use crate::core::Core;
 use crate::record::Key;
-use crate::wake::Change;
-use crate::{Client, Hold, Now, Refusal};
+use crate::{Hold, Refusal};
 
-/// The files that each post waits for. An entry may outlast its post, until [`Client::end_uploads`].
+/// The files that each post waits for. An entry may outlast its post, until [`Outbox::end_uploads`].
 pub type Uploads = BTreeMap<MessageId, Vec<Attachment>>;
 
 impl Outbox {
@@ -41,57 +40,25 @@ impl Outbox {
             self.uploads.insert(id, files);
         }
     }
-}
-
-impl Client {
-    /// Holds a post that has just been accepted. Call it before the client is next polled.
-    pub fn await_uploads(&mut self, id: MessageId, files: Vec<Attachment>) {
-        self.core.io.put(Key::Uploads(id), &files);
-        self.outbox.uploads.insert(id, files);
-    }
-
-    pub fn awaited_uploads(&self) -> &Uploads {
-        &self.outbox.uploads
-    }
 
     pub fn is_queued(&self, id: MessageId) -> bool {
-        self.outbox.queued.iter().any(|intent| intent.id == id)
+        self.queued.iter().any(|intent| intent.id == id)
     }
 
-    /// Lets later posts pass one whose files the servers do not take at present.
-    pub fn stall_uploads(&mut self, id: MessageId) {
-        if !self.outbox.stalled.contains(&id) {
-            self.outbox.stalled.push(id);
-            self.core.io.raise(Change::Command);
-        }
-    }
-
-    /// Whether some queued post waits for an upload that has not stalled.
-    pub fn is_uploading(&self) -> bool {
-        self.outbox
-            .uploads
-            .keys()
-            .any(|id| self.is_queued(*id) && !self.outbox.stalled.contains(id))
-    }
-
-    /// Lets the post go, or with a `failure` gives it up. Returns the files that were listed for it.
     pub fn end_uploads(
         &mut self,
-        now: Now,
+        core: &mut Core,
         id: MessageId,
         failure: Option<Refusal>,
     ) -> Vec<Attachment> {
-        self.advance(now);
-        let Self { core, outbox, .. } = self;
-        let files = outbox.uploads.remove(&id).unwrap_or_default();
-        outbox.stalled.retain(|it| *it != id);
+        let files = self.uploads.remove(&id).unwrap_or_default();
+        self.stalled.retain(|it| *it != id);
         core.io.delete(Key::Uploads(id));
-        core.io.raise(Change::Command);
-        let place = outbox.queued.iter().position(|intent| intent.id == id);
+        let place = self.queued.iter().position(|intent| intent.id == id);
         if let Some(refusal) = failure
-            && let Some(intent) = place.and_then(|place| outbox.queued.remove(place))
+            && let Some(intent) = place.and_then(|place| self.queued.remove(place))
         {
-            intent.refuse(core, &mut outbox.given_up, refusal);
+            intent.refuse(core, &mut self.given_up, refusal);
         }
         files
     }

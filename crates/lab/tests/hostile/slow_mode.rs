@@ -169,3 +169,13 @@ fn a_cancelled_posts_edit_never_goes_out() {
     let later = Command::Amend { channel, body: edit(post), mentioned: Vec::new() };
     assert!(moot.members[XAN].client.handle_command(now, later).is_err());
 }
+
+#[test]
+fn restored_home_deletes_a_saved_posts_file() {
+    let (mut moot, post) = amend_a_waiting_post(|_| Vec::new());
+    let client = &mut moot.members[XAN].client;
+    client.await_uploads(post, Vec::new());
+    client.give_up_copied_work();
+    // The servers are told to delete what is listed for a post that has left the queue.
+    assert!(!client.is_queued(post) && client.awaited_uploads().is_empty());
+}
