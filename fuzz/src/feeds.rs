@@ -63,8 +63,10 @@ pub const RELAY_FEEDS: Target = Target {
         }
         socket.flush().ok()?;
         loop {
-            let Message::Binary(replies) = socket.read().expect("the relay answers") else {
-                return None;
+            let replies = match socket.read().expect("the relay answers") {
+                Message::Binary(replies) => replies,
+                Message::Ping(_) => continue,
+                _ => return None,
             };
             for reply in decode(&replies) {
                 match reply.expect("the relay sends only valid records") {

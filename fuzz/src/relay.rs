@@ -111,6 +111,7 @@ pub const RECORDS: Target = Target {
         while !has_read_all || !unanswered.is_empty() {
             let records = match socket.read().expect("the relay answers") {
                 Message::Binary(records) => records,
+                Message::Ping(_) => continue,
                 Message::Pong(_) => {
                     has_read_all = true;
                     continue;
