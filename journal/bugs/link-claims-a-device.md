@@ -11,3 +11,5 @@
 **Test.** `homes.spec.ts`.
 
 **Cost.** About a second. A new device of an earlier version leaves none, and is counted at the next round.
+
+**A lost receipt.** If the code's relay went down just after the account was sent, the first device took itself to be alone, and compared notes too rarely to learn better. `devices.spec.ts` met that once. A device that has sent the account now compares notes as often as one that knows of another.

@@ -1,5 +1,6 @@
 //! Linking a device: what the one that has the account sends, and what the new one does with it.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
@@ -51,6 +52,7 @@ impl Linking {
         let (device, account) = (new_device(), lock(&devices.notes).account.fitted());
         let grant = Grant { name, key, device, account };
         let receipt = offer.confirm(digits, &serde_json::to_string(&grant)?).await?;
+        devices.has_granted.store(true, Ordering::Relaxed);
         let (tell, told) = oneshot::channel();
         *lock(&self.receipt) = Some(told);
         crate::spawn(async move {

@@ -9,7 +9,7 @@ mod rounds;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 
 use anyhow::{Result, ensure};
 use folkmoot_protocol::ids::{ChannelId, CommunityId};
@@ -54,6 +54,8 @@ pub struct Devices {
     wished: Notify,
     /// What the communities add to this device's clock.
     correction_ms: AtomicI64,
+    /// The account has been sent to a new device in this run. Its receipt may never come, though it has the account.
+    has_granted: AtomicBool,
     /// Since when this device has been in each community that another has unlisted.
     disputed: Mutex<BTreeMap<CommunityId, Instant>>,
     /// How often the member had been removed from each community, when she was last seen in it.
@@ -78,6 +80,7 @@ impl Devices {
             wishes: Mutex::default(),
             wished: Notify::new(),
             correction_ms: AtomicI64::new(0),
+            has_granted: AtomicBool::new(false),
             disputed: Mutex::default(),
             removals: Mutex::default(),
         }

@@ -67,7 +67,9 @@ impl Rounds {
 
     /// The part of `tour` that is due now. A member with one device is spared nearly every round.
     fn due(&self, mut tour: Tour) -> Option<Tour> {
-        let (since, is_alone) = (self.last.elapsed(), self.devices.others() == 0);
+        let since = self.last.elapsed();
+        let is_alone =
+            self.devices.others() == 0 && !self.devices.has_granted.load(Ordering::Relaxed);
         let mut wishes = lock(&self.devices.wishes);
         let is_all_due = wishes.is_changed
             || tour.keys().any(|url| !self.visited.contains(url))
