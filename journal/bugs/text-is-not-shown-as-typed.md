@@ -11,3 +11,5 @@
 **Test.** `markup.spec.ts`, "asterisks-vanish…".
 
 **Cost.** Part of a word cannot be made bold, except in scripts without spaces.
+
+The first fix let emphasis end only before a short list of marks, so `**Bob**'s` and `**100**%` showed their asterisks (`bold-words-show-asterisks`). It may end before anything but a letter, a digit or an opening bracket. `**/help**` stays as typed, since `**/` begins a pattern of files.

@@ -45,10 +45,10 @@ const RUN = /\*+|_+/y;
 const EDGE = String.raw`[\s\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{scx=Hang}\p{scx=Thai}\p{ExtPict}\uff01-\uff1f—]`;
 /** Emphasis begins only where a word does, and ends only where one does. Elsewhere an asterisk multiplies, or names files. */
 const OPENS = new RegExp(
-  String.raw`(?<=(^|${EDGE})[*_~"'¿¡\p{Ps}\p{Pi}]*)(\*+(?!\*)|_+(?!_))(?![\s/,;)]|\.\w|$)`,
+  String.raw`(?<=(^|${EDGE}|\.\.|…|\p{L}[*_]+/)[*_~"'¿¡\p{Ps}\p{Pi}]*)(\*+(?!\*)|_+(?!_))(?![\s/,;)]|\.\w|$)`,
   "uy",
 );
-const CLOSES = new RegExp(String.raw`(?<![\s/(]|^)[*_](?=[*_~"'.,;:!?…\p{Pe}\p{Pf}]*($|${EDGE}))`, "uy");
+const CLOSES = new RegExp(String.raw`(?<![\s/(]|^)[*_](?=[*_]*($|${EDGE}|[^*_\p{L}\p{N}\p{Ps}]))`, "uy");
 
 function literalAt({ src, pos }: StateInline): string | undefined {
   const match = (pattern: RegExp) => Object.assign(pattern, { lastIndex: pos }).exec(src)?.[0];
