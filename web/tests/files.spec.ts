@@ -73,6 +73,10 @@ test("a video that cannot be cleaned waits for its sender's word, and can be tak
   const [ada] = await world.community("Ada");
   await pick(ada, [given("film.avi", Buffer.concat([Buffer.from("RIFF\0\0\0\0AVI "), Buffer.alloc(100)]))]);
   await ada.say("The film");
+  await expect(ada.text("Keep this tab open until the files are read: The film")).toBeVisible();
+  await ada.inspect("files-waiting");
+  await ada.page.setViewportSize({ width: 390, height: 780 });
+  await ada.inspect("files-waiting-phone");
   await ada.button("Take the message back").click();
   await expect(ada.box).toHaveValue("The film");
   await ada.box.press("Enter");

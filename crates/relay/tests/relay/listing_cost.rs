@@ -181,6 +181,8 @@ fn a_feed_that_keeps_up_never_searches_the_log_and_one_that_is_far_behind_misses
         // The odd envelope waits for the store to say that it is new, and is overtaken.
         let (got, sent) = (reader.read(1), ids(&sent));
         assert!(got.len() == sent.len() && sent.iter().all(|id| got.contains(id)));
+        let places = Vec::from_iter(got.iter().map(|id| sent.iter().position(|each| each == id)));
+        assert!(places.windows(2).filter(|pair| pair[0] > pair[1]).count() <= 1 + count / 500);
         all.extend(got);
     };
     read(0);

@@ -233,8 +233,8 @@ fn a_damaged_file_never_grows_or_panics() {
         webm(b"V_VP9"),
         tiff(&[entry(0x8825, 4, 1, 14)]),
     ] {
-        for _ in 0..1_500 {
-            let mut damaged = file[..rng.random_range(1..=file.len().min(600))].to_vec();
+        for longest in [300, 600].repeat(1_500) {
+            let mut damaged = file[..rng.random_range(1..=file.len().min(longest))].to_vec();
             for _ in 0..3 {
                 let at = rng.random_range(0..damaged.len());
                 damaged[at] = [0, 1, 0xff, rng.random()][rng.random_range(0..4)];
@@ -242,6 +242,7 @@ fn a_damaged_file_never_grows_or_panics() {
             assert!(is_refused(&damaged) || cleaned(&damaged).unwrap().len() <= damaged.len());
         }
     }
+    assert_eq!(secrets(&cleaned(&jpeg()[..jpeg().len() / 2]).unwrap()), 0);
     let comments = [&[0xff, 0xd8][..], &[0xff, 0xfe, 0, 2].repeat(MAX_METADATA_EDITS + 1)].concat();
     assert!(is_refused(&comments));
 }
