@@ -73,3 +73,18 @@ fn an_export_after_leaving_has_the_private_channels() {
     ann.start(["export-history", &path]).wait();
     assert!(read(&path).1.iter().flatten().any(|post| post["text"] == "minutes"));
 }
+
+#[test]
+fn a_former_channel_makes_no_search_or_export_incomplete() {
+    let world = World::on(Kind::Ours, 3);
+    let ([ann], olive) = (world.admit(["ann"]), &world.owner);
+    olive.ok(["channel", "create", "board", "--private"]);
+    olive.ok(["channel", "add", "board", "ann"]);
+    let _steward = olive.steward();
+    ann.ok(["send", "board", "minutes"]);
+    ann.ok(["read", "board"]);
+    olive.ok(["channel", "remove", "board", &ann.key()]);
+    ann.ok(["search", "minutes"]);
+    let folder = tempfile::tempdir().unwrap();
+    ann.ok(["export-history", &folder.path().join("all").display().to_string()]);
+}
