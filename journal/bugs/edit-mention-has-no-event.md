@@ -6,8 +6,8 @@
 
 **Cause.** Only the edit is sent to whom it names, and nothing fetched its post. The mark up to which mentions have been received is in the other database.
 
-**Fix.** The store says which post it lacks (`Update::MentionToFetch`), and the app fetches it. A new archive drops those marks.
+**Fix.** A new archive drops those marks. The missing event is **still open**.
 
-**Test.** The story `app/edit-mention-has-no-event`, and `store::tests::unseen::a_rebuilt_store`.
+**A failed attempt.** The app fetched the post that such an edit names. That stored a whole page while nobody followed, and a post is announced only once, so a bot that then followed missed all of that page (`edited-mention-swallows-a-followers-backlog`). That was worse, and the fetch was taken out. It needs a way to fetch one post alone, or to announce the others later if they are after the follower's mark.
 
-**Cost.** One page of history for each such edit, at most eight at once. Any beyond that are only counted.
+**Test.** `store::tests::unseen::a_rebuilt_store`. The story `app/edit-mention-has-no-event` is expected to fail.

@@ -238,8 +238,6 @@ pub enum Update {
     Gap { until: u64 },
     /// What this home may lack of a channel has changed, as it does with each page that is fetched.
     GapsChanged(ChannelId),
-    /// An edit has named the member in a post that this home lacks. Once fetched, that comes with [`Post::adds_mention`].
-    MentionToFetch { channel: ChannelId, post: Cursor },
     /// There is news in a channel given to `Command::WatchUnread`.
     Unread(ChannelId),
     /// The direct conversations in the view may have changed.
