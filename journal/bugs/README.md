@@ -92,6 +92,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Following closed gaps that it had not filled](search-and-export-skip-posts.md)
 - [`read --follow` into a stalled pipe never told of a deletion](slow-follower-loses-changes.md)
 - [Posts that staff had hidden stayed out of search and exports after the undo](undone-purge-stays-out-of-exports.md)
+- [An old wipe marks a later channel](old-wipe-marks-a-later-channel.md)
+- [Replaced relays make a search incomplete](replaced-relays-make-search-incomplete.md)
 
 ## The relay's disk
 
@@ -257,6 +259,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A caller never heard that its message was saved](saved-message-stays-queued.md)
 - [A short stall froze the app's list of members](short-stall-freezes-the-roster.md)
 - [A slow answer was taken for a wrong clock](slow-handshake-sets-the-clock-back.md)
+- [Deletions wait in turn for a hung relay](hung-relay.md)
+- [Thousands of void rotations could stop the owner's client for half a minute](void-rotations-stall-the-owner.md)
 
 ## Joining and leaving
 
@@ -285,6 +289,10 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Search on a new device skipped blocked and closed conversations](search-skips-conversations.md)
 - [A file that an operator had taken down stopped every move](takedown-blocks-moves.md)
 - [A conversation passed for whole on relays that had all been wiped](wiped-conversation-passes-for-whole.md)
+- [A first direct message by name is refused](first-dm-is-refused.md)
+- [A later answer leaves a conversation closed](later-answer-leaves-it-closed.md)
+- [A device on 0fc936e misses conversations](old-device-misses-conversations.md)
+- [A request is listed though requests are off](requests-off.md)
 
 ## Homes and devices
 
@@ -409,6 +417,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Files on a voided list's server could not be copied back](take-strands-files-on-a-voided-list.md)
 - [Deleting one post took another's file](two-posts-share-a-file.md)
 - [A steward without the early keys refills none of their files](keyless-steward-refills-no-files.md)
+- [Relays that never took files need receipts](fileless-relays-need-receipts.md)
+- [A file's second send is not queued](second-send.md)
 
 ## Found by attacking those fixes
 
