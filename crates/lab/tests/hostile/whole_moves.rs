@@ -746,8 +746,8 @@ fn so_is_one_that_the_owners_next_device_would_not_hear_of() {
     assert!(read_afresh(&mut moot, channel).0.contains("meanwhile"));
 }
 
-#[test]
-fn so_is_one_that_no_steward_saw() {
+/// The move begins `wait_s` after the owner has caught up.
+fn is_unseen_void_channel_moved(wait_s: u64) -> bool {
     let (mut moot, channel) = (Moot::on(OLD.end, false), ChannelId([0x7f; 16]));
     let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
     let name = |moot: &mut Moot, by| {
@@ -780,10 +780,20 @@ fn so_is_one_that_no_steward_saw() {
     // Catching up does not bring it. Her first comparison of the log comes later.
     moot.wait(2);
     assert!(moot.members[OWNER].client.status().caught_up && !moot.fold(OWNER).holds(made));
-    moot.wait(13);
+    moot.wait(wait_s);
     Move::new(&mut moot).in_full();
     name(&mut moot, OWNER);
-    assert!(read_afresh(&mut moot, channel).0.contains("meanwhile"));
+    read_afresh(&mut moot, channel).0.contains("meanwhile")
+}
+
+#[test]
+fn so_is_one_that_no_steward_saw() {
+    assert!(is_unseen_void_channel_moved(13));
+}
+
+#[test]
+fn so_is_one_that_the_move_is_the_first_to_meet() {
+    assert!(is_unseen_void_channel_moved(0));
 }
 
 #[test]
