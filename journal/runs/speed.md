@@ -354,3 +354,15 @@ did not. Two or three stock relays among ours did no harm at a quarter and a ten
 - The ceiling on one machine, `steady` and the relay's figures, since the commits named beside them.
 - Tidewater on many machines, since stewards began to precompute cohorts.
 - A client's whole resident memory: the heap leaves out SQLite's caches, stacks and socket buffers.
+
+## What the first fixes after 0fc936e cost
+
+`audience-5000`, in turns on an idle machine of 32 cores. b646a3f7 has about half of those fixes, and lacks the rework of gaps and the relay's pings. No run broke a promise.
+
+| Turn | 0fc936e: p99, ms | Cores of workers | Seconds waited for the host | b646a3f7: p99, ms | Cores of workers | Seconds waited |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 108 | 11.9 | 2 | 139 | 12.0 | 2 |
+| 2 | 89 | 12.1 | 3 | **422** | 13.8 | 53 |
+| 3 | 182 | 12.7 | 71 | **434** | 13.7 | 74 |
+
+The two bold runs miss the limit of 250 ms. The host was busier in both, but as busy in the third run of 0fc936e, so this does not rule out a slowdown.
