@@ -324,13 +324,16 @@ A model that wrote no product code judged these from the diffs: the three that h
 
 ## Changes that came with the fixes for restored relays, moves and resent posts
 
-A model that wrote none of these changes read the altered lines of existing tests, harnesses and checkers from 0fc936e to 2d0e5d7e. It judged from the diffs and the product's code, and ran no test. No existing scenario changed in that time.
+A model that wrote none of these changes read the altered lines of existing tests, harnesses and checkers from 0fc936e to 75b3a897. It judged from the diffs and the product's code, and ran no test. No existing scenario changed in that time.
 
 | Weaker | Why | Now |
 | --- | --- | --- |
-| `listing_cost::a_feed_that_keeps_up` compares a feed's order with a list's, and not with the order of sending, after it failed once | The old test was wrong, since an envelope that waits for the store is overtaken. But that this caused the failure was reasoned and not reproduced, and a reversed batch would pass | Not mended |
-| `a_damaged_file_never_grows_or_panics` allows a refusal, and cuts files within 600 bytes for 300 | Refusing is the fix, but the test would pass if every damaged file were refused. The seed gives other inputs, and headers are hit less often | Not mended |
-| `files.spec.ts` inspects the page before any message waits for its files | The row of a waiting message lost its checks of text, width and accessibility | Not mended |
+| `listing_cost::a_feed_that_keeps_up` compares a feed's order with a list's, and not with the order of sending, after it failed once | The old test was wrong, since an envelope that waits for the store is overtaken. But that this caused the failure was reasoned and not reproduced, and a reversed batch would pass | The order of sending may be broken once, and once more for every 500 envelopes |
+| `a_damaged_file_never_grows_or_panics` allows a refusal, and cuts files within 600 bytes for 300 | Refusing is the fix, but the test would pass if every damaged file were refused. The seed gives other inputs, and headers are hit less often | Both cuts are played as often as the one was, and half a JPEG must be cleaned |
+| `files.spec.ts` inspects the page before any message waits for its files | The row of a waiting message lost its checks of text, width and accessibility | That row is read, and inspected at both widths |
+| `e2e/export.rs` sends its direct message to a key, and not to a name, after it failed | The failure was real: a name alone is refused beside over 1,000 posts, where it used to work | **Not mended.** The bug is the known issue `first-dm-is-refused`, and no test shows it |
+| `whole_moves::so_is_one_that_no_steward_saw` checks that the owner lacks an event after 2 s, and not 15, after it failed | The move still starts after 15 s, when she has the event. A move that is the first to meet it is not played | **Not mended.** The test is new, and its last assertion is the same |
+| `edit-mention-has-no-event` became an expected failure | Its fix was taken back. The story is the same | **It stays so,** and the bug is open |
 | The relays that `deleted_by_former_staff` rebuilds pass for stock ones | Its new device used to read by feeds on most seeds, and does on none. Eight relays that announce new stores would rightly hold its send | **Accepted.** Only a stock relay obeys such a deletion, and the verdict is the same |
 
 | Change | Verdict | Reason |
@@ -352,7 +355,7 @@ A model that wrote none of these changes read the altered lines of existing test
 | `large-burst-holds-sends` is tried at six timings | Stricter about a fix | It is still an expected failure. The first timing is the old one, and all six must hold before the bug counts as fixed |
 | The fold's reference ends a pending resignation at a later grant of as high a rank | As strict | The rule changed in the protocol, and the two must still agree exactly |
 | A simulated second device keeps its identity when it restarts | As strict | It had come back as a stranger |
-| The simulator's disks obey `Write::Discard`, and `layers.rs` lists `review` in the top layer | As strict | Both follow the product. No other module moved |
+| The simulator's disks obey `Write::Discard`, and `layers.rs` lists `review` and `uploading` in the top layer | As strict | Both follow the product. No other module moved |
 | `another_run_finds_the_gaps` is told which seconds were received, and has no live channel | As strict | The gaps are the same. The store does not decide what is live, and `reconnecting.rs` tests the part that does |
 | A ruled-out edit leaves the first text, and not a marked new one | Stricter | The old test asserted `blocked-member-edits` |
 | `servers set` must fail while a private channel's file is uncopied | Stricter | The file must be fetched meanwhile, and the command must succeed after the copy |
@@ -362,3 +365,7 @@ A model that wrote none of these changes read the altered lines of existing test
 | `markup.spec.ts` no longer has emphasis inside a Latin word | As strict | That was `asterisks-vanish`. A Chinese sentence shows that no space is added around emphasis |
 | `unseen.spec.ts` jumps to the newest post before it expects a read channel | Stricter | It had relied on `glance-marks-all-read`, and asserts the opposite |
 | The tests of pairing, of a large record, of the archive's upgrade and of the cluster's leader follow new interfaces and tables | As strict | Every assertion stays, and the first two gain some |
+| Tests that asserted an open bug in `invites.rs`, `restrictions.rs`, `unattested.rs`, `witnesses.rs` and `wrong_clocks.rs`, and `offline_snapshot_signs_cancelled_ban`, became expected failures | As strict | Each states the right result, and fails once it holds. Their steps and controls are the same |
+| `a_full_replay_on_wiped_stock_relays` looks at its second post alone | As strict | That must be under the new key and no other, and the key must have changed |
+| `an_old_decision_on_one_relay` gains a control, and `other_devices_old_retraction` an open case | Stricter | The old cases keep their steps and results |
+| The cluster's tests make a topic with `--if-not-exists` | As strict | It is set-up. A request that timed out may have made the topic |
