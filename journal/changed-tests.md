@@ -324,15 +324,15 @@ A model that wrote no product code judged these from the diffs: the three that h
 
 ## Changes that came with the fixes for restored relays, moves and resent posts
 
-A model that wrote none of these changes read the altered lines of existing tests, harnesses and checkers from 0fc936e to 75b3a897. It judged from the diffs and the product's code, and ran no test. No existing scenario changed in that time.
+A model that wrote none of these changes read the altered lines of existing tests, harnesses and checkers from 0fc936e to 522ac842. It judged from the diffs and the product's code, and ran no test. No existing scenario changed in that time.
 
 | Weaker | Why | Now |
 | --- | --- | --- |
 | `listing_cost::a_feed_that_keeps_up` compares a feed's order with a list's, and not with the order of sending, after it failed once | The old test was wrong, since an envelope that waits for the store is overtaken. But that this caused the failure was reasoned and not reproduced, and a reversed batch would pass | The order of sending may be broken once, and once more for every 500 envelopes |
 | `a_damaged_file_never_grows_or_panics` allows a refusal, and cuts files within 600 bytes for 300 | Refusing is the fix, but the test would pass if every damaged file were refused. The seed gives other inputs, and headers are hit less often | Both cuts are played as often as the one was, and half a JPEG must be cleaned |
 | `files.spec.ts` inspects the page before any message waits for its files | The row of a waiting message lost its checks of text, width and accessibility | That row is read, and inspected at both widths |
-| `e2e/export.rs` sends its direct message to a key, and not to a name, after it failed | The failure was real: a name alone is refused beside over 1,000 posts, where it used to work | **Not mended.** The bug is the known issue `first-dm-is-refused`, and no test shows it |
-| `whole_moves::so_is_one_that_no_steward_saw` checks that the owner lacks an event after 2 s, and not 15, after it failed | The move still starts after 15 s, when she has the event. A move that is the first to meet it is not played | **Not mended.** The test is new, and its last assertion is the same |
+| `e2e/export.rs` sends its direct message to a key, and not to a name, after it failed | The failure was real: a name alone is refused beside over 1,000 posts, where it used to work | It tries the name first, as the expected failure `first-dm-is-refused`. **That bug is open** |
+| `whole_moves::so_is_one_that_no_steward_saw` checks that the owner lacks an event after 2 s, and not 15, after it failed | The move still starts after 15 s, when she has the event. A move that is the first to meet it is not played | `so_is_one_that_the_move_is_the_first_to_meet` plays it |
 | `edit-mention-has-no-event` became an expected failure | Its fix was taken back. The story is the same | **It stays so,** and the bug is open |
 | The relays that `deleted_by_former_staff` rebuilds pass for stock ones | Its new device used to read by feeds on most seeds, and does on none. Eight relays that announce new stores would rightly hold its send | **Accepted.** Only a stock relay obeys such a deletion, and the verdict is the same |
 
