@@ -12,7 +12,7 @@ We know of no library that removes metadata from all these formats in place, as 
 
 A model that tried to break the fix found that an Ogg video which begins with its sound passed for music, and that WMA, music with a cover and chapter titles were refused. The streams of those formats are now looked at.
 
-**Still open.** Matroska's track names and MP4's handler and compressor names stay (`track-names-stay`).
+Matroska's track names and MP4's handler and compressor names stayed at first (`track-names-stay`), and a GoPro puts its make there. They are blanked too.
 
 **Test.** `files::metadata::tests` in `folkmoot-runtime`.
 

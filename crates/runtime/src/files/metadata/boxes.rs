@@ -104,6 +104,7 @@ fn movie(
                 let track = tracks::read(scan, part.body.clone(), &contents.chapters)?;
                 let end = |(start, end)| (start, if track.stays { end } else { Some(start) });
                 contents.chunks.extend(track.chunks.iter().copied().map(end));
+                track.compressors.iter().for_each(|name| scan.blank(name.clone(), &[]));
                 contents.has_movie |= track.stays;
                 contents.loses_a_track |= !track.stays;
                 match track.stays {
@@ -112,18 +113,37 @@ fn movie(
                 }
             }
             b"mdia" if depth == 1 => movie(scan, part.body, 2, contents)?,
+            b"hdlr" => blank_handlers_name(scan, part.body),
+            b"minf" => {
+                if let Some(handler) = find(scan, part.body, b"hdlr") {
+                    blank_handlers_name(scan, handler);
+                }
+            }
             b"mvhd" | b"tkhd" | b"mdhd" => {
                 let dates = part.body.start + 4;
                 let length = if scan.number(part.body.start, 1)? == 1 { 16 } else { 8 };
                 scan.blank(dates..part.body.end.min(dates + length), &[]);
             }
             b"mvex" | b"mfhd" | b"traf" => contents.is_fragmented = true,
-            b"iods" | b"pssh" | b"edts" | b"tref" | b"trgr" | b"tapt" | b"hdlr" | b"elng"
-            | b"minf" => {}
+            b"iods" | b"pssh" | b"edts" | b"tref" | b"trgr" | b"tapt" | b"elng" => {}
             _ => free(scan, part),
         }
     }
     Some(())
+}
+
+/// Cameras put their make there.
+fn blank_handlers_name(scan: &mut Scan<'_>, handler: Range<u64>) {
+    const NAME_AT: u64 = 24;
+    scan.blank(handler.start + NAME_AT..handler.end, &[]);
+}
+
+/// Where each description of a track's pictures names their compressor.
+pub fn compressors(scan: &mut Scan<'_>, mut descriptions: Range<u64>) -> Vec<Range<u64>> {
+    const NAME: Range<u64> = 42..74;
+    std::iter::from_fn(|| next(scan, &mut descriptions))
+        .map(|Part { body, .. }| body.start + NAME.start..body.end.min(body.start + NAME.end))
+        .collect()
 }
 
 /// A picture's Exif and XMP are items, which one box names and another places.

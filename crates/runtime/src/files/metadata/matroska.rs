@@ -9,6 +9,8 @@ const SEGMENT: u64 = 0x1853_8067;
 const INFO: u64 = 0x1549_a966;
 const TRACKS: u64 = 0x1654_ae6b;
 const TRACK: u64 = 0xae;
+const TRACK_NAME: u64 = 0x536e;
+const CODER_NAME: u64 = 0x25_8688;
 const CODING: u64 = 0x86;
 const CLUSTER: u64 = 0x1f43_b675;
 const TAGS: u64 = 0x1254_c367;
@@ -48,7 +50,9 @@ pub fn file(scan: &mut Scan<'_>) -> Option<()> {
             is_video |= scan.has(body, b"V_");
         } else if id == ATTACHMENTS && is_video {
             return None;
-        } else if [TAGS, DATE, TITLE, CHECKSUM, PADDING.into()].contains(&id) {
+        } else if [TAGS, DATE, TITLE, TRACK_NAME, CODER_NAME, CHECKSUM, PADDING.into()]
+            .contains(&id)
+        {
             let length_bytes = (end - at - 1).min(8);
             let length = (end - at - 1 - length_bytes) | 1 << (7 * length_bytes);
             let length = &length.to_be_bytes()[8 - length_bytes as usize..];

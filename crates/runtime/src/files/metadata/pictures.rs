@@ -2,13 +2,51 @@
 
 use super::{Scan, exif};
 
+/// What the segments of one JPEG picture say.
+#[derive(Default)]
+struct Jpeg {
+    end: u64,
+    /// Its height and width.
+    size: Option<[u8; 4]>,
+    /// It has an index of pictures, or XMP, which can serve as one.
+    may_list_others: bool,
+}
+
 /// Whatever follows the picture goes too: phones put a second picture or a video there, with metadata of its own.
+/// Fails for Motion JPEG, which is one such picture after another.
 pub fn jpeg(scan: &mut Scan<'_>) -> Option<()> {
+    let first = jpeg_at(scan, 0)?;
+    let edits = scan.edits.len();
+    let is_video = !first.may_list_others
+        && next_frame(scan, &first).is_some_and(|second| {
+            after_padding(scan, second.end) == scan.size() || next_frame(scan, &second).is_some()
+        });
+    scan.edits.truncate(edits);
+    scan.replace(first.end..scan.size(), Vec::new());
+    (!is_video).then_some(())
+}
+
+fn next_frame(scan: &mut Scan<'_>, last: &Jpeg) -> Option<Jpeg> {
+    let start = after_padding(scan, last.end);
+    scan.has(start, b"\xff\xd8\xff")
+        .then(|| jpeg_at(scan, start))?
+        .filter(|next| next.size == last.size)
+}
+
+fn after_padding(scan: &mut Scan<'_>, mut at: u64) -> u64 {
+    let zeros = |window: &[u8]| window.iter().take_while(|&&byte| byte == 0).count() as u64;
+    while let Some(count @ 1..) = scan.from(at, 1).map(zeros) {
+        at += count;
+    }
+    at
+}
+
+fn jpeg_at(scan: &mut Scan<'_>, start: u64) -> Option<Jpeg> {
     const END: u8 = 0xd9;
-    let mut at = 2;
+    let (mut at, mut found) = (start + 2, Jpeg { end: scan.size(), ..Jpeg::default() });
     loop {
         // All of a picture that is cut short has been seen.
-        let Some(window) = scan.from(at, 2) else { return (at <= scan.size()).then_some(()) };
+        let Some(window) = scan.from(at, 2) else { return (at <= scan.size()).then_some(found) };
         // Within the picture's data, ff is followed by 00 or a restart marker. A marker may be preceded by any number of ff.
         let is_marker =
             |pair: &[u8]| pair[0] == 0xff && !matches!(pair[1], 0 | 1 | 0xd0..=0xd8 | 0xff);
@@ -19,10 +57,15 @@ pub fn jpeg(scan: &mut Scan<'_>) -> Option<()> {
         let marker = window[skipped + 1];
         at += skipped as u64;
         if marker == END {
-            scan.replace(at + 2..scan.size(), Vec::new());
-            return Some(());
+            return Some(Jpeg { end: at + 2, ..found });
         }
         let (body, end) = (at + 4, at + 2 + scan.number(at + 2, 2)?);
+        match marker {
+            0xc0..=0xc2 => found.size = scan.array(body + 1),
+            0xe1 => found.may_list_others |= scan.has(body, b"http://ns.adobe.com/xap/"),
+            0xe2 => found.may_list_others |= scan.has(body, b"MPF\0"),
+            _ => {}
+        }
         let stays = match marker {
             0xe0 => scan.has(body, b"JFIF\0"),
             0xe2 => scan.has(body, b"ICC_PROFILE\0"),

@@ -133,13 +133,14 @@ fn track(kind: &[u8], coding: &[u8], start: u8, length: u8) -> Vec<u8> {
         boxed(name, &[&[0; 4], &Vec::from_iter(numbers.iter().flat_map(|&n| [0, 0, 0, n]))])
     };
     let tables = [
-        boxed(b"stsd", &[&[0, 0, 0, 0, 0, 0, 0, 1], &boxed(coding, &[])]),
+        boxed(b"stsd", &[&[0, 0, 0, 0, 0, 0, 0, 1], &boxed(coding, &[&[0; 43], SECRET, &[0; 18]])]),
         table(b"stsc", &[1, 1, 1, 1]),
         table(b"stsz", &[0, 1, length]),
         table(b"stco", &[1, start]),
     ];
     let information = boxed(b"minf", &[&boxed(b"stbl", &[&tables.concat()])]);
-    let media = boxed(b"mdia", &[&boxed(b"hdlr", &[&[0; 8], kind]), &information]);
+    let media =
+        boxed(b"mdia", &[&boxed(b"hdlr", &[&[0; 8], kind, &[0; 12], SECRET]), &information]);
     boxed(b"trak", &[&boxed(b"tkhd", &[b"\0\0\0\0DATEDATE"]), &boxed(b"meta", &[SECRET]), &media])
 }
 
@@ -157,11 +158,12 @@ fn video(brand: &[u8]) -> Vec<u8> {
 /// As a browser records it, with no length for the whole.
 fn webm(coding: &[u8]) -> Vec<u8> {
     let element = |id: &[u8], body: &[u8]| [id, &[0x80 | body.len() as u8], body].concat();
+    let track = [element(b"\x53\x6e", SECRET), element(b"\x86", coding)].concat();
     [
         element(matroska::MAGIC, &element(b"\x42\x82", b"webm")),
         b"\x18\x53\x80\x67\xff".to_vec(),
         element(b"\x15\x49\xa9\x66", &element(b"\x44\x61", b"DATEDATE")),
-        element(b"\x16\x54\xae\x6b", &element(b"\xae", &element(b"\x86", coding))),
+        element(b"\x16\x54\xae\x6b", &element(b"\xae", &track)),
         element(b"\x1f\x43\xb6\x75", &element(b"\xa3", b"frames")),
         element(b"\x12\x54\xc3\x67", SECRET),
     ]
@@ -298,5 +300,24 @@ fn a_picture_or_video_that_is_not_understood_is_refused() {
     ];
     for file in starts.map(|start| [start, SECRET].concat()).into_iter().chain(others) {
         assert!(is_refused(&file), "{}", file[..20].escape_ascii());
+    }
+}
+
+#[test]
+fn a_bare_motion_jpeg_is_not_cut_to_its_first_frame() {
+    let frame = encoded(ImageFormat::Jpeg);
+    let padded = [&frame[..], &[0; 5]].concat();
+    for video in [frame.repeat(2), padded.repeat(2), [&frame.repeat(3)[..], &frame[..900]].concat()]
+    {
+        assert!(is_refused(&video));
+    }
+    // Photos with a second picture: a preview, one that their XMP lists, and one before a map of depths.
+    let mut preview = Cursor::new(Vec::new());
+    RgbImage::new(9, 7).write_to(&mut preview, ImageFormat::Jpeg).unwrap();
+    let listing = &jpeg()[..jpeg().len() - SECRET.len()];
+    for parts in
+        [[&frame[..], preview.get_ref(), &[]], [listing, &frame, &[]], [&frame, &frame, SECRET]]
+    {
+        assert!(cleaned(&parts.concat()).unwrap() == cleaned(parts[0]).unwrap());
     }
 }

@@ -7,8 +7,13 @@ use super::exif::{ENTRY_BYTES, Tiff};
 
 const COMPRESSION: u64 = 259;
 const PHOTOMETRIC: u64 = 262;
-/// The tags of the places and the lengths of strips, and then of tiles.
-const PIXELS: [(u64, u64); 2] = [(273, 279), (324, 325)];
+const STRIPS: PixelTags = PixelTags { starts: 273, lengths: 279 };
+const TILES: PixelTags = PixelTags { starts: 324, lengths: 325 };
+
+struct PixelTags {
+    starts: u64,
+    lengths: u64,
+}
 
 /// Whether an entry stays. Any other may be metadata or part of the picture, as those of raw files, layers and maps are.
 fn stays(tag: u64) -> Option<bool> {
@@ -69,7 +74,7 @@ fn need_pixels(scan: &mut Scan<'_>, tiff: Tiff, entries: &BTreeMap<u64, u64>) ->
     let is_plain = matches!(numbers(PHOTOMETRIC)?[..], [0..=10])
         && numbers(COMPRESSION).is_none_or(|kind| kind != [6]);
     let (starts, lengths) =
-        PIXELS.iter().find_map(|&(starts, lengths)| numbers(starts).zip(numbers(lengths)))?;
+        [STRIPS, TILES].iter().find_map(|tags| numbers(tags.starts).zip(numbers(tags.lengths)))?;
     (is_plain && starts.len() == lengths.len()).then_some(())?;
     for (start, length) in starts.into_iter().zip(lengths) {
         (!scan.has(start, b"\xff\xd8\xff\xe1")).then_some(())?;

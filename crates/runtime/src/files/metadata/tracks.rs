@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::Scan;
-use super::boxes::find;
+use super::boxes::{compressors, find};
 
 /// The codings whose frames have no room for Exif. Those of Motion JPEG and of raw files do.
 const CODINGS: [&[u8]; 15] = [
@@ -15,6 +15,8 @@ pub struct Track {
     pub stays: bool,
     /// Where each run of samples starts, and where it ends if the tables say.
     pub chunks: Vec<(u64, Option<u64>)>,
+    /// Where it names its compressors, which can give away the camera.
+    pub compressors: Vec<Range<u64>>,
 }
 
 /// The number of the track that has this one's chapter titles.
@@ -37,17 +39,20 @@ pub fn read(scan: &mut Scan<'_>, track: Range<u64>, chapters: &[u64]) -> Option<
             let descriptions = find(scan, tables, b"stsd")?;
             CODINGS.iter().find(|coding| scan.has(descriptions.start + 12, coding))?;
             let is_bare = chunks.first().is_none_or(|&(start, _)| is_bare_frame(scan, start));
-            is_bare.then_some(Track { stays: true, chunks })
+            let compressors = compressors(scan, descriptions.start + 8..descriptions.end);
+            is_bare.then_some(Track { stays: true, chunks, compressors })
         }
         b"text" => {
             let header = find(scan, track, b"tkhd")?.start;
             let dates = if scan.number(header, 1)? == 1 { 16 } else { 8 };
-            chapters
-                .contains(&scan.number(header + 4 + dates, 4)?)
-                .then_some(Track { stays: true, chunks })
+            chapters.contains(&scan.number(header + 4 + dates, 4)?).then_some(Track {
+                stays: true,
+                chunks,
+                compressors: Vec::new(),
+            })
         }
         b"sbtl" | b"subt" | b"subp" | b"clcp" => None,
-        _ => Some(Track { stays: &kind == b"soun", chunks }),
+        _ => Some(Track { stays: &kind == b"soun", chunks, compressors: Vec::new() }),
     }
 }
 
