@@ -66,6 +66,11 @@ pub fn spaced(text: &str) -> String {
     spaced
 }
 
+/// An emoji without the selectors that only say how to draw it. Keyboards differ in which they add.
+pub fn unvaried(emoji: &str) -> String {
+    emoji.replace(['\u{fe0e}', '\u{fe0f}'], "")
+}
+
 /// The first run of backticks, with what comes before and after it.
 fn split_at_ticks(text: &str) -> Option<(&str, &str, &str)> {
     let (before, rest) = text.split_at(text.find('`')?);

@@ -161,3 +161,21 @@ async fn an_edit_reaches_a_renamed_member_who_has_no_post_under_that_name() {
     device.keep([edit(&post(1000, "ask him"), 2000, "ask @robert")]).await;
     assert_eq!(device.reader.marks(&Default::default()).unwrap()[0].mentions, 1);
 }
+
+#[tokio::test]
+async fn an_emoji_is_one_reaction_with_or_without_its_variation_selector() {
+    let (bare, full) = ("\u{2764}", "\u{2764}\u{fe0f}");
+    let target = post(1, "vote here");
+    let to = target.message.id;
+    let react = |by, at_ms, emoji: &str, on| {
+        arrival(by, HALL, at_ms, Body::React { to, emoji: emoji.into(), on })
+    };
+    let folder = tempdir().unwrap();
+    let mut process = Process::open(folder.path());
+    let all = [react(ANA, 2, full, true), react(BO, 3, full, true), react(BO, 4, bare, true)];
+    process.keep(Vec::from_iter([target].into_iter().chain(all))).await;
+    let shown = |process: &Process| process.reader.post(to).unwrap().unwrap().reactions;
+    assert_eq!(shown(&process), [Reaction { emoji: full.into(), by: vec![ANA, BO] }]);
+    process.keep(vec![react(ANA, 5, bare, false)]).await;
+    assert_eq!(shown(&process), [Reaction { emoji: bare.into(), by: vec![BO] }]);
+}
