@@ -24,6 +24,15 @@ pub(crate) fn bare(name: &str) -> String {
     as_seen(name).trim_start_matches('@').into()
 }
 
+/// A name as lists sort and filter it: without the accents that people leave out when they type.
+pub(crate) fn unaccented(name: &str) -> String {
+    let is_accent = |c: &char| ('\u{300}'..='\u{36f}').contains(c);
+    match name.is_ascii() {
+        true => name.to_ascii_lowercase(),
+        false => as_seen(name).nfd().filter(|c| !is_accent(c)).nfc().collect(),
+    }
+}
+
 pub(crate) fn is_invisible(c: char) -> bool {
     CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(c)
 }

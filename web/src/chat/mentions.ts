@@ -2,6 +2,7 @@ import { useEffect, useState } from "react";
 import type { MemberRole, Person } from "../api/types";
 import { useMemberRoles } from "../roles/hooks";
 import { may, useAsk, useSeat } from "../state/community";
+import { unaccented } from "../ui/format";
 
 const OFFERED = 8;
 const CROWDS_OFFERED = 4;
@@ -19,7 +20,7 @@ export function useMentionChoices(channel: string, beforeCaret: string, speakers
   useEffect(() => {
     if (query === undefined) return setFound([]);
     let live = true;
-    const recent = speakers().filter(({ name }) => name.toLowerCase().startsWith(query.toLowerCase()));
+    const recent = speakers().filter(({ name }) => unaccented(name).startsWith(unaccented(query)));
     const offer = (people: Person[]) => {
       const distinct = new Map([...recent, ...people].map((person) => [person.key, person]));
       if (live) setFound([...distinct.values()].slice(0, OFFERED));
@@ -39,7 +40,7 @@ export function useMentionChoices(channel: string, beforeCaret: string, speakers
   if (query === undefined) return { query, choices: [] };
   const everyone = { id: "everyone", name: "everyone", colour: null, holders };
   const crowds: Crowd[] = moderates ? [...roles, everyone] : roles.filter(({ mentionable }) => mentionable);
-  const fitting = crowds.filter(({ name }) => name.toLowerCase().startsWith(query.toLowerCase()));
+  const fitting = crowds.filter(({ name }) => unaccented(name).startsWith(unaccented(query)));
   const exact = fitting.filter(({ name }) => name.length === query.length);
   return { query, choices: [...new Set([...exact, ...found, ...fitting.slice(0, CROWDS_OFFERED)])] };
 }

@@ -8,7 +8,7 @@ import { useChannels } from "../state/community";
 import { openDialog } from "../state/overlays";
 import { Button, IconButton } from "../ui/Button";
 import { SearchField } from "../ui/Form";
-import { count } from "../ui/format";
+import { count, unaccented } from "../ui/format";
 import { Empty } from "../ui/States";
 import { VirtualList } from "../ui/VirtualList";
 import { ChannelDialog } from "./ChannelDialog";
@@ -20,7 +20,7 @@ export function ChannelsPage() {
   const all = useChannels();
   const [query, setQuery] = useState("");
   const channels = all.filter(({ name, category }) =>
-    `${name} ${category}`.toLowerCase().includes(query.trim().toLowerCase()),
+    unaccented(`${name} ${category}`).includes(unaccented(query.trim())),
   );
   const add = (
     <Button tone="primary" icon={Plus} onPress={() => openDialog(<ChannelDialog />)}>

@@ -6,7 +6,7 @@ import { may, useAsk, useChannels, useCommunity } from "../state/community";
 import { openDialog } from "../state/overlays";
 import { Button } from "../ui/Button";
 import { SearchField } from "../ui/Form";
-import { count } from "../ui/format";
+import { count, unaccented } from "../ui/format";
 import { FormDialog } from "../ui/Overlay";
 import { RoleBadge } from "../ui/Person";
 import { HoldersDialog } from "./Holders";
@@ -20,7 +20,7 @@ export function MemberRoles() {
   const all = useMemberRoles();
   const edits = may(useCommunity(), "roles");
   const [query, setQuery] = useState("");
-  const roles = all.filter(({ name }) => name.toLowerCase().includes(query.trim().toLowerCase()));
+  const roles = all.filter(({ name }) => unaccented(name).includes(unaccented(query.trim())));
   if (all.length === 0 && !edits) return null;
   const add = edits && (
     <Button tone="primary" icon={Plus} onPress={() => openDialog(<MemberRoleEditor />)}>

@@ -7,7 +7,7 @@ import { closeDialog } from "../state/overlays";
 import { go } from "../state/route";
 import { useStore } from "../state/store";
 import { SearchField } from "../ui/Form";
-import { number } from "../ui/format";
+import { number, unaccented } from "../ui/format";
 import { Count } from "../ui/States";
 import { channelIcon } from "./ChannelList";
 
@@ -67,14 +67,14 @@ function destinations(current: string): Destination[] {
 
 /** Higher is better, and 0 is no match. The query's letters may be spread out, as "gd" is in "game-dev". */
 function fit({ name, where }: Destination, query: string): number {
-  const text = name.toLowerCase();
+  const text = unaccented(name);
   if (text === query) return 5;
   if (text.startsWith(query)) return 4;
   if (text.includes(query)) return 3;
   let from = 0;
   for (const letter of query.replaceAll(" ", "")) {
     from = text.indexOf(letter, from) + 1;
-    if (from === 0) return where.toLowerCase().includes(query) ? 1 : 0;
+    if (from === 0) return unaccented(where).includes(query) ? 1 : 0;
   }
   return 2;
 }
@@ -90,7 +90,7 @@ export function Switcher() {
   const menu = useRef<HTMLDivElement>(null);
   const [typed, setTyped] = useState("");
   const matches = useMemo(() => {
-    const query = typed.trim().replace(/^#/, "").toLowerCase();
+    const query = unaccented(typed.trim().replace(/^#/, ""));
     return all
       .map((destination) => ({ destination, fit: fit(destination, query) }))
       .filter((match) => match.fit > 0)

@@ -11,6 +11,14 @@ export const DAY = 24 * HOUR;
 /** Signers choose their own dates, and `Intl` throws on one that it cannot represent. */
 const valid = (ms: number) => Math.min(ms, 8.64e15);
 
+/** A name as lists filter it: in lower case, and without the accents that people leave out when they type. */
+export const unaccented = (name: string) =>
+  name
+    .normalize("NFKD")
+    .toLowerCase()
+    .replace(/[\u0300-\u036f]/g, "")
+    .normalize();
+
 export const number = (n: number) => numbers.format(n);
 export const count = (n: number, noun: string) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
 export const time = (ms: number) => times.format(valid(ms));

@@ -10,6 +10,7 @@ use folkmoot_protocol::ids::{ChannelId, RoleId, Scope};
 use super::{Describer, Listed};
 use crate::api::{self, Id, to_ms};
 use crate::audit;
+use crate::label::unaccented;
 use crate::staff::Selection;
 
 pub fn people(
@@ -20,7 +21,7 @@ pub fn people(
     offset: usize,
     limit: usize,
 ) -> api::Roster {
-    let query = query.unwrap_or_default().trim().to_lowercase();
+    let query = unaccented(query.unwrap_or_default().trim());
     // A few hex digits would match keys by chance, and crowd out the names.
     let by_key = query.len() >= 4 && query.bytes().all(|byte| byte.is_ascii_hexdigit());
     let matches = |listed: &&Listed| {

@@ -7,12 +7,13 @@ use folkmoot_client::{Member, Role};
 use folkmoot_protocol::ids::MemberKey;
 
 use super::describe;
+use crate::label::unaccented;
 
 #[derive(Debug)]
 pub struct Listed {
     pub member: Member,
     pub role: Option<String>,
-    /// The name in lower case.
+    /// The name in lower case, without accents.
     pub folded: String,
 }
 
@@ -30,7 +31,7 @@ pub fn sorted(members: Vec<Member>, roles: &[Role]) -> Vec<Listed> {
     }
     let list = |member: Member| Listed {
         role: describe::title(roles, member.rank, member.role),
-        folded: member.name.to_lowercase(),
+        folded: unaccented(&member.name),
         member,
     };
     let mut listed: Vec<_> = members.into_iter().map(list).collect();
