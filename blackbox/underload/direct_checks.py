@@ -20,7 +20,7 @@ class Conversations(Facts):
         self.__dict__.update(vars(f))
         del self.__dict__["of"]  # It is cached, with the channels' lines.
         self.lines = defaultdict(list, f.lines)
-        for kind in ("press", "sent", "shown", "mention", "read", "store", "thread"):
+        for kind in ("press", "sent", "shown", "mention", "read", "store", "thread", "lookup"):
             self.lines[kind] = [SimpleNamespace(**vars(line) | {"kind": kind}) for line in f.lines[f"dm_{kind}"]]
         posts = (e for e in f.lines["envelope"] if "text" in getattr(e, "direct", ()))
         self.lines["envelope"] = [SimpleNamespace(**vars(e), message=e.direct) for e in posts]

@@ -41,9 +41,8 @@ def told_of_a_gap(f: Facts, up: Line) -> float:
 
 
 def first_shown(f: Facts, up: Line) -> dict[str, float]:
-    """A post is stored before it is announced. So if she was stopped again, one that she only stored counts from then."""
-    stops = [down.t for down in f.of("down", up.dev) if down.t > up.t][:1]
-    stored = {post[0]: t for t in stops for line in f.of("store", up.dev) for post in line.posts}
+    """A post is stored before it is announced. So if she was stopped again, one that her disk then held counts from then."""
+    stored = {text: line.stopped for line in reversed(f.of("on_disk", up.dev)) for text in line.texts}
     return stored | {text: t for (dev, _, text), t in reversed(shown_when(f).items()) if dev == up.dev}
 
 
@@ -89,21 +88,27 @@ def step_due(f: Facts, line: Line, name: str) -> int:
     return max((k for k, op in enumerate(changes) if is_due(f, read, op)), default=-1)
 
 
+def faults_of_notes(f: Facts, line: Line, names: list[str]) -> list[str]:
+    """How an answer fails to have these notes, with every edit, deletion and removal saved since."""
+    posts, wrong = {post["id"]: post for post in line.posts}, []
+    for name in names:
+        ops, post, due = f.notes[name], posts.get(name), step_due(f, line, name)
+        removals = [e for e in f.events.values() if e.t <= line.t and f.hides(e, name, ops[0].who)]
+        if not post:
+            is_gone = removals or any(op.op == "delete" and op.t <= line.t for op in ops)
+            wrong += [f"lacks {ops[0].text}"] * (due >= 0 and not is_gone)
+        elif version(ops, post) < due:
+            wrong.append(f"has {post['text']} after step {due}")
+        elif post["text"] and any(f.knew(line, e) for e in removals):
+            wrong.append(f"has the removed {post['text']}")
+    return wrong
+
+
 @check
 def old_pages(f: Facts) -> Cases:
     """An old page that calls itself whole has its notes, with every edit, deletion and removal saved since."""
     for line in (line for line in f.lines["notes"] if line.source == "old page" and line.whole):
-        posts, wrong = {post["id"]: post for post in line.posts}, []
-        for name in f.lines["old_notes"][0].ids:
-            ops, post, due = f.notes[name], posts.get(name), step_due(f, line, name)
-            removals = [e for e in f.events.values() if e.t <= line.t and f.hides(e, name, ops[0].who)]
-            if not post:
-                is_gone = removals or any(op.op == "delete" and op.t <= line.t for op in ops)
-                wrong += [f"lacks {ops[0].text}"] * (due >= 0 and not is_gone)
-            elif version(ops, post) < due:
-                wrong.append(f"has {post['text']} after step {due}")
-            elif post["text"] and any(f.knew(line, e) for e in removals):
-                wrong.append(f"has the removed {post['text']}")
+        wrong = faults_of_notes(f, line, f.lines["old_notes"][0].ids)
         yield wrong and f"{at(line)}: an old page {', '.join(wrong)}"
 
 

@@ -1,8 +1,14 @@
 """The devices that everyday.py adds to a run. They follow other channels than the rest, and record more."""
 
+import contextlib
+import shutil
+import signal
+import sqlite3
+import tempfile
+from pathlib import Path
 from typing import Any
 
-from .client import ASIDE, ID, NOTES, QUIET, Client
+from .client import ASIDE, ID, NOTES, QUIET, Client, brief
 
 Json = dict[str, Any]
 
@@ -17,6 +23,17 @@ class Returner(Client):
         if frame["event"] == "unread":
             self.log("unread", channels=[each["channel"][:ID] for each in frame["channels"]])
         super().take(frame)
+
+    async def stop(self, how: int = signal.SIGKILL) -> None:
+        """Records which posts she has stored. It reads a copy, so that she finds her files as she left them."""
+        stopped = self.stage.now()
+        await super().stop(how)
+        with tempfile.TemporaryDirectory(dir=self.stage.dir) as copy:
+            for path in Path(self.home).rglob("messages.db*"):
+                shutil.copy(path, copy)
+            with contextlib.closing(sqlite3.connect(f"{copy}/messages.db")) as archive:
+                texts = [brief(text) for (text,) in archive.execute("SELECT text FROM posts")]
+        self.log("on_disk", stopped=stopped, texts=texts)
 
 
 class OldReader(Client):

@@ -35,6 +35,10 @@ class Doctor(Tools):
     def prompt_catch_up__excuses_what_came_in_time(self) -> None:
         self.show_what_was_missed(after=CATCH_UP - 1)
 
+    def prompt_catch_up__with_what_she_stored_only_later(self) -> None:
+        self.prompt_catch_up()
+        self.last("store", dev=RETURNER)["posts"] = [[m.text] for _, missed in absences(self.f) for m in missed]
+
     prompt_catch_up__excuses_a_gap = tell_of_gaps
     catch_up = tell_of_gaps
     catch_up__excuses_what_came_late = prompt_catch_up

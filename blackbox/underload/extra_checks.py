@@ -130,6 +130,13 @@ def mention_kept(f):
 # Timeouts, lockdowns, and what the banned write with their old keys
 
 
+def has_lifted(f, line, event):
+    """Whether the account had itself signed the end of a lockdown, which its proxy may not have let out yet."""
+    own = (e for e in f.events.values() if e.sets == ["lockdown", False] and e.signer == f.end.keys.get(line.who))
+    lifts = (e for e in own if event.sets == ["lockdown", True] and event.id in f.all.past.get(e.id, ()))
+    return line.dev == line.who and any(f.clock(e.at) <= line.t for e in lifts)
+
+
 @check
 def restrictions_hold(f):
     """A device that knows of a restriction shows nothing written under it, and marks what claims to be from before."""
@@ -138,6 +145,8 @@ def restrictions_hold(f):
             if event.saved + 3 > forged.t or forged.t > lifted:
                 continue
             for line in (line for line in f.lines["notes"] if forged.t < line.t < lifted and f.knew(line, event)):
+                if has_lifted(f, line, event):
+                    continue
                 post = next((post for post in line.posts if post["text"] == forged.text), None)
                 if not forged.backdated:
                     yield post and f"{at(line)}: its {line.source} has {forged.text}, sent under {f.name(event)}"

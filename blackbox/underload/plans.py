@@ -6,6 +6,7 @@ from .lost_oks import OK_EXTRAS
 from .owners import OWNER_EXTRAS
 
 FIRST_SEED = 12100
+FIRST_SEED_WITH_LOOKUPS = 13000
 # Their hand-made clients show no pass, so relays with a full common share would take nothing from them.
 NEED_OPEN_RELAYS = ("former-staff", "hostile-staff", "flooding-staff", "replays")
 
@@ -25,4 +26,4 @@ def choose(seed: int, drawn: list[str], has_brokers: bool) -> list[str]:
             drawn = ["member-roles"]
         case 7 if has_brokers:
             drawn = [*(name for name in drawn if name != "aged"), "cluster"]
-    return drawn + lost_oks
+    return drawn + lost_oks + ["lookups"] * (seed >= FIRST_SEED_WITH_LOOKUPS)
