@@ -53,7 +53,11 @@ pub struct Manifest {
 
 impl Manifest {
     pub fn read(data: &Path) -> io::Result<Option<Contents>> {
-        Slot::read(data, MANIFEST)
+        let Some(mut found) = Slot::read::<Contents>(data, MANIFEST)? else { return Ok(None) };
+        // A write sets both dates. A tool that puts a copy's bytes back into the same file then sets one of them back.
+        let about = data.join(MANIFEST).metadata()?;
+        found.named_in.take_if(|_| about.ctime() > about.mtime() + 1);
+        Ok(Some(found))
     }
 
     /// For a store that has passed its check. If none was `found`, the store keeps its name only if it `predates_manifests`.

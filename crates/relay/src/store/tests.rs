@@ -63,7 +63,10 @@ impl Folder {
         let mut folder = Self { root, data, name: None, saved: vec![] };
         folder.serve(|_, _| {});
         // So that the very same file can be put back.
-        fs::hard_link(folder.data.join(MANIFEST), folder.root.path().join(MANIFEST)).unwrap();
+        let link = folder.root.path().join(MANIFEST);
+        fs::hard_link(folder.data.join(MANIFEST), &link).unwrap();
+        // A write is the last thing that happens to a manifest that no tool has touched.
+        fs::write(&link, fs::read(&link).unwrap()).unwrap();
         folder
     }
 
@@ -320,6 +323,21 @@ fn a_copy_that_is_restored_in_place_does_not_keep_its_name() {
     let copy = files_in(&folder.data);
     folder.serve(|folder, tables| folder.save(tables, 1));
     copy.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    assert_eq!(Store::open(&folder.data).unwrap().tables().unwrap().name().unwrap(), None);
+}
+
+/// As `rsync --archive --inplace` does it.
+#[test]
+fn a_copy_of_which_only_the_changed_files_are_put_back_does_not_keep_its_name() {
+    let mut folder = Folder::new();
+    let copy = files_in(&folder.data);
+    folder.serve(|folder, tables| folder.save(tables, 1));
+    for (path, bytes) in
+        copy.iter().filter(|(path, bytes)| fs::read(path).ok().as_ref() != Some(bytes))
+    {
+        fs::write(path, bytes).unwrap();
+        File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
     assert_eq!(Store::open(&folder.data).unwrap().tables().unwrap().name().unwrap(), None);
 }
 
