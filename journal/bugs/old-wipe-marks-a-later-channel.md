@@ -1,9 +1,13 @@
-# An old wipe marks a later channel (open)
+# An old wipe marked a later channel
 
 Found by a model that tried to break the fixes made since 0fc936e.
 
 **How it showed.** One relay of three was wiped and refilled. The owner then made a private channel with no steward running, and another relay went down. A read exited with 4, and said that two relays had not answered. 0fc936e does not have this bug.
 
-**Cause.** By reading, `poll` in `comparison/added.rs` asks which stores are new since time 0, and not since the channel was made.
+**Cause.** `CopyCheck` asked which stores were new since time 0, and not since the channel was made.
 
-**Still open.** No fix has been tried, and there is no test.
+**Fix.** It goes back no further than the channel's first naming, void or not, less 2 s for clocks. That holds for public channels and for the search for edits too.
+
+**Test.** `hostile::emptied_pages::an_old_wipe_marks_no_later_channel`.
+
+**Cost.** None.

@@ -1,7 +1,9 @@
 //! A relay that has lost its data does not say that nothing was said.
 
-use folkmoot_client::{Arrival, Cause, Command, Event, Hidden, Outcome};
+use folkmoot_client::{Arrival, Cause, Command, Event, Hidden, Outcome, Setting, StaffCommand};
 use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::message::Body;
 
 use crate::filled_gaps::stored_causes;
@@ -151,4 +153,34 @@ fn an_earlier_versions_mark_hides_no_mention() {
     moot.restart_with_records(YUL);
     moot.wait(10);
     assert_eq!(moot.shown(YUL), ["@yul"]);
+}
+
+#[test]
+fn an_old_wipe_marks_no_later_channel() {
+    let vault = crate::moves::VAULT;
+    for (channel, is_later) in [(vault, true), (vault, false), (ChannelId([2; 16]), true)] {
+        let mut moot = Moot::on(3, true);
+        let wipe_at = |moot: &mut Moot, is_time: bool| {
+            if is_time {
+                wipe(moot, [1]);
+                moot.wait(10);
+            }
+        };
+        wipe_at(&mut moot, is_later);
+        moot.set(ANN, Field::ChannelName(channel), Setting::Text(String::new()));
+        if channel.is_private() {
+            let members = vec![moot.key(ANN), moot.key(YUL)];
+            moot.order(ANN, StaffCommand::AddToChannel { channel, members });
+            moot.order(ANN, StaffCommand::Rotate(channel.scope()));
+        }
+        moot.command(ANN, Command::Send { channel, body: Body::text("minutes") });
+        moot.wait(1);
+        stop_everyone(&mut moot);
+        wipe_at(&mut moot, !is_later);
+        stop(&mut moot, [0]);
+        moot.restart(YUL);
+        moot.command(YUL, Command::History { channel, until: None, count: 50 });
+        moot.wait(20);
+        assert_eq!((moot.shown(YUL), has_firm_gap(&moot)), (vec!["minutes"], !is_later));
+    }
 }

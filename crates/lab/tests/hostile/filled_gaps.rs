@@ -103,3 +103,29 @@ fn a_gap_from_an_earlier_run_is_filled_and_nothing_outside_it_is_fetched() {
         assert!(std::collections::BTreeSet::from_iter(numbers).into_iter().eq(0..450));
     }
 }
+
+/// A liar gave the third acknowledgement. Until the two answer, they look just like two liars who never will.
+#[test]
+fn a_page_that_leaves_two_slow_relays_has_their_message_or_is_incomplete() {
+    let mut moot = held_by(2, true);
+    moot.relay_lag = (0..2).map(|relay| (relay, Duration::from_secs(10))).collect();
+    read_history(&mut moot);
+    let is_firm = |cause: &Cause| matches!(cause, Cause::Unread { could_save: true, .. });
+    let held = moot.shown(YUL) == ["rare"] || stored_causes(&moot, YUL).iter().any(is_firm);
+    crate::known_bug::known_bug("page-leaves-two-slow-relays", held);
+}
+
+#[test]
+fn a_post_that_was_on_its_way_during_a_first_follow_and_its_page_comes() {
+    for feeds in BOTH_KINDS {
+        let mut moot = held_by(8, feeds);
+        moot.wait(60);
+        let sent_ms = moot.now().unix_ms - 5_000;
+        moot.command(YUL, Command::Follow { channel: moot.general(), since_ms: None });
+        moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+        moot.wait(2);
+        moot.post(XAN, "slow", sent_ms);
+        moot.wait(30);
+        assert_eq!(moot.shown(YUL), ["rare", "slow"], "feeds: {feeds}");
+    }
+}

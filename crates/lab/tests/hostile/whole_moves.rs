@@ -510,6 +510,22 @@ fn a_page_is_incomplete_without_the_relays_that_saved_a_message_before_others_we
     assert!(!are_deletions_known(&mut moot));
 }
 
+#[test]
+fn one_added_relays_mark_hides_no_copies() {
+    let mut moot = with_more_relays_than_saved_a_message();
+    let honest = crate::witnesses::stop(&mut moot, [2, 5, 6]);
+    moot.discarding = vec![4, 7];
+    visit(&mut moot, YUL, 1_000);
+    crate::witnesses::start(&mut moot, honest);
+    (0..2).for_each(|relay| drop(moot.stop_relay(relay)));
+    let view = moot.members[YUL].client.view();
+    for (_, secret) in view.keyring().addresses(view.authority(), VAULT.scope()) {
+        moot.relays[3].as_mut().unwrap().delete_at(Tag::channel(&secret, VAULT));
+    }
+    let (read, unanswered) = read_afresh(&mut moot, VAULT);
+    assert!(!read.contains("on two") && unanswered >= SAVED_ACKS, "{read:?}, {unanswered}");
+}
+
 /// The owner is killed as she adds the relays, so her list is dated long before anyone gets it.
 #[test]
 fn marks_from_before_a_longer_list_arrived_do_not_make_a_page_whole() {

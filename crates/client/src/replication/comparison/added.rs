@@ -3,10 +3,10 @@
 //! Those few can hide such a message until its scope has been copied from them, which the added relays' marks show.
 //! So can any few that saved it together with relays which have since lost their disks.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 
 use super::Subject;
 use super::marks::{Covered, Marks};
@@ -16,6 +16,7 @@ use crate::limits::{COPY_CHECK_WAIT, MARK_CLOCKS_S};
 use crate::log::earlier_lists::EarlierList;
 use crate::log::fold::Fold;
 use crate::log::relay_list::has_history;
+use crate::log::rules;
 use crate::net::saved_acks_among;
 use crate::net::{Incoming, RelayId, RelaySet, SearchId};
 
@@ -93,12 +94,16 @@ pub(super) fn is_news(
 fn may_hide(core: &Core, fold: &Fold, known: &CopyMarks, scope: Scope, silent: RelaySet) -> bool {
     let shown = known.0.get(&scope);
     lists_of(fold, scope).any(|list| {
-        let marked = shown.into_iter().flat_map(|shown| &shown.covered);
         // The next list may have arrived long after its date, and until then the first relays were marked as usual.
         let first = core.net.named(&list.relays);
-        let added = marked.filter(|&(&relay, _)| !(silent | first).contains(relay));
-        let uncopied = added.fold(silent, |rest, (_, each)| rest - list.copied(core, each));
-        (uncopied & first).len() >= saved_acks_among(list.relays.len())
+        let added = core.net.all() - silent - first;
+        let marks = added.iter().filter_map(|relay| shown?.covered.get(&relay));
+        let copied = Vec::from_iter(marks.map(|covered| list.copied(core, covered)));
+        // A liar can show its mark and hide its copies, so a copy counts on as many relays as save a message.
+        let needed = added.len().clamp(1, core.saved_acks());
+        let is_uncopied =
+            |&source: &RelayId| copied.iter().filter(|it| it.contains(source)).count() < needed;
+        (silent & first).iter().filter(is_uncopied).count() >= saved_acks_among(list.relays.len())
     })
 }
 
@@ -138,20 +143,31 @@ fn marked_epochs(fold: &Fold, scope: Scope) -> VecDeque<EventId> {
 /// marks only if it might.
 #[derive(Debug)]
 pub struct CopyCheck {
-    scopes: BTreeSet<Scope>,
+    /// Each with the Unix second that the read goes back to.
+    scopes: BTreeMap<Scope, u64>,
     /// For those that have been in doubt, the epochs whose marks have yet to be asked for.
     unasked: BTreeMap<Scope, VecDeque<EventId>>,
     silent: RelaySet,
-    /// The Unix second that the read goes back to.
-    since: u64,
     searches: Vec<SearchId>,
     deadline: Duration,
 }
 
 impl CopyCheck {
-    pub fn new(core: &Core, scopes: BTreeSet<Scope>, silent: RelaySet, since: u64) -> Self {
+    /// For a read of these channels back to the Unix second `since`.
+    pub fn new(
+        core: &Core,
+        fold: &Fold,
+        channels: &[ChannelId],
+        silent: RelaySet,
+        since: u64,
+    ) -> Self {
+        let mut scopes = BTreeMap::new();
+        for &channel in channels {
+            let earliest = scopes.entry(fold.scope_of(channel)).or_insert(u64::MAX);
+            *earliest = since.max(rules::first_second(&fold.authority, channel)).min(*earliest);
+        }
         let (unasked, searches) = Default::default();
-        Self { scopes, unasked, silent, since, searches, deadline: core.io.now + COPY_CHECK_WAIT }
+        Self { scopes, unasked, silent, searches, deadline: core.io.now + COPY_CHECK_WAIT }
     }
 
     /// Once it is over, says whether a message may be hidden.
@@ -169,8 +185,9 @@ impl CopyCheck {
             return Some(true);
         }
         self.searches.retain(|&search| core.net.finished(search).is_none());
-        let (silent, renewed) = (self.silent, core.net.renewed_since(self.since) - self.silent);
-        let in_doubt = Vec::from_iter(self.scopes.iter().copied().filter(|&scope| {
+        let silent = self.silent;
+        let in_doubt = Vec::from_iter(self.scopes.keys().copied().filter(|&scope| {
+            let renewed = core.net.renewed_since(self.scopes[&scope]) - silent;
             may_hide(core, fold, known, scope, silent)
                 || may_hide_beside(core, known, scope, silent, renewed)
         }));
