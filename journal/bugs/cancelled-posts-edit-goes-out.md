@@ -12,4 +12,4 @@
 
 **Cost.** Each amendment looks through the outbox. One that follows its post at once waits a round trip longer.
 
-**What the fix broke.** `deleted-waiting-post-keeps-its-file`: a post that its deletion cancels is never stored, so nothing deleted its uploaded files. They are listed as that post's uploads, which are discarded as a cancelled post's are. The servers are asked once, so one that is out of reach keeps ciphertext whose key nobody else has. The test is `a_deleted_waiting_post_takes_its_uploaded_file_along`.
+**What the fix broke.** `deleted-waiting-post-keeps-its-file`: a post that its deletion cancels is never stored, so nothing deleted its uploaded files. They are listed as that post's uploads, which are discarded as a cancelled post's are. That was [not enough](deleted-waiting-post-keeps-its-file.md). The test is `a_deleted_waiting_post_takes_its_uploaded_file_along`.

@@ -10,4 +10,8 @@
 
 **Cost.** Up to 128 KB in each home, which open no file.
 
-**What is left.** A server that is no relay, or a disk that is rolled back in place, names no new store.
+**The second fix.** A server that is no relay, or a disk that is rolled back in place, names no new store. So deletions are repeated after each restart that a relay tells of, at a lasting client's start for other servers, and in any case daily.
+A round notes how far it has got, so short commands finish it between them. Asking only after the newest deletions would not do: a backup brings back whatever was uploaded before it and deleted after it.
+The test is `e2e::moved_files::a_disk_that_is_rolled_back_in_place_brings_back_a_deleted_file`.
+
+**Its cost.** Two requests for each remembered deletion and server, each day. After a restart, 40,000 members spread theirs over 800 s. A server that hangs keeps one command in ten minutes for 5 s.

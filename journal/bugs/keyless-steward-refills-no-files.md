@@ -1,9 +1,18 @@
-# A steward without the early keys refills none of their files (open)
+# A steward without the early keys refills none of their files (partly fixed)
 
 Found by a model that tested the owner's tools from outside.
 
 **How it showed.** A steward had joined under `--history off`. Each of three relays was wiped and refilled in turn. The earlier text survived, and its files did not.
 
-**Cause.** By reading, a file is named only inside its post, which that steward cannot open.
+**Cause.** A file is named only inside its post, which that steward cannot open. And only the first steward in line acted on a wipe, so the files were lost even while one with every key was online.
 
-**Still open.** No fix has been tried, and there is no test.
+**Fix.** The first eight stewards each go through the files after a wipe, the second after 10 s and the eighth after eight minutes.
+
+**Cost.** Each of them fetches all history once, and asks after every file at each wipe.
+
+**What is left.** If none of them has the keys, only a file's author refills it. Two ways to do without the keys were weighed:
+
+- Relays could list a community's files. Blossom lists only by uploader, and ours are unlinkable on purpose. The copier could not tell a file from a liar's junk, and its author could not delete her copy, since they would share no key.
+- Staff with keys could publish the hashes and authors. That tells those who may not read a post who sent a file and when, and the copier would still not see deletions.
+
+**Test.** `e2e::moved_files::keyless_steward_refills_no_files`. Its first half is expected to fail.

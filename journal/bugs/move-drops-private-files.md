@@ -10,4 +10,7 @@
 
 **Cost.** Such a change exits with 1 until a member of each channel has been online with this version. A change of servers takes two entries in the log.
 
-**What is left.** The owner cannot check a member's receipt.
+**What is left.** The owner cannot check a member's receipt. `a_false_receipt_retires_no_server` in `runtime/tests/files.rs` is expected to fail.
+
+**Why no check can tell.** Take a channel with no files whose one online member is honest, and one with a file whose one online member lies. The owner cannot open the posts, and servers do not list files by channel, so she sees the same in both.
+Whatever lets the first change finish lets the second. Waiting for every member would refuse nearly every honest change, and asking for the hashes proves only that those were copied. Each author's own device copies her files whatever receipts there are, for as long as the old servers run.

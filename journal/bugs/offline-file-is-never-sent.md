@@ -23,3 +23,8 @@
 - `moot outbox` said that it was incomplete, because `unsent` counted a post's list of files as an item. It reads the records of work to leave those out, which costs a decryption each.
 - `short-commands-never-send-a-queued-file`. Each command began the upload and exited. It stays for an upload that has not stalled, within its timeout. This one was checked from outside, and has no test here.
 - `restored-home-deletes-a-saved-posts-file`. A restored home gives up what was queued, and the files of such a post were discarded as a cancelled one's are, though the post had gone out since the backup. Its list of uploads is dropped with it, so nothing is deleted from the servers. If it never went out, they may keep ciphertext that nobody can read. Its test is in `hostile::slow_mode`.
+
+**What was left of two of those.**
+
+- `file-post-mutes-the-channel`. A server that hung held later posts for 30 s or more, until the try failed. They pass once next to nothing has been uploaded for 7 s. An answer to the post still waits for it, on purpose: nobody could see what it answers. The test is `a_server_that_hangs_does_not_mute_the_channel`.
+- `short-commands-never-send-a-queued-file`. The timeout counted from the start, though it is for time in which nothing moves. A command stays while the upload moves, says so, and warns if it leaves one. Blossom cannot resume an upload, but a later try leaves out the servers that have the file. The test is in `e2e::moved_files`. So a command can stay for minutes after its answer.

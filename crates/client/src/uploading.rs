@@ -3,7 +3,7 @@
 use folkmoot_protocol::file::Attachment;
 use folkmoot_protocol::ids::MessageId;
 
-use crate::outbox::uploads::Uploads;
+use crate::outbox::uploads::{Stall, Uploads};
 use crate::record::Key;
 use crate::wake::Change;
 use crate::{Client, Now, Refusal};
@@ -19,24 +19,28 @@ impl Client {
         &self.outbox.uploads
     }
 
+    /// The files of posts that will never go out. Call [`Self::end_uploads`] for each post once the servers have deleted them.
+    pub fn abandoned_uploads(&self) -> Uploads {
+        let abandoned = self.outbox.uploads.iter().filter(|(id, _)| !self.is_queued(**id));
+        abandoned.map(|(&id, files)| (id, files.clone())).collect()
+    }
+
     pub fn is_queued(&self, id: MessageId) -> bool {
         self.outbox.is_queued(id)
     }
 
     /// Lets later posts pass one whose files the servers do not take at present.
-    pub fn stall_uploads(&mut self, id: MessageId) {
-        if !self.outbox.stalled.contains(&id) {
-            self.outbox.stalled.push(id);
+    pub fn stall_uploads(&mut self, id: MessageId, stall: Stall) {
+        if self.outbox.stalled.get(&id) < Some(&stall) {
+            self.outbox.stalled.insert(id, stall);
             self.core.io.raise(Change::Command);
         }
     }
 
-    /// Whether some queued post waits for an upload that has not stalled.
+    /// Whether some queued post waits for an upload that has not failed.
     pub fn is_uploading(&self) -> bool {
-        self.outbox
-            .uploads
-            .keys()
-            .any(|id| self.is_queued(*id) && !self.outbox.stalled.contains(id))
+        let has_failed = |id| self.outbox.stalled.get(id) == Some(&Stall::Failed);
+        self.outbox.uploads.keys().any(|id| self.is_queued(*id) && !has_failed(id))
     }
 
     /// Lets the post go, or with a `failure` gives it up. Returns the files that were listed for it.

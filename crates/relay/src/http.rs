@@ -190,6 +190,9 @@ fn information(shared: &Shared) -> String {
     if let Some(retention) = limits.retention {
         document["retention"] = json!([{ "time": retention.as_secs() }]);
     }
+    if !takes_files {
+        document["holds_files"] = json!(!shared.files.began_bare);
+    }
     if let Some(retention) = config.files.retention {
         document["file_retention"] = json!(retention.as_secs());
     }

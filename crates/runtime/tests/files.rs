@@ -1,13 +1,17 @@
 //! Files through real Blossom servers, each behind a front that can be told to misbehave.
 
+#[path = "../../lab/tests/hostile/known_bug.rs"]
+mod known_bug;
+
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use folkmoot_relay::{Config, Relay};
-use folkmoot_runtime::client::{InviteTerms, Outcome, StaffCommand};
+use folkmoot_runtime::client::{Command, InviteTerms, Outcome, Setting, StaffCommand};
 use folkmoot_runtime::files::{Fault, FileError, NewFile, Spool, Transferred};
+use folkmoot_runtime::protocol::control::Field;
 use folkmoot_runtime::protocol::file::{Attachment, Blob, Picture};
-use folkmoot_runtime::protocol::ids::MessageId;
+use folkmoot_runtime::protocol::ids::{ChannelId, MessageId};
 use folkmoot_runtime::protocol::message::{Body, PostParts};
 use folkmoot_runtime::session::names;
 use folkmoot_runtime::session::timeline::Post;
@@ -175,6 +179,16 @@ impl World {
         let owner = home.unwrap().found("Commons", relays, Duty::StandIn).await.unwrap();
         owner.until(|status| status.hold.is_none()).await.unwrap();
         Self { owner, servers, relay, folder }
+    }
+
+    async fn admit(&self) -> (Home, Community) {
+        let invite = self.owner.staff(StaffCommand::Invite(InviteTerms::default())).await;
+        let Ok(Outcome::Invite(invite)) = invite else { panic!("no invite") };
+        let home = Home::create(self.folder.path().join("ben"), "ben", Identity::generate(), None)
+            .unwrap();
+        let ben = home.join(*invite, Duty::StandIn).await.unwrap();
+        ben.until(|status| status.hold.is_none()).await.unwrap();
+        (home, ben)
     }
 
     async fn upload(&self, bytes: &[u8]) -> Result<Attachment, Error> {
@@ -390,11 +404,7 @@ async fn posted_by_another(
     world: &World,
     count: usize,
 ) -> (Community, Vec<(MessageId, Attachment)>) {
-    let invite = world.owner.staff(StaffCommand::Invite(InviteTerms::default())).await;
-    let Ok(Outcome::Invite(invite)) = invite else { panic!("no invite") };
-    let home = Home::create(world.folder.path().join("ben"), "ben", Identity::generate(), None);
-    let ben = home.unwrap().join(*invite, Duty::StandIn).await.unwrap();
-    ben.until(|status| status.hold.is_none()).await.unwrap();
+    let (_, ben) = world.admit().await;
     let general = names::channel(&ben.view().await.unwrap(), "general").unwrap().id;
     let (path, mut posts) = (world.folder.path().join("ben's file"), Vec::new());
     for _ in 0..count {
@@ -537,6 +547,7 @@ async fn deleting_one_post_takes_anothers_file_and_a_repost_is_saved_without_it(
     assert_eq!(world.owner.attach(file.clone()).await.unwrap(), file);
     let first = world.post(std::slice::from_ref(&file)).await;
     let second = world.owner.attach(file.clone()).await.unwrap();
+    world.owner.place(&second, |_| ()).await.unwrap();
     // This device knows of no second post, just as another would not.
     world.send(Body::Delete { of: first.id }).await;
     until("the first is deleted", || !world.relay.has(&file.blob)).await;
@@ -596,8 +607,12 @@ fn captioned(files: &[Attachment]) -> Body {
 
 /// Queues a post with a file, which the only server answers with `status`.
 async fn queued_against(status: u16) -> (World, folkmoot_runtime::Sent) {
+    queued_with(Mood::Says("PUT", status)).await
+}
+
+async fn queued_with(mood: Mood) -> (World, folkmoot_runtime::Sent) {
     let world = World::new(1).await;
-    world.servers[0].be(Mood::Says("PUT", status));
+    world.servers[0].be(mood);
     let path = world.folder.path().join("a file.bin");
     std::fs::write(&path, b"x").unwrap();
     let file = world.owner.pack(NewFile::open(path).unwrap()).await.unwrap();
@@ -661,4 +676,109 @@ async fn a_deleted_waiting_post_takes_its_uploaded_file_along() {
         world.send(Body::Delete { of }).await;
         until("the file is deleted", || !world.servers[0].has(&file.blob)).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_send_is_queued_while_servers_are_down() {
+    for down in [1, 3] {
+        let world = World::new(3).await;
+        let general = names::channel(&world.owner.view().await.unwrap(), "general").unwrap().id;
+        let uploaded = world.upload(b"minutes").await.unwrap();
+        let packed = NewFile::open(world.folder.path().join("a file.bin")).unwrap();
+        let packed = world.owner.pack(packed).await.unwrap();
+        world.servers[..down].iter().for_each(|server| server.be(Mood::Down));
+        let mut posts = Vec::new();
+        for file in [&uploaded, &packed, &uploaded, &packed] {
+            let files = [world.owner.attach(file.clone()).await.unwrap()];
+            assert!(posts.iter().all(|(_, earlier)| *earlier != files));
+            posts
+                .push((world.owner.send_tracked(general, captioned(&files)).await.unwrap(), files));
+        }
+        world.servers.iter().for_each(|server| server.be(Mood::Honest));
+        for (mut sent, [file]) in posts {
+            sent.saved().await.unwrap();
+            assert_eq!(world.download(&file).await.unwrap(), b"minutes");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_post_that_never_goes_out_takes_its_file_off_a_server_that_was_down() {
+    let mut world = World::new(1).await;
+    let general = names::channel(&world.owner.view().await.unwrap(), "general").unwrap().id;
+    let slow_mode = (Field::ChannelSlowMode(general), Setting::Number(3_600));
+    world.owner.staff(StaffCommand::Edit(vec![slow_mode])).await.unwrap();
+    let (home, member) = world.admit().await;
+    let _steward = std::mem::replace(&mut world.owner, member);
+    world.send(Body::text("my turn")).await;
+    let files = [world.upload(b"x").await.unwrap(), world.upload(b"y").await.unwrap()];
+    world.servers[0].be(Mood::Down);
+    let cancelled = world.owner.send(general, captioned(&files[..1])).await.unwrap();
+    let deleted = world.owner.send(general, captioned(&files[1..])).await.unwrap();
+    world.owner.command(Command::Cancel(cancelled)).await.unwrap();
+    world.send(Body::Delete { of: deleted }).await;
+    assert!(!world.owner.discard_deleted_files().await.unwrap());
+    assert_ne!(world.owner.attach(files[0].clone()).await.unwrap(), files[0]);
+    world.owner.close().await.unwrap();
+
+    world.servers[0].be(Mood::Honest);
+    let member = home.connect(world.owner.id(), Duty::StandIn).await.unwrap();
+    assert!(member.discard_deleted_files().await.unwrap());
+    assert!(files.iter().all(|file| !world.servers[0].has(&file.blob)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_a_refused_one_that_is_dismissed() {
+    let world = World::new(1).await;
+    let uploaded = world.upload(b"x").await.unwrap();
+    let packed = NewFile::open(world.folder.path().join("a file.bin")).unwrap();
+    let files = [uploaded, world.owner.pack(packed).await.unwrap()];
+    let general = names::channel(&world.owner.view().await.unwrap(), "general").unwrap().id;
+    world.servers[0].be(Mood::Says("PUT", 413));
+    let mut sent = world.owner.send_tracked(general, captioned(&files)).await.unwrap();
+    sent.saved().await.unwrap_err();
+    world.owner.discard_deleted_files().await.unwrap();
+    assert!(world.servers[0].has(&files[0].blob));
+    world.owner.command(Command::Dismiss(sent.id)).await.unwrap();
+    assert!(world.owner.discard_deleted_files().await.unwrap());
+    assert!(!world.servers[0].has(&files[0].blob));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_hangs_does_not_mute_the_channel() {
+    let (world, _sent) = queued_with(Mood::Silent).await;
+    tokio::time::timeout(UNHINDERED, world.send(Body::text("urgent"))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_false_receipt_retires_no_server() {
+    let (mut world, new) = (World::new(1).await, [Server::start().await]);
+    let (_home, member) = world.admit().await;
+    let (owner, den) = (std::mem::replace(&mut world.owner, member.clone()), ChannelId([0x80; 16]));
+    let name = (Field::ChannelName(den), Setting::Text(String::new()));
+    let members = vec![owner.me(), member.me()];
+    owner.staff(StaffCommand::Edit(vec![name])).await.unwrap();
+    owner.staff(StaffCommand::AddToChannel { channel: den, members }).await.unwrap();
+    owner.staff(StaffCommand::Rotate(den.scope())).await.unwrap();
+    while !member.latest_view().await.unwrap().is_in(den, member.me()) {
+        sleep(Duration::from_millis(50)).await;
+    }
+    let files = [world.upload(b"x").await.unwrap()];
+    member.send_tracked(den, captioned(&files)).await.unwrap().saved().await.unwrap();
+    let (scope, targets, reason) = (den.scope(), vec![owner.me()], String::new());
+    owner.staff(StaffCommand::Kick { scope, targets, reason }).await.unwrap();
+
+    // So that her client cannot make her word true.
+    world.servers[0].be(Mood::Down);
+    let lie = async {
+        loop {
+            if let Some(change) = member.latest_view().await.unwrap().file_move() {
+                break member.command(Command::FileReceipts { change, copied: vec![scope] }).await;
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let (moved, lied) = tokio::join!(owner.set_file_servers(urls(&new), false), lie);
+    lied.unwrap();
+    known_bug::known_bug("move-drops-private-files", moved.is_err() || new[0].has(&files[0].blob));
 }

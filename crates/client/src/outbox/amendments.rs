@@ -41,7 +41,7 @@ impl Outbox {
             }
         }
         if cancelled.is_some() {
-            self.abandon_files(core, post);
+            self.abandon_files(core, post, true);
             self.cancel_with_amendments(core, post);
         }
     }

@@ -65,11 +65,11 @@ impl GivenUp {
         self.entries.insert(id, entry);
     }
 
-    pub fn dismiss(&mut self, core: &mut Core, id: MessageId) {
-        if self.entries.remove(&id).is_some() {
-            core.io.delete(Key::GivenUp(id));
-            self.dismissed.insert(id);
-        }
+    pub fn dismiss(&mut self, core: &mut Core, id: MessageId) -> Option<Entry> {
+        let entry = self.entries.remove(&id)?;
+        core.io.delete(Key::GivenUp(id));
+        self.dismissed.insert(id);
+        Some(entry)
     }
 
     pub fn never_left(&self, id: MessageId) -> bool {

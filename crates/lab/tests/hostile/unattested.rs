@@ -145,6 +145,24 @@ fn so_does_a_stewards_refill() {
     assert_xan_reads_it(&mut moot, general);
 }
 
+#[test]
+fn and_an_ordinary_members() {
+    let mut moot = talk_without_attesting(true);
+    stop(&mut moot, OWNER..=XAN);
+    moot.restart_with_records(YUL);
+    moot.wait(200);
+    let chat = crate::traffic::general_address(&mut moot).to_string();
+    let held = |moot: &Moot| {
+        let events = moot.relays[0].as_ref().unwrap().events().map(|it| it.to_string());
+        events.filter(|it| it.contains(&chat)).count()
+    };
+    let before = held(&moot);
+    moot.relays[0].as_mut().unwrap().wipe();
+    moot.wait(1_200);
+    assert!(before > 0);
+    assert_eq!(held(&moot), before);
+}
+
 /// Xan has the key, so he reads whatever the new relays were given.
 fn assert_xan_reads_it(moot: &mut Moot, channel: ChannelId) {
     moot.restart_with_records(XAN);

@@ -762,21 +762,28 @@ fn so_is_one_that_the_owners_next_device_would_not_hear_of() {
     assert!(read_afresh(&mut moot, channel).0.contains("meanwhile"));
 }
 
-/// The move begins `wait_s` after the owner has caught up.
-fn is_unseen_void_channel_moved(wait_s: u64) -> bool {
+/// The move begins `wait_s` after the owner has caught up. Ann signs so many `earlier` events, which are as void.
+fn is_unseen_void_channel_moved(wait_s: u64, earlier: u64) -> bool {
     let (mut moot, channel) = (Moot::on(OLD.end, false), ChannelId([0x7f; 16]));
     let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
     let name = |moot: &mut Moot, by| {
         moot.set(by, Field::ChannelName(channel), Setting::Text("raced".into()))
     };
     stop(&mut moot, [OWNER]);
+    let (field, mut unseen) = (Field::Declined(moot.key(YUL)), Vec::new());
+    for at in 1..=earlier {
+        moot.set(ANN, field, Setting::Number(at));
+        unseen.push(moot.fold(ANN).edition(field).unwrap().1);
+    }
     name(&mut moot, ANN);
     let (_, made) = moot.fold(ANN).edition(Field::ChannelName(channel)).unwrap();
     moot.command(XAN, Command::Send { channel, body: Body::text("meanwhile") });
     moot.wait(2);
     stop(&mut moot, ANN..=YUL);
     // The relays have its making only while the owner is away.
-    let address = moot.address.control.address(Place::Event(made)).to_string();
+    unseen.push(made);
+    let address = |id| moot.address.control.address(Place::Event(id)).to_string();
+    let addresses = Vec::from_iter(unseen.into_iter().map(address));
     let all = Vec::from_iter(
         moot.relays[0].as_ref().unwrap().events().map(|it| format!("[\"EVENT\",{it}]")),
     );
@@ -789,7 +796,7 @@ fn is_unseen_void_channel_moved(wait_s: u64) -> bool {
     moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
     moot.wait(600);
     stop(&mut moot, [OWNER, MEG]);
-    for frame in all.iter().filter(|frame| frame.contains(&address)) {
+    for frame in all.iter().filter(|frame| addresses.iter().any(|it| frame.contains(it))) {
         OLD.for_each(|relay| moot.publish_to(relay, frame));
     }
     moot.restart_with_records(OWNER);
@@ -804,12 +811,18 @@ fn is_unseen_void_channel_moved(wait_s: u64) -> bool {
 
 #[test]
 fn so_is_one_that_no_steward_saw() {
-    assert!(is_unseen_void_channel_moved(13));
+    assert!(is_unseen_void_channel_moved(13, 0));
 }
 
 #[test]
 fn so_is_one_that_the_move_is_the_first_to_meet() {
-    assert!(is_unseen_void_channel_moved(0));
+    assert!(is_unseen_void_channel_moved(0, 0));
+}
+
+#[test]
+fn so_is_one_whose_own_past_is_void_and_unseen_too() {
+    assert!(is_unseen_void_channel_moved(0, 3));
+    assert!(is_unseen_void_channel_moved(13, 3));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use folkmoot_runtime::files::{Copied, FileError, NewFile, Spool, Transferred, Wa
 use folkmoot_session::files::fit;
 use folkmoot_session::status::FILES_GIVEN_UP;
 use futures_util::TryStreamExt;
-use futures_util::future::{join, join_all};
+use futures_util::future::{join_all, join3};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -235,8 +235,9 @@ pub async fn tend(session: &Session<'_>) {
         return;
     }
     let deleting = timeout(patience, community.discard_deleted_files());
-    let (deleted, carried) =
-        join(deleting, timeout(patience, community.follow_file_servers())).await;
+    let carrying = timeout(patience, community.follow_file_servers());
+    let repeating = timeout(patience, community.repeat_deletions());
+    let (deleted, carried, _goes_on_later) = join3(deleting, carrying, repeating).await;
     // Trouble with the disk is reported when the community is closed.
     if matches!(deleted, Ok(Ok(false)) | Err(_)) {
         note(

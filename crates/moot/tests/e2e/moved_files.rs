@@ -1,5 +1,9 @@
 //! No file is left behind by a change of relays or of servers, and none outlasts its post.
 
+use folkmoot_protocol::message::PostParts;
+use folkmoot_runtime::files::NewFile;
+use folkmoot_runtime::{Duty, Home};
+
 use crate::files::write;
 use crate::harness::{Kind, Member, Relay, World, until};
 
@@ -286,4 +290,100 @@ fn expired_file_is_stranded() {
     old.kill();
     assert!(!ana.start(["channels"]).exits(0).errors().contains("files"));
     ana.ok(["servers", "copy"]);
+}
+
+#[test]
+fn fileless_relays_need_receipts() {
+    let mut world = World::on(Kind::Ours, 1);
+    world.relays[0].restart_with(&["--file-storage-bytes", "0"]);
+    let ([ada], olive, new) = (world.admit(["ada"]), &world.owner, world.spare_relay("new"));
+    olive.ok(["grant", "ada", "admin"]);
+    ada.ok(["channel", "create", "den", "--private"]);
+    ada.ok(["send", "den", "no file"]);
+    olive.ok(["servers", "set", &as_server(&new)]);
+}
+
+#[test]
+fn a_disk_that_is_rolled_back_in_place_brings_back_a_deleted_file() {
+    let (world, mut server, _) = on_a_server();
+    let mut on_relays = World::on(Kind::Ours, 3);
+    for (olive, keeper) in
+        [(&on_relays.owner, &mut on_relays.relays[0]), (&world.owner, &mut server)]
+    {
+        let id = post(olive, ["send", "general"]);
+        let (backup, files) = (keeper.back_up(), keeper.data().join("files"));
+        olive.ok(["delete", &id]);
+        keeper.kill();
+        keeper.lose_files();
+        std::fs::rename(backup.join("files"), files).unwrap();
+        keeper.start();
+        assert_eq!(keeper.files(), 1);
+        let _steward = olive.steward();
+        until("it is deleted again", || keeper.files() == 0);
+    }
+}
+
+/// A front that passes on 4 MB a second at most.
+async fn slow_line(listener: tokio::net::TcpListener, relay: std::net::SocketAddr) {
+    use tokio::io::{AsyncReadExt, copy};
+    while let Ok((client, _)) = listener.accept().await {
+        let relay = tokio::net::TcpStream::connect(relay).await.unwrap();
+        let ((mut from_client, mut to_client), (mut from_relay, mut to_relay)) =
+            (client.into_split(), relay.into_split());
+        tokio::spawn(async move { copy(&mut from_relay, &mut to_client).await });
+        tokio::spawn(async move {
+            while let Ok(1..) = copy(&mut (&mut from_client).take(200_000), &mut to_relay).await {
+                tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn short_commands_never_send_a_queued_file() {
+    let (world, runtime) = (World::on(Kind::Ours, 1), tokio::runtime::Runtime::new().unwrap());
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let (olive, server) = (&world.owner, format!("http://{}", listener.local_addr().unwrap()));
+    runtime.spawn(slow_line(listener, world.relays[0].address()));
+    olive.ok(["servers", "set", &server]);
+    let film = write(olive, "film", &vec![0; 40_000_000]);
+    runtime.block_on(async {
+        let home = Home::open(&olive.home, None).unwrap();
+        let id = olive.field(["status"], "community").parse().unwrap();
+        let app = home.connect(id, Duty::StandIn).await.unwrap();
+        app.until(|status| status.hold.is_none()).await.unwrap();
+        let general = app.view().await.unwrap().channels()[0].id;
+        let files = &[app.pack(NewFile::open(film).unwrap()).await.unwrap()];
+        let post = PostParts { text: "look", reply_to: None, mentions: &[], thread: None, files };
+        app.send(general, post.into()).await.unwrap();
+        app.close().await.unwrap();
+    });
+    olive.ok(["status", "--timeout", "5s"]);
+    assert!(olive.list(["outbox"], "text").is_empty());
+    assert_eq!((olive.read(), world.relays[0].files()), (vec!["look".into()], 1));
+}
+
+#[test]
+fn keyless_steward_refills_no_files() {
+    let mut world = World::on(Kind::Ours, 3);
+    let ([meg], ada, olive) = (world.admit(["meg"]), world.home("ada").init(), &world.owner);
+    post(olive, ["send", "general"]);
+    let (link, admitting) = (olive.invite(["--no-history"]), olive.steward());
+    ada.ok(["join", &link]);
+    olive.ok(["grant", "ada", "admin"]);
+    olive.ok(["grant", "meg", "moderator"]);
+    post(&ada, ["send", "general"]);
+    drop(admitting);
+
+    let _first_in_line = ada.steward();
+    world.relays[0].restore(&[]);
+    until("her refill has come", || world.relays[0].files() > 0);
+    ada.ok(["servers", "copy"]);
+    let is_whole = world.relays[0].files() == 2;
+    crate::operating::known_bug::known_bug("keyless-steward-refills-no-files", is_whole);
+
+    // One who has the keys does not leave it to her.
+    let _second = meg.steward();
+    world.relays[1].restore(&[]);
+    until("both files are back", || world.relays.iter().all(|relay| relay.files() == 2));
 }

@@ -117,6 +117,8 @@ impl Denial {
 #[derive(Debug)]
 pub struct Files {
     shelf: Arc<Shelf>,
+    /// It had never held a file when the relay started.
+    pub began_bare: bool,
     /// Set once the shelf knows how much it holds.
     counted: SetOnce<()>,
     requests: Arc<Semaphore>,
@@ -156,6 +158,7 @@ impl Files {
         let (visits, queue) = unbounded_channel();
         let files = Self {
             shelf: Arc::new(Shelf::open(config.data.join(FOLDER))?),
+            began_bare: shelf::groups(&config.data.join(FOLDER)).is_ok_and(|all| all.is_empty()),
             counted: SetOnce::new(),
             requests: Arc::new(Semaphore::new(MAX_REQUESTS)),
             clients: Clients::default(),

@@ -1,45 +1,30 @@
-//! Taking a file off every server that may have it, and off any that is later put back to a backup.
+//! Taking a file off every server that may have it.
+
+use std::collections::BTreeMap;
 
 use folkmoot_client::View;
-use folkmoot_protocol::codec::Codec;
-use folkmoot_protocol::codec_struct;
-use folkmoot_protocol::file::{Attachment, Blob, FileHash};
-use folkmoot_protocol::ids::{ChannelId, MemberKey};
+use folkmoot_protocol::file::{Attachment, Blob};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 use futures_util::future::{join, join_all};
-use futures_util::{StreamExt, stream};
 
 use super::Community;
-use crate::files::{
-    COPIERS_TRIED, COPIES_AT_ONCE, DELETIONS_REMEMBERED, Deletion, Owned, Server, Signer,
-    TIDYING_PATIENCE,
-};
+use crate::files::{COPIERS_TRIED, Deletion, Server, Signer, TIDYING_PATIENCE};
 use crate::host::timeout;
-use crate::store::{DeletedPost, Job, Reader, read_file, write_file};
-use crate::{Error, Result, blocking, lock};
-
-const DELETED_FILES: &str = "deleted-files";
-
-#[derive(Default)]
-struct Deleted {
-    /// Oldest first.
-    copies: Vec<Owned>,
-    /// The store that each relay had when they were deleted there.
-    stores: Vec<(String, [u8; 4])>,
-}
-
-codec_struct!(Deleted { copies, stores });
+use crate::store::{DeletedPost, Job, Reader};
+use crate::{Result, lock};
 
 impl Community {
     /// Has the servers delete what this member uploaded and will not send, unless a post has it. Says whether all did.
     pub async fn discard(&self, file: &Attachment) -> Result<bool> {
+        self.0.dispatch.parcels.drop_from_hand(file);
         Ok(self.delete(file, &[self.me()]).await? == Deletion::Gone)
     }
 
-    /// The same for what this member uploaded or copied for posts that are now deleted. A client that stays online does it unasked.
+    /// The same for what this member uploaded or copied for posts that are deleted, or will never go out. A client that stays online does it unasked.
     ///
     /// A server that has not answered is asked again by the next call. One that has refused is not.
     pub async fn discard_deleted_files(&self) -> Result<bool> {
-        let mut is_done = true;
+        let mut is_done = self.discard_abandoned_uploads().await?;
         for DeletedPost { id, channel, author, files } in
             self.read_stored(Reader::own_deleted_files).await?
         {
@@ -48,19 +33,40 @@ impl Community {
                 true => copiers(&self.latest_view().await?, channel),
                 false => vec![author, self.me()],
             };
-            let each =
-                join_all(Vec::from_iter(files.iter().map(|file| self.delete(file, &sharers))));
-            let worst = each
-                .await
-                .into_iter()
-                .try_fold(Deletion::Gone, |all, one| one.map(|it| it.max(all)))?;
+            files.iter().for_each(|file| self.0.dispatch.parcels.drop_from_hand(file));
+            let worst = self.delete_all(&files, &sharers).await?;
             if worst != Deletion::Unanswered {
                 self.0.dispatch.store.message_writer.store(Job::FilesDiscarded(id)).await?;
             }
             // Whoever has only made a copy cannot delete the author's.
             is_done &= worst <= if is_own { Deletion::Gone } else { Deletion::Forbidden };
         }
-        Ok(self.repeat_deletions().await? && is_done)
+        Ok(is_done)
+    }
+
+    pub(super) async fn abandoned_uploads(&self) -> Result<BTreeMap<MessageId, Vec<Attachment>>> {
+        Ok(self.0.handle.call(|client, _| client.abandoned_uploads()).await?)
+    }
+
+    pub(super) async fn discard_abandoned_uploads(&self) -> Result<bool> {
+        let mut is_done = true;
+        for (id, files) in self.abandoned_uploads().await? {
+            // Or a crash could bring the post back without its files.
+            self.flush().await?;
+            files.iter().for_each(|file| self.drop_parcel(file));
+            self.remove_parcels(&files, false).await;
+            let worst = self.delete_all(&files, &[self.me()]).await?;
+            if worst != Deletion::Unanswered {
+                self.0.handle.call(move |client, now| client.end_uploads(now, id, None)).await?;
+            }
+            is_done &= worst == Deletion::Gone;
+        }
+        Ok(is_done)
+    }
+
+    async fn delete_all(&self, files: &[Attachment], sharers: &[MemberKey]) -> Result<Deletion> {
+        let each = join_all(Vec::from_iter(files.iter().map(|file| self.delete(file, sharers))));
+        each.await.into_iter().try_fold(Deletion::Gone, |all, one| one.map(|it| it.max(all)))
     }
 
     /// Deletes the copies that were made under the keys which we have with `sharers`.
@@ -105,7 +111,7 @@ impl Community {
             match blossom.delete(server, &copy, signer).await {
                 Deletion::Forbidden => {}
                 Deletion::Done => {
-                    if let Err(error) = self.remember_deletion(copy).await {
+                    if let Err(error) = self.remember_deletion(server, copy).await {
                         tracing::warn!("cannot note a deleted file: {error}");
                     }
                     // Our relay keeps a copy for each uploader.
@@ -120,70 +126,8 @@ impl Community {
     }
 
     /// A deletion needs no write key, and a retired relay must not learn the present one.
-    async fn deleter(&self) -> Result<Signer> {
+    pub(super) async fn deleter(&self) -> Result<Signer> {
         Ok(Signer { write_key: None, ..self.signer().await? })
-    }
-
-    pub(super) async fn has_deleted(&self, hash: FileHash) -> Result<bool> {
-        Ok(self.deleted().await?.copies.iter().any(|copy| copy.hash == hash))
-    }
-
-    async fn deleted(&self) -> Result<Deleted> {
-        let path = self.0.folder.join(DELETED_FILES);
-        let bytes = blocking(move || Ok(read_file(path).unwrap_or_default())).await?;
-        Ok(Deleted::from_bytes(&bytes).unwrap_or_default())
-    }
-
-    async fn edit_deleted(&self, edit: impl FnOnce(&mut Deleted)) -> Result<()> {
-        let _editing = self.0.editing_deletions.lock().await;
-        let (mut deleted, path) = (self.deleted().await?, self.0.folder.join(DELETED_FILES));
-        let before = deleted.to_bytes();
-        edit(&mut deleted);
-        let after = deleted.to_bytes();
-        if after == before {
-            return Ok(());
-        }
-        blocking(move || write_file(&path, &after, true).map_err(Error::at(path))).await
-    }
-
-    pub(super) async fn relay_stores(&self) -> Result<Vec<(String, [u8; 4])>> {
-        Ok(self.0.handle.call(|client, _| client.relay_stores()).await?)
-    }
-
-    async fn remember_deletion(&self, copy: Owned) -> Result<()> {
-        let mut present = self.relay_stores().await?;
-        self.edit_deleted(|Deleted { copies, stores }| {
-            if !copies.contains(&copy) {
-                copies.push(copy);
-                copies.drain(..copies.len().saturating_sub(DELETIONS_REMEMBERED));
-            }
-            present.retain(|(url, _)| stores.iter().all(|(known, _)| known != url));
-            stores.extend(present);
-        })
-        .await
-    }
-
-    /// Says whether every relay that has another store than at those deletions has been given them again.
-    async fn repeat_deletions(&self) -> Result<bool> {
-        let (Deleted { copies, stores }, mut is_done) = (self.deleted().await?, true);
-        for (url, store) in self.relay_stores().await? {
-            let is_other = stores.iter().any(|known| known.0 == url && known.1 != store);
-            let Some(server) = Server::new(&url).filter(|_| is_other) else { continue };
-            let signer = self.deleter().await?;
-            let each =
-                copies.iter().rev().map(|copy| self.0.blossom.delete(&server, copy, &signer));
-            let answers = stream::iter(Vec::from_iter(each)).buffer_unordered(COPIES_AT_ONCE);
-            if answers.any(async |answer| answer == Deletion::Unanswered).await {
-                is_done = false;
-                continue;
-            }
-            self.edit_deleted(|Deleted { stores, .. }| {
-                stores.retain(|known| known.0 != url);
-                stores.push((url, store));
-            })
-            .await?;
-        }
-        Ok(is_done)
     }
 }
 

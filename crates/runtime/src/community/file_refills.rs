@@ -15,9 +15,9 @@ use super::file_copies::Copying;
 use super::file_inventory::Inventory;
 use super::{Community, Inner};
 use crate::files::{
-    COPIES_AT_ONCE, FILE_SAMPLE, MEMBER_SAMPLES_EVERY, Proof, REFILL_REST, SAMPLE_FETCH_TIME,
-    SAMPLES_PER_FETCH, SPOT_CHECK_BYTES, STEWARD_SAMPLES_EVERY, Server, Silence, TENDING_INTERVAL,
-    UNFINISHED_MOVE,
+    COPIES_AT_ONCE, FILE_REFILLERS, FILE_SAMPLE, MEMBER_SAMPLES_EVERY, Proof, REFILL_REST,
+    REFILLERS_TURN, SAMPLE_FETCH_TIME, SAMPLES_PER_FETCH, SPOT_CHECK_BYTES, STEWARD_SAMPLES_EVERY,
+    Server, Silence, TENDING_INTERVAL, UNFINISHED_MOVE,
 };
 use crate::host::{Instant, sleep};
 use crate::store::{PostedBlob, Reader, read_file, write_file};
@@ -42,6 +42,12 @@ impl Standing {
         let is_moving = view.file_move().is_some()
             && now_s.abs_diff(view.last_file_move_at()) < UNFINISHED_MOVE.as_secs();
         (client.status().caught_up && !is_moving).then_some(Self { view, place, relay_losses })
+    }
+
+    /// How long we leave the files of a wiped relay to the stewards before us, if they are our concern. Those may lack early keys.
+    fn wait_after_a_wipe(&self) -> Option<Duration> {
+        let place = self.place.filter(|&place| place < FILE_REFILLERS)?;
+        self.view.file_servers().is_empty().then(|| REFILLERS_TURN * place.pow(2))
     }
 
     fn sample_interval(&self) -> Duration {
@@ -71,15 +77,22 @@ impl Watch {
         else {
             return Ok(Duration::ZERO);
         };
-        if self.finds_loss(community, &standing).await? {
-            (self.owed, self.failures) = (Some(Instant::now()), 0);
+        let wait = match self.finds_loss(community, &standing).await? {
+            true => Some(Duration::ZERO),
+            false => {
+                standing.wait_after_a_wipe().filter(|_| self.relay_losses != standing.relay_losses)
+            }
+        };
+        if let Some(wait) = wait {
+            self.relay_losses = standing.relay_losses;
+            let due = self.owed.into_iter().chain([Instant::now() + wait]).min();
+            (self.owed, self.failures) = (due, 0);
             community.note_refill(true).await?;
         }
         let began = Instant::now();
         if self.owed.is_none_or(|due| began < due) {
             return Ok(Duration::ZERO);
         }
-        self.relay_losses = standing.relay_losses;
         if let Err(error) = community.refill_files(&standing, &mut self.inventory).await {
             tracing::debug!("cannot give every file its copies back: {error}");
             self.failures += 1;
@@ -94,9 +107,7 @@ impl Watch {
 
     async fn finds_loss(&mut self, community: &Community, standing: &Standing) -> Result<bool> {
         let is_on_relays = standing.view.file_servers().is_empty();
-        if standing.place == Some(0) && is_on_relays && self.relay_losses != standing.relay_losses {
-            return Ok(true);
-        } else if self.sampled.elapsed() < standing.sample_interval().mul_f32(self.share) {
+        if self.sampled.elapsed() < standing.sample_interval().mul_f32(self.share) {
             return Ok(false);
         }
         (self.sampled, self.share) = (Instant::now(), 1.0);

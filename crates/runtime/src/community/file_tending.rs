@@ -117,19 +117,20 @@ fn next_pause(pause: Duration, is_done: bool) -> Duration {
 /// Looks after the member's own files until the community is closed.
 pub(super) async fn tend(community: Weak<Inner>, duty: Duty) -> Option<()> {
     let mut pause = if duty == Duty::StandIn { SHORT_COMMAND } else { TENDING_INTERVAL };
-    let (mut followed, mut stores) = (None, Vec::new());
+    let (mut followed, mut runs, mut repeat_s) = (None, None, 0);
     loop {
         sleep(pause).await;
         let community = Community(community.upgrade()?);
         let work = async {
             let Some(view) = community.view_if_caught_up().await? else { return Ok(true) };
             // This runs in every idle client, so it writes nothing unless there is work.
-            let present = community.relay_stores().await?;
-            let is_done = stores == present
-                && community.read(Reader::own_deleted_files).await?.is_empty()
+            let is_done = community.read(Reader::own_deleted_files).await?.is_empty()
+                && community.abandoned_uploads().await?.is_empty()
                 || community.discard_deleted_files().await?;
-            if is_done {
-                stores = present;
+            let present = Some(community.server_runs().await?);
+            if runs != present || repeat_s <= community.signer().await?.now_s {
+                repeat_s = community.repeat_due_deletions(runs.is_none()).await?;
+                runs = present;
             }
             let present = Some((Server::listed(&view), community.last_serial().await?));
             if followed != present {

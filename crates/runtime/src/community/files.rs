@@ -1,18 +1,20 @@
 //! Uploading a member's files, downloading those of posts, and deleting them.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use folkmoot_client::{Membership, Refusal};
-use folkmoot_protocol::file::{Attachment, Blob};
+use folkmoot_protocol::file::{Attachment, Blob, FileHash};
 use folkmoot_protocol::limits::MAX_THUMBNAIL_BYTES;
 use futures_util::future::try_join;
 
 use super::Community;
 use crate::files::{
-    FileError, Format, Keep, NewFile, Prepared, REMEMBERED_UPLOADS, Server, Signer, Spool,
-    SpoolWriter, TIDYING_PATIENCE, Watcher, prepare, sniff,
+    FileError, Format, Keep, NewFile, Prepared, REMEMBERED_ATTACHMENTS, REMEMBERED_UPLOADS, Server,
+    Signer, Spool, SpoolWriter, TIDYING_PATIENCE, Transferred, Watcher, prepare, sniff,
 };
 use crate::host::{Instant, UNIX_EPOCH, timeout};
 use crate::store::Reader;
-use crate::{Result, blocking, lock};
+use crate::{Error, Result, blocking, lock};
 
 /// A PNG, JPEG, WebP or GIF by its own bytes, with few enough pixels to decode.
 #[derive(Debug, Clone)]
@@ -27,7 +29,7 @@ impl Community {
     /// Send what it gives in the `files` of a post. Dropping the future stops the upload.
     pub async fn upload(&self, file: NewFile, watch: impl Watcher) -> Result<Attachment> {
         let prepared = self.prepare(file).await?;
-        if let Err(error) = self.put_prepared(&prepared, watch).await {
+        if let Err(error) = self.put_prepared(&prepared, false, watch).await {
             // Or each retry would leave more copies. The servers that took it are those that answer quickly.
             _ = timeout(TIDYING_PATIENCE, self.discard(&prepared.attachment)).await;
             return Err(error);
@@ -42,12 +44,20 @@ impl Community {
         prepare(file, &self.0.blossom.folder).await
     }
 
+    /// If it `is_resumed`, the servers that have the file already are not sent it again.
     pub(super) async fn put_prepared(
         &self,
         prepared: &Prepared,
+        is_resumed: bool,
         watch: impl Watcher,
     ) -> Result<()> {
         let (blossom, Prepared { attachment, file, thumbnail }) = (&self.0.blossom, prepared);
+        let (parcels, last) = (&self.0.dispatch.parcels, AtomicU64::new(u64::MAX));
+        let watch = |so_far: Transferred| {
+            let more = so_far.done.saturating_sub(last.swap(so_far.done, Relaxed));
+            parcels.moved.fetch_add(more, Relaxed);
+            watch(so_far);
+        };
         let mut servers = Vec::new();
         // The owner may change the list while an upload runs.
         while servers.is_empty() || servers != Server::listed(&self.latest_view().await?) {
@@ -57,8 +67,11 @@ impl Community {
                 let Some(thumbnail) = &thumbnail else { return Ok(()) };
                 blossom.put(thumbnail, &signer, &servers, &[], |_| ()).await
             };
-            try_join(blossom.put(file, &signer, &servers, &[], &watch), thumbnail).await?;
+            let asked = if is_resumed { &servers[..] } else { &[] };
+            let holders = blossom.prompt_holders(&file.0, asked).await;
+            try_join(blossom.put(file, &signer, &servers, &holders, &watch), thumbnail).await?;
         }
+        parcels.keep_at_hand(file.clone());
         let mut uploaded = lock(&blossom.uploaded);
         uploaded.extend(attachment.blobs().cloned());
         let forgotten = uploaded.len().saturating_sub(REMEMBERED_UPLOADS);
@@ -96,35 +109,42 @@ impl Community {
         self.0.blossom.get(blob, &[&listed, &former], Keep::Plaintext, watch).await
     }
 
-    /// What to put in a new post for `file`. If another post has it, it is uploaded afresh, since any of the member's devices deletes
-    /// a post's files with it. It fails for one that has been deleted.
+    /// What to put in a new post for `file`. If another post has it, it is [packed](Self::pack) afresh, since any of the member's
+    /// devices deletes a post's files with it. It fails for one that has been deleted.
     pub async fn attach(&self, file: Attachment) -> Result<Attachment> {
-        let (blossom, hash) = (&self.0.blossom, file.blob.hash);
-        let (is_recent, was_attached) = {
-            let (uploaded, mut attached) = (lock(&blossom.uploaded), lock(&blossom.attached));
-            let was_attached = attached.contains(&hash);
-            attached.retain(|it| *it != hash && uploaded.iter().any(|blob| blob.hash == *it));
-            attached.push(hash);
-            (uploaded.contains(&file.blob), was_attached)
-        };
-        if is_recent && !was_attached {
-            return Ok(file);
-        } else if self.has_deleted(hash).await? {
-            return Err(
-                Refusal::Invalid("that file has been deleted, so upload it again".into()).into()
-            );
-        } else if !self.queued_blobs().await?.contains(&file.blob)
-            && !self.read_stored(move |reader| reader.has_file(hash)).await?
-        {
+        let hash = file.blob.hash;
+        if self.note_attached(hash) && lock(&self.0.blossom.uploaded).contains(&file.blob) {
             return Ok(file);
         }
-        let (contents, Attachment { name, media_type, .. }) =
-            (self.download(&file, |_| ()).await?, file);
-        let fresh = self
-            .upload(NewFile { name, media_type, contents, keep_metadata: true }, |_| ())
-            .await?;
-        lock(&blossom.attached).push(fresh.blob.hash);
+        // In the order in which a file passes through these, so that it is not missed on its way.
+        let is_taken = self.queued_blobs().await?.contains(&file.blob)
+            || self.abandoned_uploads().await?.values().flatten().any(|it| it.blob == file.blob)
+            || self.read_stored(move |reader| reader.has_file(hash)).await?;
+        let is_deleted = self.has_deleted(hash).await?;
+        if !is_taken && !is_deleted {
+            return Ok(file);
+        }
+        let contents = match self.ciphertext_at_hand(&file).await? {
+            Some(sealed) => self.0.blossom.decrypt(&file.blob, sealed).await?,
+            None if is_deleted => {
+                return Err(Error::invalid("that file has been deleted, so upload it again"));
+            }
+            None => self.download(&file, |_| ()).await?,
+        };
+        let Attachment { name, media_type, .. } = file;
+        let fresh = self.pack(NewFile { name, media_type, contents, keep_metadata: true }).await?;
+        self.note_attached(fresh.blob.hash);
         Ok(fresh)
+    }
+
+    /// Returns whether it is the first time.
+    fn note_attached(&self, hash: FileHash) -> bool {
+        let mut attached = lock(&self.0.blossom.attached);
+        let is_new = attached.extract_if(.., |it| *it == hash).count() == 0;
+        attached.push(hash);
+        let forgotten = attached.len().saturating_sub(REMEMBERED_ATTACHMENTS);
+        attached.drain(..forgotten);
+        is_new
     }
 
     /// Ask for these before the stored ones, or a post that is saved meanwhile is among neither.

@@ -1,10 +1,11 @@
 //! Files that are encrypted and not yet on the servers. A post with such files waits in the outbox, and they wait on the disk.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 
 use foldhash::HashSet;
-use folkmoot_client::{Accepted, Client, Command, Hold, Now, Refusal};
+use folkmoot_client::{Accepted, Client, Command, Hold, Now, Refusal, Stall};
 use folkmoot_protocol::file::{Attachment, Blob};
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::message::Body;
@@ -12,7 +13,8 @@ use tokio::sync::Notify;
 
 use super::{Community, Inner};
 use crate::files::{
-    Fault, FileError, NewFile, PARCEL_PAUSES, PARCEL_REFUSALS, Prepared, UNSENT_PARCELS, Watcher,
+    BRISK_UPLOAD, BYTES_AT_HAND, FILES_AT_HAND, Fault, FileError, NewFile, PARCEL_PAUSES,
+    PARCEL_REFUSALS, Prepared, Spool, UNSENT_PARCELS, UPLOAD_STALL, Watcher,
 };
 use crate::host::{Instant, sleep, spawn, timeout};
 use crate::limits::CHORE_INTERVAL;
@@ -22,13 +24,20 @@ use crate::{Error, Result, blocking, lock};
 struct Parcel {
     prepared: Prepared,
     /// Held during an upload.
-    is_placed: tokio::sync::Mutex<bool>,
+    placing: tokio::sync::Mutex<Placing>,
     dropped: Notify,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Placing {
+    Untried,
+    Tried,
+    Done,
 }
 
 impl Parcel {
     fn new(prepared: Prepared) -> Arc<Self> {
-        Arc::new(Self { prepared, is_placed: false.into(), dropped: Notify::new() })
+        Arc::new(Self { prepared, placing: Placing::Untried.into(), dropped: Notify::new() })
     }
 }
 
@@ -39,9 +48,27 @@ pub(super) struct Parcels {
     /// Those that have gone to the disk for a post that is about to be queued.
     kept: Mutex<Vec<Attachment>>,
     queued: Notify,
+    /// The ciphertext of the last uploads, oldest first, so that one can be sent again with no server in reach.
+    at_hand: Mutex<VecDeque<(Blob, Spool)>>,
+    /// The bytes that this process has uploaded.
+    pub moved: AtomicU64,
 }
 
 impl Parcels {
+    pub fn keep_at_hand(&self, file: (Blob, Spool)) {
+        let mut all = lock(&self.at_hand);
+        all.push_back(file);
+        while all.len() > FILES_AT_HAND
+            || all.iter().map(|(blob, _)| blob.size).sum::<u64>() > BYTES_AT_HAND
+        {
+            all.pop_front();
+        }
+    }
+
+    pub fn drop_from_hand(&self, file: &Attachment) {
+        lock(&self.at_hand).retain(|(blob, _)| *blob != file.blob);
+    }
+
     fn get(&self, file: &Attachment) -> Option<Arc<Parcel>> {
         lock(&self.unplaced).iter().find(|it| it.prepared.attachment.blob == file.blob).cloned()
     }
@@ -99,11 +126,12 @@ impl Community {
             return self.check_packed(file);
         };
         let upload = async {
-            let mut is_placed = parcel.is_placed.lock().await;
-            if !*is_placed {
-                self.put_prepared(&parcel.prepared, watch).await?;
+            let mut placing = parcel.placing.lock().await;
+            if *placing != Placing::Done {
+                let is_resumed = std::mem::replace(&mut *placing, Placing::Tried) == Placing::Tried;
+                self.put_prepared(&parcel.prepared, is_resumed, watch).await?;
             }
-            *is_placed = true;
+            *placing = Placing::Done;
             self.0.dispatch.parcels.forget(file);
             Ok(())
         };
@@ -135,11 +163,20 @@ impl Community {
         Ok(())
     }
 
-    async fn remove_parcels(&self, files: &[Attachment], others: bool) {
+    pub(super) async fn remove_parcels(&self, files: &[Attachment], others: bool) {
         let blobs: Vec<Blob> = files.iter().flat_map(Attachment::blobs).cloned().collect();
         let folder = self.0.folder.clone();
         if let Err(error) = blocking(move || disk::remove(&folder, &blobs, others)).await {
             tracing::debug!("a file that no post waits for stays until a later start: {error}");
+        }
+    }
+
+    pub(super) async fn ciphertext_at_hand(&self, file: &Attachment) -> Result<Option<Spool>> {
+        let parcels = &self.0.dispatch.parcels;
+        let uploaded = || lock(&parcels.at_hand).iter().find(|it| it.0 == file.blob).cloned();
+        match parcels.get(file).map(|parcel| parcel.prepared.file.clone()).or_else(uploaded) {
+            Some((_, sealed)) => Ok(Some(sealed)),
+            None => disk::read(&self.0.folder, &file.blob).await,
         }
     }
 
@@ -162,7 +199,7 @@ impl Community {
                 file: read(file.blob.clone()).await?,
                 thumbnail,
             };
-            self.put_prepared(&prepared, |_| ()).await?;
+            self.put_prepared(&prepared, true, |_| ()).await?;
         }
         Ok(())
     }
@@ -172,13 +209,26 @@ impl Community {
         Ok(self.0.handle.call(|client, _| client.is_uploading()).await?)
     }
 
+    /// Rises for as long as any upload moves.
+    pub fn uploaded_bytes(&self) -> u64 {
+        self.0.dispatch.parcels.moved.load(Relaxed)
+    }
+
     async fn reaches_relays(&self) -> Result<bool> {
         Ok(!matches!(self.status().await?.hold, Some(Hold::Offline { .. })))
     }
 
-    /// Ready once the post has left the outbox. An error means that the community is closed.
+    /// Ready once the post has left the outbox. Meanwhile it lets later posts pass if next to nothing is uploaded.
+    /// An error means that the community is closed.
     async fn until_unqueued(&self, id: MessageId) -> Result<()> {
+        let (mut since, mut bytes) = (Instant::now(), self.uploaded_bytes());
+        let least = BRISK_UPLOAD.bytes_per_s * UPLOAD_STALL.as_secs();
         while self.0.handle.call(move |client, _| client.is_queued(id)).await? {
+            if self.uploaded_bytes() >= bytes + least || !self.reaches_relays().await? {
+                (since, bytes) = (Instant::now(), self.uploaded_bytes());
+            } else if since.elapsed() >= UPLOAD_STALL {
+                self.0.handle.post(move |client, _| client.stall_uploads(id, Stall::Slow))?;
+            }
             sleep(CHORE_INTERVAL).await;
         }
         Ok(())
@@ -221,7 +271,7 @@ async fn carry_one(community: Weak<Inner>, id: MessageId, files: Vec<Attachment>
             break Some(Refusal::Invalid(error.to_string()));
         }
         if was_online && this.reaches_relays().await.ok()? {
-            this.0.handle.post(move |client, _| client.stall_uploads(id)).ok()?;
+            this.0.handle.post(move |client, _| client.stall_uploads(id, Stall::Failed)).ok()?;
         }
         tracing::debug!("a queued post's files are not uploaded yet: {error}");
         drop(this);
@@ -230,16 +280,13 @@ async fn carry_one(community: Weak<Inner>, id: MessageId, files: Vec<Attachment>
     };
     let this = Community(community.upgrade()?);
     let ended = this.0.handle.call(move |client, now| {
-        (failure.is_some() || !client.is_queued(id), client.end_uploads(now, id, failure))
+        client.is_queued(id).then(|| client.end_uploads(now, id, failure))
     });
-    let (has_failed, files) = ended.await.ok()?;
-    this.flush().await.ok()?;
-    this.remove_parcels(&files, false).await;
-    for file in files.iter().filter(|_| has_failed) {
-        this.drop_parcel(file);
-        if let Err(error) = this.discard(file).await {
-            tracing::debug!("the servers may keep a file that nobody can read: {error}");
-        }
+    if let Some(files) = ended.await.ok()? {
+        this.flush().await.ok()?;
+        this.remove_parcels(&files, false).await;
+    } else if let Err(error) = this.discard_abandoned_uploads().await {
+        tracing::debug!("the files of a cancelled post are not deleted yet: {error}");
     }
     Some(())
 }

@@ -13,7 +13,7 @@ use super::race::{Meter, Outcome, Race, Runner};
 use super::servers::unreachable;
 use super::{Blossom, Fault, Faults, FileError, Server, Spool, SpoolWriter, Transferred, Watcher};
 use crate::host::timeout;
-use crate::{Result, blocking};
+use crate::{Error, Result, blocking};
 
 /// What to keep of a file. It is checked in full either way.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -92,6 +92,19 @@ impl Blossom {
                 Err(fault) => faults.0.push((runner.server.name().into(), fault)),
             }
         }
+    }
+
+    /// For ciphertext that is on this device.
+    pub async fn decrypt(&self, blob: &Blob, sealed: Spool) -> Result<Spool> {
+        let spool = SpoolWriter::new(&self.folder, blob.size).await?;
+        let mut sink = Box::new(Sink { opener: Opener::new(blob), spool, keep: Keep::Plaintext });
+        let damaged = |_| Error::invalid("this device's copy of that file is damaged");
+        for at in (0..sealed.size()).step_by(BLOCK_BYTES) {
+            let (sealed, end) = (sealed.clone(), sealed.size().min(at + BLOCK_BYTES as u64));
+            sink = blocking(move || sink.feed(&sealed.read(at..end)?)).await?.map_err(damaged)?;
+        }
+        sink.opener.finish().map_err(damaged)?;
+        sink.spool.finish().await
     }
 
     async fn download_from(

@@ -65,6 +65,11 @@ pub const MAX_METADATA_WORK: u64 = 1 << 30;
 
 /// Files and thumbnails that are remembered after their upload: those of ten drafts.
 pub const REMEMBERED_UPLOADS: usize = 200;
+/// Files that are remembered to have gone into a post. That must outlast the above, also for those that are uploaded later.
+pub const REMEMBERED_ATTACHMENTS: usize = 2 * (REMEMBERED_UPLOADS + UNSENT_PARCELS);
+/// What a process keeps on the disk of its last uploads: a post's worth, or one file of any size.
+pub const FILES_AT_HAND: usize = 10;
+pub const BYTES_AT_HAND: u64 = folkmoot_protocol::limits::MAX_FILE_BYTES as u64;
 
 /// Files that are copied to other servers at once.
 pub const COPIES_AT_ONCE: usize = 4;
@@ -89,6 +94,9 @@ pub const MEMBER_SAMPLES_EVERY: Duration = Duration::from_secs(4 * 3_600);
 pub const SAMPLE_FETCH_TIME: Duration = Duration::from_secs(2);
 /// If the relays keep the files, she does that for her first, second and fourth sample and so on, and at last for one in so many.
 pub const SAMPLES_PER_FETCH: u32 = 32;
+/// The stewards who go through all files after a relay's wipe, and how long the second waits. The third waits four times as long.
+pub const FILE_REFILLERS: u32 = 8;
+pub const REFILLERS_TURN: Duration = Duration::from_secs(10);
 /// After a refill a client rests so many times as long as it took, since a lying server can ask for one after another.
 pub const REFILL_REST: u32 = 4;
 
@@ -122,8 +130,13 @@ pub const RETENTION_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The members whose copies an author tries to delete, when a server says that its copy is another's.
 pub const COPIERS_TRIED: usize = 32;
-/// The deletions that are repeated on a relay that has been put back to a backup. Each takes 64 bytes.
+/// The deletions that are repeated on a server that may have been put back to a backup. Each takes 64 bytes.
 pub const DELETIONS_REMEMBERED: usize = 2_000;
+/// How often that is done with no sign of it, and how many go between two notes of how far it has got.
+pub const DELETIONS_AGAIN_S: u64 = 86_400;
+pub const DELETIONS_PER_NOTE: usize = 16;
+/// After a relay's restart, members begin on that at random times, spread over a second for so many of them.
+pub const DELETERS_PER_S: u64 = 50;
 
 /// The files that are packed and not uploaded, of which each holds a file open. A few posts' worth.
 pub const UNSENT_PARCELS: usize = 100;
@@ -134,3 +147,6 @@ pub const PARCEL_PAUSES: std::ops::RangeInclusive<Duration> =
 
 /// After so many refusals in a row, which take 15 s, the post is given up. A relay learns a new write key well within that.
 pub const PARCEL_REFUSALS: u32 = 5;
+
+/// Later posts pass one whose upload has been below [`BRISK_UPLOAD`] for so long. By then a further server has had its chance.
+pub const UPLOAD_STALL: Duration = Duration::from_secs(7);

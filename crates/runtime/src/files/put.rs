@@ -4,7 +4,7 @@ use folkmoot_protocol::file::Blob;
 use futures_util::TryFutureExt;
 use futures_util::future::join_all;
 
-use super::limits::{BRISK_UPLOAD, COPIES, LEAST_HEAD_START, LEAST_PACE};
+use super::limits::{BRISK_UPLOAD, COPIES, LEAST_HEAD_START, LEAST_PACE, TIDYING_PATIENCE};
 use super::lists::in_order;
 use super::prepare::seal;
 use super::race::{Meter, Race, Runner};
@@ -58,6 +58,15 @@ impl Blossom {
             tracing::warn!("too few of the servers that keep a file longest took it: {error}");
         }
         Ok(())
+    }
+
+    /// Those of `servers` that show soon that they have a file.
+    pub async fn prompt_holders<'a>(&self, blob: &Blob, servers: &'a [Server]) -> Vec<&'a Server> {
+        let ask = |server| async move {
+            let holds = timeout(TIDYING_PATIENCE, self.holds(server, blob, Proof::FirstChunk));
+            holds.await.ok()??.then_some(server)
+        };
+        join_all(Vec::from_iter(servers.iter().map(ask))).await.into_iter().flatten().collect()
     }
 
     /// Those of `servers` that keep files longest, if that is longer than any of the `holders` does.

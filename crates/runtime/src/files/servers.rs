@@ -97,8 +97,8 @@ pub(crate) enum Deletion {
 #[derive(Debug, Clone, Copy)]
 struct Offer {
     takes_files: bool,
-    /// Our relay goes on serving its files when it takes no more.
-    is_ours: bool,
+    /// Our relay goes on serving its files when it takes no more, and says if it has none.
+    has_earlier_files: bool,
     retention_s: Option<u64>,
     at: Instant,
 }
@@ -124,7 +124,7 @@ pub(crate) struct Blossom {
     caught: Mutex<HashMap<String, (Instant, Proof)>>,
     /// What this process has uploaded lately. A post may yet name it, so a change of servers must copy it.
     pub uploaded: Mutex<VecDeque<Blob>>,
-    /// Those of them that a post has been given.
+    /// The files that this process has lately given to a post.
     pub attached: Mutex<Vec<FileHash>>,
 }
 
@@ -161,9 +161,10 @@ impl Blossom {
 
     /// The same for one that has none either.
     async fn check_may_hold(&self, server: &Server) -> Result<(), Fault> {
-        let is_ours = || lock(&self.offers).get(&server.url).is_some_and(|offer| offer.is_ours);
+        let has_some =
+            || lock(&self.offers).get(&server.url).is_some_and(|it| it.has_earlier_files);
         match self.check_offer(server).await {
-            Err(Fault::NotAServer) if is_ours() => Ok(()),
+            Err(Fault::NotAServer) if has_some() => Ok(()),
             outcome => outcome,
         }
     }
@@ -200,7 +201,8 @@ impl Blossom {
         let extensions = document["supported_extensions"].as_array();
         let offer = Offer {
             takes_files: extensions.is_some_and(|all| all.contains(&"blossom".into())),
-            is_ours: document["software"] == "folkmoot",
+            has_earlier_files: document["software"] == "folkmoot"
+                && document["holds_files"] != false,
             retention_s: document["file_retention"].as_u64(),
             at: Instant::now(),
         };

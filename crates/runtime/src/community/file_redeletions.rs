@@ -1,0 +1,155 @@
+//! Repeating deletions on servers that may have been put back to a backup.
+//!
+//! That need not show. So a server is given them again after each restart that it tells of, and in any case every day.
+
+use std::collections::BTreeMap;
+
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::codec_struct;
+use folkmoot_protocol::file::FileHash;
+use folkmoot_protocol::ids::Scope;
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
+use rand::Rng;
+
+use super::Community;
+use crate::files::{
+    COPIES_AT_ONCE, DELETERS_PER_S, DELETIONS_AGAIN_S, DELETIONS_PER_NOTE, DELETIONS_REMEMBERED,
+    Deletion, Owned, Server, TENDING_RETRY,
+};
+use crate::store::{read_file, write_file};
+use crate::{Error, Result, blocking};
+
+const DELETED_FILES: &str = "deleted-files";
+
+type Run = [u8; 8];
+
+#[derive(Default)]
+struct Deleted {
+    /// Oldest first.
+    copies: Vec<Owned>,
+    rounds: Vec<Round>,
+}
+
+codec_struct!(Deleted { copies, rounds });
+
+/// How one server stands.
+#[derive(Clone)]
+struct Round {
+    server: String,
+    /// What it last named, if it is a relay that does.
+    run: Option<Run>,
+    /// It has yet to be given so many of the oldest, or all of fewer.
+    left: u64,
+    due_s: u64,
+}
+
+codec_struct!(Round { server, run, left, due_s });
+
+impl Round {
+    fn new(server: &Server, run: Option<Run>, due_s: u64) -> Self {
+        Self { server: server.name().into(), run, left: DELETIONS_REMEMBERED as u64, due_s }
+    }
+}
+
+impl Community {
+    /// Gives servers the deletions that are due to be repeated. It may be cut short, and a client that stays online does it unasked.
+    pub async fn repeat_deletions(&self) -> Result<()> {
+        self.repeat_due_deletions(false).await.map(drop)
+    }
+
+    /// Gives the Unix second at which more are due. If the client `has_started`, so they are for any server that tells of no restart.
+    pub(super) async fn repeat_due_deletions(&self, has_started: bool) -> Result<u64> {
+        let (Deleted { copies, rounds }, view) = (self.deleted().await?, self.latest_view().await?);
+        let (runs, now_s) = (self.server_runs().await?, self.signer().await?.now_s);
+        let servers = [Server::all(view.relays()), Server::read(&view)].concat();
+        let spread_s = view.authority().member_count(Scope::Community) as u64 / DELETERS_PER_S;
+        let mut each = Vec::new();
+        for mut round in rounds {
+            let Some(server) = servers.iter().find(|it| it.name() == round.server) else {
+                continue;
+            };
+            match runs.get(server.name()).copied() {
+                None if has_started && round.run.is_none() => round.due_s = now_s,
+                run @ Some(_) if run != round.run => {
+                    round = Round::new(server, run, now_s + rand::rng().random_range(0..=spread_s));
+                    self.note_round(&round).await?;
+                }
+                _ => {}
+            }
+            each.push(self.go_on_with(round, server, &copies));
+        }
+        Ok(try_join_all(each).await?.into_iter().fold(now_s + DELETIONS_AGAIN_S, u64::min))
+    }
+
+    /// Gives when it is next due.
+    async fn go_on_with(&self, mut round: Round, server: &Server, copies: &[Owned]) -> Result<u64> {
+        let signer = self.deleter().await?;
+        if round.due_s > signer.now_s {
+            return Ok(round.due_s);
+        }
+        // So that a server which hangs does not hold up each command.
+        round.due_s = signer.now_s + TENDING_RETRY.as_secs();
+        round.left = round.left.min(copies.len() as u64);
+        for some in copies[..round.left as usize].rchunks(DELETIONS_PER_NOTE) {
+            self.note_round(&round).await?;
+            let each = some.iter().map(|copy| self.0.blossom.delete(server, copy, &signer));
+            let answers = stream::iter(Vec::from_iter(each)).buffer_unordered(COPIES_AT_ONCE);
+            if answers.any(async |answer| answer == Deletion::Unanswered).await {
+                return Ok(round.due_s);
+            }
+            round.left -= some.len() as u64;
+        }
+        let next = Round::new(server, round.run, signer.now_s + DELETIONS_AGAIN_S);
+        self.note_round(&next).await.map(|()| next.due_s)
+    }
+
+    /// By the name that each relay has as a server.
+    pub(super) async fn server_runs(&self) -> Result<BTreeMap<String, Run>> {
+        let runs = self.0.handle.call(|client, _| client.relay_runs()).await?.into_iter();
+        Ok(runs.filter_map(|(url, run)| Some((Server::new(&url)?.name().into(), run))).collect())
+    }
+
+    pub(super) async fn has_deleted(&self, hash: FileHash) -> Result<bool> {
+        Ok(self.deleted().await?.copies.iter().any(|copy| copy.hash == hash))
+    }
+
+    pub(super) async fn remember_deletion(&self, server: &Server, copy: Owned) -> Result<()> {
+        let run = self.server_runs().await?.remove(server.name());
+        let first = Round::new(server, run, self.signer().await?.now_s + DELETIONS_AGAIN_S);
+        self.edit_deleted(|Deleted { copies, rounds }| {
+            if !copies.contains(&copy) {
+                copies.push(copy);
+                copies.drain(..copies.len().saturating_sub(DELETIONS_REMEMBERED));
+            }
+            rounds.extend(rounds.iter().all(|it| it.server != first.server).then_some(first));
+        })
+        .await
+    }
+
+    async fn note_round(&self, round: &Round) -> Result<()> {
+        self.edit_deleted(|Deleted { rounds, .. }| {
+            rounds.retain(|it| it.server != round.server);
+            rounds.push(round.clone());
+        })
+        .await
+    }
+
+    async fn deleted(&self) -> Result<Deleted> {
+        let path = self.0.folder.join(DELETED_FILES);
+        let bytes = blocking(move || Ok(read_file(path).unwrap_or_default())).await?;
+        Ok(Deleted::from_bytes(&bytes).unwrap_or_default())
+    }
+
+    async fn edit_deleted(&self, edit: impl FnOnce(&mut Deleted)) -> Result<()> {
+        let _editing = self.0.editing_deletions.lock().await;
+        let (mut deleted, path) = (self.deleted().await?, self.0.folder.join(DELETED_FILES));
+        let before = deleted.to_bytes();
+        edit(&mut deleted);
+        let after = deleted.to_bytes();
+        if after == before {
+            return Ok(());
+        }
+        blocking(move || write_file(&path, &after, true).map_err(Error::at(path))).await
+    }
+}

@@ -1,0 +1,13 @@
+# A post that never went out left its file on the servers
+
+Found by a model that tried to break [an earlier fix](cancelled-posts-edit-goes-out.md).
+
+**How it showed.** A waiting post was deleted while a server was down, and that server kept its file. A post that was cancelled, or refused and then dismissed, left its file on all of them.
+
+**Cause.** Only a stored post's files were owed a deletion. A waiting post's were asked for once, and only if it was deleted or its upload had not ended.
+
+**Fix.** The outbox's list of a post's uploads stays on the disk until every server has answered, and whatever deletes stored posts' files goes through those lists too.
+
+**Tests.** `a_post_that_never_goes_out_takes_its_file_off_a_server_that_was_down` and `so_does_a_refused_one_that_is_dismissed` in `runtime/tests/files.rs`.
+
+**Cost.** None. A post that may have gone out keeps its files on purpose, unless it is deleted: readers may have it.
