@@ -6,7 +6,6 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_session::audit::{self, Late, Undo};
 use folkmoot_session::{names, staff};
 
-use crate::known_bug::known_bug;
 use crate::member_roles::{give, role, view};
 use crate::moot::*;
 use crate::successions::{last_entry, paper, try_to_succeed};
@@ -75,7 +74,10 @@ fn one_entry_is_undone_alone_and_says_who_is_still_banned_by_another() {
         [StaffCommand::Unban(vec![xan])]
     );
     let undo = audit::undo_entry(&view, of_yul).unwrap();
-    assert!(undo.commands.is_empty() && undo.remains[0].starts_with("Still banned"), "{undo:?}");
+    assert!(undo.remains[0].starts_with("Still banned"), "{undo:?}");
+    assert!(matches!(&undo.commands[..], [StaffCommand::Ban { targets, .. }] if *targets == [yul]));
+    carry_out(&mut moot, undo);
+    assert!(moot.fold(OWNER).is_banned(xan) && moot.fold(OWNER).is_banned(yul));
 }
 
 #[test]
@@ -279,14 +281,45 @@ fn an_undo_ends_a_purge_and_keeps_the_ban_from_before_it() {
 
 #[test]
 fn undoing_each_of_two_moderators_bans_lifts_the_ban() {
-    let is_lifted = |staff: &[usize]| {
-        let mut moot = Moot::on(3, true);
-        let xan = moot.key(XAN);
-        staff.iter().for_each(|&by| _ = moot.ban(by, xan));
-        assert!(moot.fold(OWNER).is_banned(xan));
-        staff.iter().for_each(|&by| _ = undo_all(&mut moot, by));
-        !moot.fold(OWNER).is_banned(xan)
-    };
-    assert!(is_lifted(&[MEG]) && is_lifted(&[ANN]));
-    known_bug("two-undos-leave-a-ban", is_lifted(&[MEG, ANN]));
+    for [first, second] in [[MEG, ANN], [ANN, MEG]] {
+        for purge in [false, true] {
+            let mut moot = Moot::on(3, true);
+            let xan = moot.key(XAN);
+            moot.ban(MEG, xan);
+            moot.order(ANN, StaffCommand::Ban { targets: vec![xan], purge, reason: String::new() });
+            let invite = moot.invite().id();
+            undo_all(&mut moot, first);
+            assert!(moot.fold(OWNER).is_banned(xan));
+            assert_eq!(view(&moot, OWNER).is_purged(xan), purge && first == MEG);
+            assert_eq!(plan(&moot, first).commands, []);
+            let invites = view(&moot, OWNER).invites();
+            assert!(invites.iter().any(|it| it.id == invite && !it.needs_approval));
+            undo_all(&mut moot, second);
+            assert!(!moot.fold(OWNER).is_banned(xan));
+        }
+    }
+}
+
+#[test]
+fn a_ban_that_an_undo_has_put_back_can_still_be_undone() {
+    let mut moot = Moot::on(3, true);
+    let xan = moot.key(XAN);
+    moot.ban(MEG, xan);
+    moot.order(ANN, StaffCommand::Unban(vec![xan]));
+    undo_all(&mut moot, ANN);
+    assert!(moot.fold(OWNER).is_banned(xan));
+    undo_all(&mut moot, MEG);
+    assert!(!moot.fold(OWNER).is_banned(xan));
+}
+
+#[test]
+fn a_junior_cannot_pass_a_seniors_ban_off_as_undone() {
+    let mut moot = Moot::on(3, true);
+    let xan = moot.key(XAN);
+    moot.ban(OWNER, xan);
+    let reason = format!("undoing {:.8}, which leaves {:.8}", moot.key(OWNER), moot.ban(ANN, xan));
+    moot.order(MEG, StaffCommand::Ban { targets: vec![xan], purge: false, reason });
+    undo_all(&mut moot, ANN);
+    undo_all(&mut moot, MEG);
+    assert!(moot.fold(OWNER).is_banned(xan));
 }

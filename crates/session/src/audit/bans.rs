@@ -1,0 +1,114 @@
+//! Whose decisions keep an account banned.
+//!
+//! An unban lifts every earlier ban, so one of two cannot be lifted alone. An undo then signs a *stand-in*: a ban whose reason names
+//! the bans that are left. It takes the place of all before it, and is no decision of its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use folkmoot_client::{StaffCommand, View};
+use folkmoot_protocol::control::{Action, ControlEvent};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+
+use super::counts;
+
+const LEAVES: &str = ", which leaves ";
+
+/// How many bans one reason names.
+const NAMED_BANS: usize = 32;
+
+/// The bans that would keep `key` banned without the events `undone`.
+pub(super) fn grounds<'a>(
+    view: &'a View,
+    key: MemberKey,
+    undone: &BTreeSet<EventId>,
+) -> Vec<&'a ControlEvent> {
+    let log = view.authority();
+    let removals = log.removals(Scope::Community, key).into_iter().map(|removal| &**removal.event);
+    let all = Vec::from_iter(removals.filter(|event| event.action().is_ban()));
+    let mut grounds: Vec<&ControlEvent> = Vec::new();
+    for &ban in &all {
+        if undone.contains(&ban.id()) || lifted_by_another(view, ban.id(), key, undone) {
+            continue;
+        }
+        let named = named_by(view, ban, &all);
+        if named.is_empty() {
+            grounds.push(ban);
+            continue;
+        }
+        grounds.retain(|earlier| {
+            !log.in_past(earlier.id(), ban.id())
+                || log.event_rank(earlier.id()) > log.event_rank(ban.id())
+        });
+        grounds.extend(named.into_iter().filter(|named| !undone.contains(&named.id())));
+    }
+    grounds
+}
+
+/// Those of `bans` that `ban` stands in for.
+fn named_by<'a>(
+    view: &View,
+    ban: &ControlEvent,
+    bans: &[&'a ControlEvent],
+) -> Vec<&'a ControlEvent> {
+    let Action::Ban { reason: Some(sealed), .. } = ban.action() else { return Vec::new() };
+    let reason = view.text(sealed).unwrap_or_default();
+    let Some((_, names)) = reason.split_once(LEAVES) else { return Vec::new() };
+    bans.iter().copied().filter(|each| names.contains(&format!("{:.8}", each.id()))).collect()
+}
+
+/// The stand-ins for what keeps `keys` banned once the events `undone` of `by` are reversed.
+pub(super) fn stand_ins(
+    view: &View,
+    by: MemberKey,
+    undone: &BTreeSet<EventId>,
+    keys: &[MemberKey],
+    purge: bool,
+) -> Vec<StaffCommand> {
+    let mut alike: BTreeMap<BTreeSet<EventId>, Vec<MemberKey>> = BTreeMap::new();
+    for &key in keys {
+        let bans = grounds(view, key, undone).into_iter().map(|ban| ban.id());
+        alike.entry(bans.collect()).or_default().push(key);
+    }
+    let (mut alike, mut commands) = (alike.into_iter().peekable(), Vec::new());
+    while let Some((mut bans, mut targets)) = alike.next() {
+        while let Some((more, keys)) =
+            alike.next_if(|(more, _)| bans.len() + more.len() <= NAMED_BANS)
+        {
+            bans.extend(more);
+            targets.extend(keys);
+        }
+        let mut reason = format!("undoing {by:.8}");
+        if bans.len() <= NAMED_BANS {
+            reason += LEAVES;
+            reason += &Vec::from_iter(bans.iter().map(|id| format!("{id:.8}"))).join(", ");
+        }
+        commands.push(StaffCommand::Ban { targets, purge, reason });
+    }
+    commands
+}
+
+/// Whether we rank as high as every unlifted ban of `key`.
+pub(super) fn may_unban(view: &View, key: MemberKey) -> bool {
+    let log = view.authority();
+    log.unlifted_bans(key).all(|ban| log.event_rank(ban.id()) <= Some(log.rank(view.me())))
+}
+
+fn lifted_by_another(
+    view: &View,
+    ban: EventId,
+    key: MemberKey,
+    undone: &BTreeSet<EventId>,
+) -> bool {
+    let log = view.authority();
+    log.events().any(|event| {
+        let lifts = match event.action() {
+            Action::Unban { targets } => targets.binary_search(&key).is_ok(),
+            Action::Grant { to, .. } => *to == key,
+            _ => false,
+        };
+        lifts
+            && !undone.contains(&event.id())
+            && counts(view, event)
+            && log.in_past(ban, event.id())
+    })
+}
