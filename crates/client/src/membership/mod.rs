@@ -17,7 +17,7 @@ use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::request::{Ask, Endorsement};
 use folkmoot_protocol::wire::NostrId;
 
-use self::retraction::Retraction;
+use self::retraction::{LaterRequest, Retraction};
 pub use self::wish::Wish;
 use crate::core::Core;
 use crate::keys::Keys;
@@ -60,6 +60,7 @@ pub struct Standing {
     /// When the member made the wish, if that was in this run. Its own date may be from before the clock was corrected.
     made: Option<Duration>,
     recheck: Recheck,
+    later_request: LaterRequest,
     stuck: Option<(Duration, u32)>,
 }
 
@@ -79,6 +80,7 @@ impl Standing {
             disk_is_current_at: Duration::ZERO,
             made: None,
             recheck: Recheck::Needed,
+            later_request: LaterRequest::UNASKED,
             stuck: None,
         }
     }
@@ -111,7 +113,7 @@ impl Standing {
                     Some(Wish::Leave { at, .. }) => wish::date_of_leave(at, now).max(now),
                     _ => now,
                 };
-                let retraction = Retraction { stays: true, invite, round, at, saved_at: None };
+                let retraction = Retraction::new(core, true, invite, round, at);
                 if let Some(Wish::Leave { at, .. }) = self.wish {
                     wish::withdraw_leaves(core, round, at);
                 }
@@ -141,7 +143,7 @@ impl Standing {
         let round = rules::round(&fold.authority, core.key());
         match self.wish.clone().filter(|_| self.is_asking(fold)) {
             Some(Wish::Join { invite, at }) => {
-                let retraction = Retraction { stays: false, invite, round, at, saved_at: None };
+                let retraction = Retraction::new(core, false, invite, round, at);
                 self.set(core, fold, keys, Wish::Retract(retraction));
             }
             Some(_) => {}
@@ -280,6 +282,7 @@ impl Standing {
 
     fn take_up(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, wish: Wish) {
         self.stop_retracting(core);
+        self.later_request.forget(core);
         (self.wish, self.asks, self.round) = (Some(wish), 0, None);
         self.assess(core, fold, keys);
     }
@@ -319,7 +322,7 @@ impl Standing {
             {
                 let (invite, at) =
                     (Box::new(SecretKey::random(&mut core.io.rng)), made.unwrap_or(at).min(now));
-                let retraction = Retraction { stays: false, invite, round, at, saved_at: None };
+                let retraction = Retraction::new(core, false, invite, round, at);
                 self.set(core, fold, keys, Wish::Retract(retraction));
             }
             // She has become the owner. The request must not wait on the relays until she no longer is.
@@ -327,7 +330,7 @@ impl Standing {
                 wish::withdraw_leaves(core, round, now);
                 core.ask_as_of(fold, keys, now + 1, Ask::Retract)
             }
-            Some(Wish::Retract(retraction)) => {
+            Some(Wish::Retract(retraction)) if self.later_request != LaterRequest::Found => {
                 if let Some(remedy) = retraction.remedy(core, fold) {
                     self.set(core, fold, keys, remedy);
                 }
@@ -340,6 +343,13 @@ impl Standing {
     fn has_come_and_gone(&self, core: &Core, fold: &Fold) -> bool {
         matches!(self.wish, Some(Wish::Join { at, .. })
             if !fold.is_member() && wish::was_admitted_since(core, fold, self.date(core, at)))
+    }
+
+    /// Whether she is in, in spite of a retraction that is unsaved, and we have yet to learn if that was a later wish of hers.
+    fn may_have_asked_again(&self, fold: &Fold) -> bool {
+        matches!(self.wish, Some(Wish::Retract(Retraction { stays: false, saved_at: None, .. })))
+            && fold.is_member()
+            && !self.later_request.is_known()
     }
 
     /// Why no message of ours will ever be sent, if that is so.
@@ -367,7 +377,7 @@ impl Standing {
             Some(Wish::Retract(ref retraction)) => retraction.is_overtaken(core, fold),
             None => false,
         };
-        if answered && fold.is_settled() {
+        if answered && fold.is_settled() && !self.may_have_asked_again(fold) {
             self.conclude(core, fold, keys);
         }
         // She is out, and nobody has removed her, so her admission has turned void.
@@ -413,6 +423,16 @@ impl Standing {
         unsendable: bool,
         in_doubt: bool,
     ) {
+        if let Some(Wish::Retract(retraction)) = &self.wish
+            && self.may_have_asked_again(fold)
+        {
+            self.later_request.drive(core, retraction);
+            if !self.later_request.is_known() {
+                return;
+            }
+            self.assess(core, fold, keys);
+            core.io.raise(Change::Readiness);
+        }
         self.watch_retraction(core, fold, keys);
         // A request from before the first removal readmits nobody.
         let is_harmless = || !fold.is_member() && rules::round(&fold.authority, core.key()) == 0;

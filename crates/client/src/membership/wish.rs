@@ -29,7 +29,7 @@ pub enum Wish {
 codec_enum!(Wish { 0 => Join { invite, at }, 1 => Leave { round, at }, 2 => Retract(retraction) });
 
 impl Wish {
-    /// Earlier versions did not date a leave.
+    /// Earlier versions did not date a leave or a retraction.
     pub fn read(record: &[u8]) -> Result<Self, DecodeError> {
         Self::from_bytes(record)
             .or_else(|_| Self::from_bytes(&[record, &0_u64.to_bytes()].concat()))
@@ -38,9 +38,10 @@ impl Wish {
     /// What it is withdrawn as.
     pub(super) fn name(&self, core: &Core) -> Name {
         match self {
-            Self::Retract(it) => {
-                withdrawals::name(core, &Retraction { saved_at: None, ..it.clone() })
-            }
+            Self::Retract(it) => withdrawals::name(
+                core,
+                &((it.stays, it.invite.clone()), ((it.round, it.at), None::<u64>)),
+            ),
             wish => withdrawals::name(core, wish),
         }
     }
