@@ -16,6 +16,6 @@ She is shown as leaving until more relays have the retraction than can lie, and 
 
 **The cost.** One envelope for each change of mind, and up to 2 s for `join` after `leave`.
 
-**What is left.** A steward that gets the request and not yet the retraction, as when the relays that hold the latter are down, still grants it.
+**Later.** A steward that got the request before the retraction [still granted it](bugs/withdrawn-request-is-granted.md).
 
 The tests are `hostile::retractions`, `e2e::pending` and `web/tests/pending.spec.ts`.

@@ -12,4 +12,19 @@
 
 **Cost.** A few lookups for each admitted member, on each steward.
 
-**What is left.** What is said in public channels between such an admission and its rotation stays closed to the newcomer. That is a few seconds, or until a steward starts if someone who cannot rotate approves by hand. Holding sends, as private channels do, would stop the whole community at every return, and let a greeter stop it until a steward came.
+## The posts before her rotation
+
+**How it showed.** What was said in public channels between such an admission and its rotation stayed closed to her: a few seconds, which is when people say welcome, or hours if a greeter approved her with no steward online.
+
+**Fix.** Whoever may rotate publishes the admission together with its rotation. A sender who has the one without the other waits (`keys/newcomer_hold.rs`). A greeter's approval is refused while nobody who may rotate is online, and the applicant stays in the queue.
+
+| Considered | Why not |
+| --- | --- |
+| Hold sends with no limit, as private channels do | A greeter, or an older program's `approve`, would stop the whole community until a steward came |
+| Senders seal those posts again after the rotation | A sender who is gone by then never does |
+
+**Tests.** `hostile::newcomers::a_newcomer_without_history`, `a_greeter_approves_nobody` and `a_greeters_made_up_admissions`.
+
+**Cost.** Such an admission, and whatever its signer signs next, is kept back for up to 3 s. Everyone's sends wait for the rest of the rotation, or for all of it after a greeter's admission.
+
+**What is left.** The wait ends 15 s after the admission. If the last steward stops just then, later posts are closed to her until one is back. `a_newcomer_misses_no_post_if_the_last_steward_stops` is expected to fail.

@@ -1,4 +1,4 @@
-# An old decision that reached one relay can overrule a newer one (open)
+# An old decision that reached one relay can overrule a newer one (partly open)
 
 **Found by.** The model that fixed [delayed decisions](../delayed-decisions.md).
 
@@ -6,11 +6,19 @@
 
 **Cause.** The event is public, so its signer cannot take it back, and the fold cannot tell which of two concurrent events is the later.
 
-**Fix.** None has been tried. It takes a change of the fold, or a repair that signs the newer decision again.
+**Fix.** Any device of whoever signed the newer decision signs it again (`staff/overruled.rs`). [Client policy](../../docs/reference/client-policy.md) lists the cases. With a grant go the kicks and bans that its holder made under it.
+Breaking ties by date in the fold would change what stored communities fold to, and does nothing for demotions and bans.
 
-**Test.** `hostile::old_decisions::an_old_decision_on_one_relay`. It is expected to fail.
+**What is left.** The old decision holds until such a device is online. Another person's old demotion or ban is left standing on purpose: the newer decision was made without knowing its reason, and no program should hand out powers over it.
+A list of relays or servers is not set again, since what they hold has to move with it.
+
+**A wrong guess.** We also wrote a remedy for a ban that an old grant had shielded. But only a rank as high as the banner's shields, so she could never sign it again.
+
+**Tests.** Those of `hostile::old_decisions` with `on_one_relay` in their names, and `nothing_is_signed_again`. `while_its_signer_is_away` is expected to fail.
+
+**Cost.** A device of the staff looks through its own events at a start, after a demotion, and when a grant, an event of its own or a rival edit comes over 15 s late.
 
 **Later.** A model that tried to break the fixes found that the signer was told that such an action had been set aside (`set-aside-action-happens`). While a relay is out of reach, the reason says that it may still take effect.
 `hostile::old_decisions::a_signed_action_that_is_set_aside` shows that.
 In that story the action was a grant, which brought back an account that an admin had banned since. So whoever discards such a grant also kicks its holder, which ends that term if it turns up
-(`a_grant_that_was_set_aside_and_turns_up`). The ban is then shielded, so the account is out but not banned. Old settings, demotions and bans, and grants to present members, can still win.
+(`a_grant_that_was_set_aside_and_turns_up`). The ban is then shielded, so the account is out but not banned.

@@ -221,7 +221,7 @@ impl Client {
     fn drive_sync(&mut self, pass: &mut Pass) {
         let was_settled = self.fold.is_settled();
         self.prepare_review();
-        self.core.net.set_last_word(self.core.is_owner(&self.fold) || self.ownership.is_taking());
+        self.review_last_word();
         if let Some(epoch) = self.core.awaited_epoch(&self.fold).filter(|_| was_settled) {
             self.catch_up.hear_of(&mut self.core, &self.fold, epoch);
         }
@@ -255,6 +255,10 @@ impl Client {
         let is_caught_up = self.catch_up.readiness(&self.core, &self.fold).has_heard_all();
         self.backdated.drive(&mut self.core, &mut self.fold, is_caught_up);
         pass.has_settled_or_ceased_to = self.fold.is_settled() != was_settled;
+    }
+
+    fn review_last_word(&mut self) {
+        self.core.net.set_last_word(self.core.is_owner(&self.fold) || self.ownership.is_taking());
     }
 
     fn drive_void_search(&mut self) {
@@ -399,6 +403,7 @@ impl Client {
             if self.ownership.has_work(&self.core, &self.fold) {
                 let may_sign = self.readiness(pass).0.may_sign();
                 self.drive_ownership(may_sign);
+                self.review_last_word();
             }
             self.begin_news();
         }

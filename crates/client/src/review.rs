@@ -26,6 +26,7 @@ impl Client {
 
     /// For after that, and before anything is sealed or signed.
     pub(crate) fn review_delayed(&mut self) {
+        self.staff.overruled.note_news(&self.core, &self.fold);
         if !self.signer.has_delayed(&self.core) && !self.signer.has_suspended() {
             return;
         }

@@ -122,12 +122,12 @@ pub fn staff(
         }
         StaffCall::Ban { members, purge, revoke_invites, reason } => {
             let targets = bare(members);
-            let invites = if revoke_invites == Some(true) {
-                staff::invites_used_by(view, &targets)
-            } else {
-                Vec::new()
-            };
-            staff::revoking(StaffCommand::Ban { targets, purge, reason }, &invites)
+            let invites = (revoke_invites == Some(true)).then(|| view.invites_used_by(&targets));
+            let ban = StaffCommand::Ban { targets, purge, reason };
+            match invites {
+                Some(invites) => staff::revoking(ban, &invites),
+                None => ban,
+            }
         }
         StaffCall::Unban { members } => StaffCommand::Unban(bare(members)),
         StaffCall::Timeout { member, seconds: 0 } => {

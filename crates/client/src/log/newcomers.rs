@@ -30,6 +30,16 @@ pub fn awaits_epoch(authority: &Authority, member: MemberKey) -> bool {
         && leaves_out(authority, scope, admissions.into_iter().filter(is_since))
 }
 
+/// Whether an event has let someone into the community to whom its current key may not be delivered. It is quick where none is.
+pub fn takes_epoch(authority: &Authority, event: &Arc<ControlEvent>) -> bool {
+    let Some((Scope::Community, mut members)) = event.action().admitted() else { return false };
+    authority.epoch(Scope::Community).is_some_and(|epoch| !authority.in_past(event.id(), epoch))
+        && authority.event_rank(event.id()).is_some()
+        && (rules::withholds_history(authority, invite_of(event))
+            || members.any(|member| rules::round(authority, member) > 0))
+        && leaves_out(authority, Scope::Community, [event])
+}
+
 /// The same as [`has_any_left_out`], of those whom `events` let in.
 pub fn leaves_out<'a>(
     authority: &Authority,

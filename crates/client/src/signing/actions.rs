@@ -255,12 +255,13 @@ fn check_alone(
         }
         StaffCommand::Invite(_) => permitted(Permissions::INVITES),
         StaffCommand::Approve(_) | StaffCommand::Decline(_) => permitted(Permissions::ADMIT),
-        StaffCommand::WithEdits { removal, edits } => match **removal {
+        StaffCommand::Revoking { removal, edits } => match **removal {
             StaffCommand::Kick { .. } | StaffCommand::Ban { .. } => {
-                check(core, fold, keys, removal)
-                    .and_then(|()| check(core, fold, keys, &StaffCommand::Edit(edits.clone())))
+                check(core, fold, keys, removal)?;
+                steps::revocation(authority, me, removal, edits)
+                    .map_or(Ok(()), |revocation| check(core, fold, keys, &revocation))
             }
-            _ => invalid("only a kick or a ban can have edits with it"),
+            _ => invalid("only a kick or a ban can revoke invites with it"),
         },
     }
 }
@@ -296,7 +297,7 @@ pub fn ended_terms(fold: &Fold, command: &StaffCommand) -> Vec<MemberKey> {
             let targets = targets.iter().copied();
             targets.filter(|&target| rules::is_staff(&fold.authority, target)).collect()
         }
-        StaffCommand::WithEdits { removal, .. } => ended_terms(fold, removal),
+        StaffCommand::Revoking { removal, .. } => ended_terms(fold, removal),
         _ => Vec::new(),
     }
 }
@@ -363,14 +364,10 @@ pub fn actions(
         StaffCommand::Resign => vec![Action::Resign],
         StaffCommand::SealedEdit(ref edits) => vec![Action::Edit { edits: edits.clone() }],
         StaffCommand::Edit(ref edits) => editions(core, fold, keys, edits.iter().cloned())?,
-        StaffCommand::WithEdits { ref removal, ref edits } => [
-            editions(core, fold, keys, edits.iter().cloned())?,
-            actions(core, fold, keys, removal)?,
-        ]
-        .concat(),
         StaffCommand::AddToChannel { channel, ref members } => admissions(channel.scope(), members),
         StaffCommand::GiveRole { role, ref members } => admissions(role.scope(), members),
         StaffCommand::Rotate(_)
+        | StaffCommand::Revoking { .. }
         | StaffCommand::Invite(_)
         | StaffCommand::Approve(_)
         | StaffCommand::Decline(_) => Vec::new(),

@@ -2,13 +2,13 @@
 //!
 //! A command may wait for days, and its author may have been behind. So nothing here is worked out when it is given.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use folkmoot_protocol::authority::{Authority, Term};
 use folkmoot_protocol::control::{Action, Edit, Field, Permissions, Rank, SealedText};
-use folkmoot_protocol::ids::{MemberKey, RoleId, Scope};
+use folkmoot_protocol::ids::{InviteId, MemberKey, RoleId, Scope};
 
-use crate::log::{roles, rules};
+use crate::log::{invites, roles, rules};
 use crate::{Setting, StaffCommand, View};
 
 const NO_POWER: (Rank, Permissions) = (Rank::MEMBER, Permissions::empty());
@@ -43,8 +43,31 @@ pub fn of(view: &View, command: &StaffCommand) -> Vec<StaffCommand> {
             });
             steps.chain([command.clone()]).collect()
         }
+        StaffCommand::Revoking { ref removal, ref edits } => {
+            revocation(authority, me, removal, edits)
+                .into_iter()
+                .chain([*removal.clone()])
+                .collect()
+        }
         _ => vec![command.clone()],
     }
+}
+
+/// The edit that goes with a [`StaffCommand::Revoking`], if there is anything to revoke.
+pub fn revocation(
+    authority: &Authority,
+    me: MemberKey,
+    removal: &StaffCommand,
+    known: &[(Field, Setting)],
+) -> Option<StaffCommand> {
+    let mut edits = BTreeMap::from_iter(known.iter().cloned());
+    if let StaffCommand::Kick { targets, .. } | StaffCommand::Ban { targets, .. } = removal
+        && rules::may(authority, me, Permissions::INVITES)
+    {
+        let used = invites::used_by(authority, targets).into_iter();
+        edits.extend(used.map(|invite| (Field::InviteRevoked(invite), Setting::Flag(true))));
+    }
+    (!edits.is_empty()).then(|| StaffCommand::Edit(Vec::from_iter(edits)))
 }
 
 /// Whether its steps depend on who holds a staff role, which only a fresh reading of the relays can tell.
@@ -128,6 +151,11 @@ fn for_holders(view: &View, id: RoleId, edits: &[(Field, Setting)]) -> Vec<Staff
 }
 
 impl View {
+    /// The invites that a [`StaffCommand::Revoking`] of these accounts would revoke now.
+    pub fn invites_used_by(&self, accounts: &[MemberKey]) -> Vec<InviteId> {
+        invites::used_by(self.authority(), accounts)
+    }
+
     /// The command that does what `action` does. Nothing if that is a steward's own work.
     pub fn command_for(&self, action: &Action) -> Option<StaffCommand> {
         let text = |sealed: &Option<SealedText>| {

@@ -1,5 +1,6 @@
 //! What staff ask for: checking it, queueing it, and reporting how it ended.
 
+mod overruled;
 mod overtaken;
 mod queue;
 mod removals;

@@ -16,7 +16,7 @@ use crate::core::Core;
 use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::signing::actions::only_takes_away;
-use crate::signing::{confirmation, former_staff_among};
+use crate::signing::{confirmation, former_staff_among, steps};
 use crate::{Setting, StaffCommand};
 
 /// The control events that a command's author had taken into account.
@@ -142,11 +142,10 @@ impl Known {
             StaffCommand::GiveRole { role, ref members } => {
                 partition(members, |members| StaffCommand::GiveRole { role, members }, is_settled)
             }
-            StaffCommand::WithEdits { ref removal, ref edits } => {
-                let edits = StaffCommand::Edit(edits.clone());
-                self.overtaken_by(core, fold, &edits)
-                    .is_none()
-                    .then(|| ((**removal).clone(), edits))
+            StaffCommand::Revoking { ref removal, ref edits } => {
+                steps::revocation(&fold.authority, me, removal, edits)
+                    .filter(|edits| self.overtaken_by(core, fold, edits).is_none())
+                    .map(|edits| ((**removal).clone(), edits))
             }
             _ => None,
         };
@@ -215,12 +214,12 @@ fn may_answer_a_pick(authority: &Authority, event: &ControlEvent) -> bool {
 ///
 /// An admission to the community is none, since stewards sign those unasked for whoever leaves and comes back.
 pub fn reconsidered(event: &ControlEvent, me: MemberKey, command: &StaffCommand) -> Vec<MemberKey> {
-    use StaffCommand::{Ban, Demote, Dismiss, Kick, Resign, WithEdits};
+    use StaffCommand::{Ban, Demote, Dismiss, Kick, Resign, Revoking};
     let among = |targets: &[MemberKey], decided: &[MemberKey]| {
         Vec::from_iter(decided.iter().copied().filter(|key| targets.contains(key)))
     };
     match (command, event.action()) {
-        (WithEdits { removal, .. }, _) => reconsidered(event, me, removal),
+        (Revoking { removal, .. }, _) => reconsidered(event, me, removal),
         (Ban { targets, .. }, Action::Unban { targets: pardoned }) => among(targets, pardoned),
         (
             Ban { targets, .. } | Kick { scope: Scope::Community, targets, .. },
@@ -253,7 +252,7 @@ pub fn overtakes(event: &ControlEvent, me: MemberKey, command: &StaffCommand) ->
         is_mine && (all.iter().all(|key| batch.contains(key)) || is_part())
     };
     match (command, action) {
-        (StaffCommand::WithEdits { removal, .. }, _) => overtakes(event, me, removal),
+        (StaffCommand::Revoking { removal, .. }, _) => overtakes(event, me, removal),
         (
             StaffCommand::Ban { targets, purge, .. },
             Action::Ban { targets: batch, purge: has_purged, .. },

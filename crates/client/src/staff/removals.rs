@@ -40,7 +40,7 @@ pub fn add(shared: &mut StaffCommand, next: &StaffCommand) {
 pub fn only(command: &StaffCommand, keep: impl Fn(&MemberKey) -> bool) -> Option<StaffCommand> {
     let mut part = command.clone();
     let removal = match &mut part {
-        StaffCommand::WithEdits { removal, .. } => &mut **removal,
+        StaffCommand::Revoking { removal, .. } => &mut **removal,
         removal => removal,
     };
     let (Ban { targets, .. } | Kick { targets, .. }) = removal else { return None };
@@ -51,7 +51,7 @@ pub fn only(command: &StaffCommand, keep: impl Fn(&MemberKey) -> bool) -> Option
 /// Those of a kick or a ban.
 pub fn targets(command: &StaffCommand) -> Option<&[MemberKey]> {
     match command {
-        StaffCommand::WithEdits { removal, .. } => targets(removal),
+        StaffCommand::Revoking { removal, .. } => targets(removal),
         Ban { targets, .. } | Kick { targets, .. } => Some(targets),
         _ => None,
     }

@@ -75,6 +75,17 @@ impl Steward {
             let is_known = self.has_read_requests(core, keys) && !self.deferred.has(member);
             return is_known.then_some(Err(Refusal::NoSuchApplicant(member)));
         }
+        if !self.has_read_retractions(core) {
+            return None;
+        }
+        if !self.presence.has_rotator(core, fold, Scope::Community)
+            && self.join_requests.would_any_need_an_epoch(fold, members)
+        {
+            self.join_requests.abandon_approval(core, fold);
+            let why = "that takes a new key, which you may not make, and no steward who may is online. Nobody was admitted. \
+                       Try again when one is, or ask a moderator to approve them";
+            return self.presence.has_heard_all(core).then(|| Err(Refusal::Invalid(why.into())));
+        }
         self.join_requests.approve(
             core,
             fold,

@@ -134,8 +134,11 @@ fn a_welcome_waits_for_a_key_that_the_newcomer_gets() {
     let invite = crate::newcomers::invite_without_history(&mut moot, OWNER, true);
     let nina = moot.arrive(&invite);
     moot.wait(10);
+    // Whoever may rotate would publish the admission together with its rotation.
+    crate::newcomers::make_a_greeter(&mut moot, XAN);
+    stop(&mut moot, [OWNER]);
     let (before, asked) = (moot.epoch(), moot.unix_s());
-    moot.command(ANN, Command::Staff(StaffCommand::Approve(vec![moot.key(nina)])));
+    moot.command(XAN, Command::Staff(StaffCommand::Approve(vec![moot.key(nina)])));
     while moot.members[YUL].client.view().member(moot.key(nina)).is_none() {
         assert!(moot.unix_s() < asked + 30);
         moot.tick();
@@ -143,6 +146,7 @@ fn a_welcome_waits_for_a_key_that_the_newcomer_gets() {
     assert_eq!(moot.epoch(), before);
     stop(&mut moot, [OWNER, ANN, MEG]);
     dm(&mut moot, YUL, nina, "welcome");
+    moot.wait(20);
     [OWNER, ANN, MEG].into_iter().for_each(|staff| come_back(&mut moot, staff));
     assert_eq!(got(&moot, nina), ["welcome"]);
 }

@@ -1,6 +1,6 @@
 //! What a new owner is told beforehand, and what she can put right afterwards.
 
-use folkmoot_client::{InviteTerms, Outcome, Setting, StaffCommand, Succession, Theft};
+use folkmoot_client::{Command, InviteTerms, Outcome, Setting, StaffCommand, Succession, Theft};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::invite::Invite;
 use folkmoot_session::{audit, staff};
@@ -79,4 +79,17 @@ fn a_void_private_channel_can_be_reissued_from_outside() {
     moot.order(YUL, audit::reissue(&heirs, naming.id()).unwrap());
     moot.wait(5);
     assert_eq!(view(&moot, XAN).setting(Field::ChannelName(VAULT)), Some(name));
+}
+
+#[test]
+fn a_hand_over_drops_no_wake_up() {
+    for feeds in crate::traffic::BOTH_KINDS {
+        let mut moot = crate::member_roles::audited(3, feeds);
+        moot.command(YUL, Command::Unfollow(moot.general()));
+        let gift = Succession { paper: paper(&moot), heir: moot.key(ANN), theft: None };
+        try_to_succeed(&mut moot, OWNER, gift).unwrap();
+        crate::old_decisions::set_steward(&mut moot, ANN, true);
+        moot.wait(30);
+        assert_eq!(moot.members[YUL].client.status().hold, None);
+    }
 }

@@ -10,7 +10,7 @@ use folkmoot_session::staff;
 use crate::member_roles::{channel, give, readable_by, refusal, role, say, view};
 use crate::moot::*;
 use crate::moves::stop;
-use crate::old_decisions::{ban, grant};
+use crate::old_decisions::{ban, grant, set_steward};
 use crate::{roles, successions};
 
 /// Ann holds the role because she has made its channel. The owner and Yul hold it too.
@@ -156,4 +156,31 @@ fn a_promotion_brings_back_no_removed_post() {
     moot.set(MEG, removed, Setting::Flag(true));
     moot.order(OWNER, grant(xan, Rank::MODERATOR));
     assert!(moot.fold(OWNER).edition_about(removed, xan).is_some());
+}
+
+#[test]
+fn a_queued_revocation_misses_no_later_invite() {
+    for was_a_member in [true, false] {
+        let mut moot = Moot::on(3, true);
+        let (first, later) = (view(&moot, OWNER).invites()[0].id, moot.invite());
+        stop(&mut moot, [OWNER]);
+        set_steward(&mut moot, ANN, true);
+        let target = if was_a_member {
+            moot.command(XAN, Command::Leave);
+            moot.wait(30);
+            moot.command(XAN, Command::Join(Box::new(later.clone())));
+            XAN
+        } else {
+            moot.arrive(&later)
+        };
+        moot.wait(30);
+        let target = moot.key(target);
+        assert!(moot.fold(ANN).is_member(Scope::Community, target));
+        let known = view(&moot, OWNER).invites_used_by(&[target]);
+        queue(&mut moot, [Command::Staff(staff::revoking(ban(target), &known))]);
+        let invites = view(&moot, YUL).invites();
+        let is_revoked = |id| invites.iter().any(|it| it.id == id && it.revoked);
+        assert!(moot.fold(YUL).is_banned(target));
+        assert_eq!([first, later.id()].map(is_revoked), [was_a_member, true]);
+    }
 }

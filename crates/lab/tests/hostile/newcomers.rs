@@ -1,12 +1,16 @@
 //! Whoever is let in can read what is sent afterwards, and no more of the past than they were meant to.
 
-use folkmoot_client::{Command, InviteTerms, Outcome, Setting, StaffCommand, Succession};
-use folkmoot_protocol::control::{Field, Permissions, Rank};
+use std::time::Duration;
+
+use folkmoot_client::{Command, Event, InviteTerms, Outcome, Setting, StaffCommand, Succession};
+use folkmoot_protocol::control::{Action, Admission, Field, Permissions, Rank};
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::invite::Invite;
+use folkmoot_protocol::message::Body;
 
 use crate::known_bug::known_bug;
-use crate::member_roles::{say, view};
+use crate::member_roles::{audited, say, view};
 use crate::moot::*;
 use crate::moves::{VAULT, stop};
 use crate::old_decisions::{laptop_that_signed, set_steward};
@@ -165,28 +169,101 @@ fn a_greeter_admits_nobody_who_would_be_left_without_a_key() {
     assert!(view(&moot, nina).keyring().secret(moot.epoch()).is_some());
 }
 
+/// A greeter may admit, and not rotate.
+pub fn make_a_greeter(moot: &mut Moot, member: usize) {
+    let (to, permissions) = (moot.key(member), Permissions::ADMIT);
+    moot.order(OWNER, StaffCommand::Grant { to, rank: Rank(5), permissions, role: None });
+}
+
+/// Xan is the greeter. Gives an applicant who is to get no history, or else one who has been kicked.
+fn with_a_greeter_and_an_applicant(returns: bool) -> (Moot, usize) {
+    let mut moot = audited(3, true);
+    make_a_greeter(&mut moot, XAN);
+    let invite =
+        if returns { moot.invite() } else { invite_without_history(&mut moot, OWNER, true) };
+    let (nina, general) = (moot.arrive(&invite), moot.general());
+    moot.wait(10);
+    if returns {
+        let (scope, targets) = (Scope::Community, vec![moot.key(nina)]);
+        moot.order(OWNER, StaffCommand::Kick { scope, targets, reason: String::new() });
+        moot.wait(5);
+        moot.command(nina, Command::Join(Box::new(invite)));
+        moot.wait(10);
+    }
+    say(&mut moot, YUL, general, "before");
+    (moot, nina)
+}
+
 #[test]
 fn a_newcomer_without_history_misses_no_post_from_before_her_rotation() {
-    let reads_the_welcome = |is_a_steward_online: bool| {
-        let mut moot = Moot::on(3, true);
-        let (to, permissions) = (moot.key(XAN), Permissions::ADMIT);
-        moot.order(OWNER, StaffCommand::Grant { to, rank: Rank(5), permissions, role: None });
-        let invite = invite_without_history(&mut moot, OWNER, true);
-        let (nina, general) = (moot.arrive(&invite), moot.general());
-        moot.wait(10);
-        stop(&mut moot, (!is_a_steward_online).then_some(OWNER));
-        moot.order(XAN, StaffCommand::Approve(vec![moot.key(nina)]));
+    for (approver, returns) in
+        [(OWNER, false), (ANN, false), (XAN, false), (ANN, true), (XAN, true)]
+    {
+        let (mut moot, nina) = with_a_greeter_and_an_applicant(returns);
+        for staff in [OWNER, ANN] {
+            moot.members[staff].lag = Duration::from_millis(200);
+        }
+        stop(&mut moot, (approver == ANN).then_some(OWNER));
+        moot.command(approver, Command::Staff(StaffCommand::Approve(vec![moot.key(nina)])));
+        assert!((0..1000).any(|_| {
+            moot.tick();
+            moot.fold(YUL).is_member(Scope::Community, moot.key(nina))
+        }));
+        moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("welcome") });
+        moot.wait(3);
+        assert_eq!(moot.shown(MEG), ["before", "welcome"]);
         moot.wait(20);
-        assert!(moot.fold(YUL).is_member(Scope::Community, moot.key(nina)));
-        say(&mut moot, YUL, general, "welcome");
-        moot.wait(60);
+        assert_eq!(readable_by(&moot, nina), ["welcome"], "{approver} {returns}");
+    }
+}
+
+#[test]
+fn a_greeter_approves_nobody_who_would_miss_posts_until_a_steward_comes() {
+    let (mut moot, nina) = with_a_greeter_and_an_applicant(false);
+    stop(&mut moot, [OWNER]);
+    moot.wait(15);
+    let approval = StaffCommand::Approve(vec![moot.key(nina)]);
+    moot.command(XAN, Command::Staff(approval.clone()));
+    moot.wait(8);
+    let is_refusal = |event: &Event| matches!(event, Event::Finished { result: Err(_), .. });
+    assert!(moot.members[XAN].events.iter().any(is_refusal));
+    assert!(!moot.fold(YUL).is_member(Scope::Community, moot.key(nina)));
+    moot.restart_with_records(OWNER);
+    moot.restart_with_records(XAN);
+    moot.order(XAN, approval);
+    let general = moot.general();
+    say(&mut moot, YUL, general, "welcome");
+    moot.wait(10);
+    assert_eq!(readable_by(&moot, nina), ["welcome"]);
+}
+
+#[test]
+fn a_greeters_made_up_admissions_hold_messages_only_once() {
+    let (mut moot, _) = with_a_greeter_and_an_applicant(false);
+    moot.set(OWNER, Field::WithholdHistory, Setting::Flag(true));
+    stop(&mut moot, [OWNER]);
+    for round in 0..8 {
+        let member = SecretKey::random(&mut moot.rng).public();
+        let members = vec![Admission { member, identity: None }];
+        let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
+        moot.forge(XAN, moot.draft(XAN, admit));
+        moot.wait(5);
+        assert!(round < 3 || moot.members[YUL].client.status().hold.is_none());
+    }
+}
+
+#[test]
+fn a_newcomer_misses_no_post_if_the_last_steward_stops_just_as_she_is_let_in() {
+    let reads_the_welcome = |away_s| {
+        let (mut moot, nina) = with_a_greeter_and_an_applicant(false);
+        stop(&mut moot, [OWNER]);
+        moot.order(XAN, StaffCommand::Approve(vec![moot.key(nina)]));
+        moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("welcome") });
+        moot.wait(away_s);
         moot.restart_with_records(OWNER);
         moot.wait(30);
-        say(&mut moot, YUL, general, "later");
-        let readable = readable_by(&moot, nina);
-        assert!(readable.contains(&"later".into()));
-        readable.contains(&"welcome".into())
+        readable_by(&moot, nina) == ["welcome"]
     };
-    assert!(reads_the_welcome(true));
-    known_bug("newcomer-misses-posts-before-her-rotation", reads_the_welcome(false));
+    assert!(reads_the_welcome(8));
+    known_bug("newcomer-misses-posts-before-her-rotation", reads_the_welcome(60));
 }

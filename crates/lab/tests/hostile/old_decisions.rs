@@ -6,7 +6,7 @@ use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::request::Ask;
 
 use crate::known_bug::known_bug;
-use crate::member_roles::{audited, refusal, role, say, take, view};
+use crate::member_roles::{audited, give, refusal, role, say, take, view};
 use crate::moot::*;
 use crate::moves::{Move, NEW, stop, urls};
 use crate::successions::{last_entry, outsider, paper, readable_by, try_to_succeed};
@@ -242,30 +242,128 @@ fn of_what_was_signed_and_not_published_only_the_overtaken_part_is_set_aside() {
     }
 }
 
-fn megs_rank_after_a_demotion_and_a_grant(swallowing: Vec<usize>) -> Rank {
-    let mut moot = Moot::on(3, true);
-    let (meg, laptop) = (moot.key(MEG), moot.second_device(OWNER));
+/// Another device of `member` signs `old`, which reaches only a relay that is then down until `later` has been played.
+fn on_one_relay(moot: &mut Moot, member: usize, old: StaffCommand, later: impl FnOnce(&mut Moot)) {
+    let laptop = moot.second_device(member);
     moot.wait(5);
-    stop(&mut moot, OWNER..=YUL);
-    moot.swallowing = swallowing;
-    moot.command(laptop, Command::Staff(StaffCommand::Demote(meg)));
+    stop(moot, OWNER..=YUL);
+    moot.swallowing = vec![0, 1];
+    let before = moot.fold(laptop).events().len();
+    moot.command(laptop, Command::Staff(old));
     moot.wait(3);
-    stop(&mut moot, [laptop]);
+    let old = moot.fold(laptop).events().nth(before).unwrap().id();
+    stop(moot, [laptop]);
     moot.swallowing.clear();
     let away = moot.stop_relay(2);
-    moot.restart_with_records(OWNER);
+    for member in OWNER..=YUL {
+        moot.restart_with_records(member);
+        moot.members[member].client.audit_sleeping_parts();
+    }
     moot.wait(60);
-    moot.order(OWNER, grant(meg, Rank::ADMIN));
+    later(moot);
     moot.relays[2] = away;
     moot.wait(90);
-    moot.fold(OWNER).rank(meg)
+    assert!(moot.fold(YUL).is_placed(old));
+    let entries = moot.fold(YUL).events().len();
+    for member in OWNER..=MEG {
+        if moot.members[member].running {
+            moot.restart_with_records(member);
+        }
+    }
+    moot.wait(20);
+    assert_eq!(moot.fold(YUL).events().len(), entries, "it is signed again only once");
+    assert!((OWNER..=MEG).all(|it| moot.members[it].client.status().set_aside == 0));
 }
 
 #[test]
-fn an_old_decision_on_one_relay_that_was_down_overrules_a_newer_one() {
-    assert_eq!(megs_rank_after_a_demotion_and_a_grant(Vec::new()), Rank::ADMIN);
-    let rank = megs_rank_after_a_demotion_and_a_grant(vec![0, 1]);
-    known_bug("old-decision-on-one-relay", rank == Rank::ADMIN);
+fn an_old_decision_on_one_relay_that_was_down_overrules_no_newer_one() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let meg = moot.key(MEG);
+        on_one_relay(&mut moot, OWNER, StaffCommand::Demote(meg), |moot| {
+            moot.order(OWNER, grant(meg, Rank::ADMIN));
+        });
+        assert_eq!(moot.fold(YUL).rank(meg), Rank::ADMIN);
+    }
+}
+
+#[test]
+fn an_old_decision_on_one_relay_overrules_no_newer_one_while_its_signer_is_away() {
+    let mut moot = Moot::on(3, true);
+    let meg = moot.key(MEG);
+    on_one_relay(&mut moot, OWNER, StaffCommand::Demote(meg), |moot| {
+        moot.order(OWNER, grant(meg, Rank::ADMIN));
+        stop(moot, [OWNER]);
+    });
+    known_bug("old-decision-on-one-relay", moot.fold(YUL).rank(meg) == Rank::ADMIN);
+    moot.second_device(OWNER);
+    moot.wait(20);
+    assert_eq!(moot.fold(YUL).rank(meg), Rank::ADMIN);
+}
+
+#[test]
+fn an_old_ban_on_one_relay_overrules_no_newer_pardon() {
+    let mut moot = Moot::on(3, true);
+    let xan = moot.key(XAN);
+    on_one_relay(&mut moot, MEG, ban(xan), |moot| {
+        moot.ban(MEG, xan);
+        moot.order(MEG, StaffCommand::Unban(vec![xan]));
+    });
+    assert!(!moot.fold(YUL).is_banned(xan));
+}
+
+/// The ids break the tie, so several are tried.
+#[test]
+fn an_old_setting_on_one_relay_overrules_no_newer_one() {
+    for attempt in 0..4 {
+        let mut moot = Moot::on(3, true);
+        let old = StaffCommand::Edit(vec![(Field::Description, Setting::Text("old".into()))]);
+        let new = Setting::Text(format!("new {attempt}"));
+        on_one_relay(&mut moot, ANN, old, |moot| moot.set(ANN, Field::Description, new.clone()));
+        assert_eq!(view(&moot, YUL).setting(Field::Description), Some(new));
+    }
+}
+
+#[test]
+fn an_old_removal_on_one_relay_takes_no_role_that_was_given_since() {
+    let mut moot = Moot::on(3, true);
+    let (crew, xan) = (role(&mut moot, "Crew", false), moot.key(XAN));
+    give(&mut moot, ANN, crew, &[XAN]);
+    let old = StaffCommand::Kick { scope: crew.scope(), targets: vec![xan], reason: String::new() };
+    on_one_relay(&mut moot, ANN, old, |moot| {
+        take(moot, ANN, crew, XAN);
+        give(moot, ANN, crew, &[XAN]);
+    });
+    assert!(moot.fold(YUL).is_member(crew.scope(), xan));
+}
+
+#[test]
+fn nothing_is_signed_again_over_anothers_ban_or_a_still_newer_decision() {
+    let mut moot = Moot::on(3, true);
+    let (meg, xan) = (moot.key(MEG), moot.key(XAN));
+    on_one_relay(&mut moot, MEG, ban(xan), |moot| {
+        moot.ban(ANN, xan);
+        moot.order(ANN, StaffCommand::Unban(vec![xan]));
+    });
+    assert!(moot.fold(YUL).is_banned(xan));
+    on_one_relay(&mut moot, OWNER, StaffCommand::Demote(meg), |moot| {
+        moot.order(OWNER, grant(meg, Rank::ADMIN));
+        moot.order(OWNER, StaffCommand::Demote(meg));
+    });
+    assert_eq!(moot.fold(YUL).rank(meg), Rank::MEMBER);
+}
+
+#[test]
+fn an_old_demotion_on_one_relay_voids_no_later_ban_by_its_target() {
+    let mut moot = Moot::on(3, true);
+    let (meg, xan) = (moot.key(MEG), moot.key(XAN));
+    // A rotation of hers would make the ban final.
+    moot.members[OWNER].is_steward = false;
+    on_one_relay(&mut moot, OWNER, StaffCommand::Demote(meg), |moot| {
+        moot.order(OWNER, grant(meg, Rank::ADMIN));
+        moot.ban(MEG, xan);
+    });
+    assert!(moot.fold(YUL).is_banned(xan));
 }
 
 #[test]

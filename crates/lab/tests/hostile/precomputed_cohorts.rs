@@ -281,3 +281,29 @@ fn dealt_keys_outlive_a_ban_only_in_a_wave() {
     assert!(are_all_left_out(&[XAN]) && are_all_left_out(&[XAN, YUL]));
     known_bug("dealt-keys-outlive-a-ban", are_all_left_out(&[XAN, YUL, MEG]));
 }
+
+#[test]
+fn many_keys_that_are_slow_to_be_saved_outlive_no_lone_ban() {
+    let mut moot = Moot::new();
+    stop(&mut moot, [OWNER]);
+    (0..4).for_each(|_| admit(&mut moot, 400));
+    moot.members[OWNER].is_steward = false;
+    moot.restart_with_records(OWNER);
+    moot.wait(5);
+    let held = Rc::new(RefCell::new(Vec::new()));
+    let holding = held.clone();
+    answer_pieces(&mut moot, move |p| {
+        holding.borrow_mut().push((p.relay, p.frame));
+        Vec::new()
+    });
+    moot.command(OWNER, Command::Staff(StaffCommand::Rotate(Scope::Community)));
+    moot.wait(6);
+    moot.ban(ANN, moot.key(XAN));
+    answer_pieces(&mut moot, |p| vec![p.frame]);
+    held.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, OWNER, frame));
+    moot.wait(5);
+    assert_eq!(moot.fold(OWNER).rotation_count(Scope::Community), 2);
+    assert_relays_hold_the_keys(&moot);
+    let dealt = pieces(&moot).len();
+    assert!((60..=65 + 2).contains(&dealt), "{dealt}: a forest has 65, and mending it takes two");
+}

@@ -3,9 +3,10 @@
 use folkmoot_client::{Command, InviteTerms, Membership, Outcome, StaffCommand};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::invite::Invite;
+use folkmoot_protocol::wire::Place;
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
+use crate::traffic::withhold;
 
 fn membership(moot: &Moot, member: usize) -> Membership {
     moot.members[member].client.status().membership
@@ -137,7 +138,7 @@ fn membership_after_an_old_retraction(by_the_same_invite: bool) -> Membership {
 #[test]
 fn other_devices_old_retraction_leaves_a_later_membership() {
     assert_eq!(membership_after_an_old_retraction(false), Membership::Member);
-    known_bug("old-retraction", membership_after_an_old_retraction(true) == Membership::Member);
+    assert_eq!(membership_after_an_old_retraction(true), Membership::Member);
 }
 
 #[test]
@@ -236,4 +237,77 @@ fn an_invite_that_an_earlier_run_queued_is_not_made_with_nobody_to_see_its_link(
     moot.wait(20);
     let owner = &moot.members[OWNER].client;
     assert_eq!((owner.view().invites().len(), owner.status().set_aside), (1, 1));
+}
+
+/// Relay 0 has missed the retraction, and is the first to show a steward its requests.
+fn retract_behind_slow_relays(moot: &mut Moot, member: usize, retraction: Command) {
+    moot.swallowing = vec![0];
+    moot.command(member, retraction);
+    moot.wait(5);
+    (moot.members[member].running, moot.swallowing) = (false, Vec::new());
+    moot.wait(30);
+    let requests = moot.address.control.address(Place::Requests);
+    withhold(moot, move |passing| passing.relay > 0 && passing.cause.reads(requests));
+    moot.restart_with_records(OWNER);
+}
+
+fn hear_the_slow_relays(moot: &mut Moot) {
+    moot.wait(8);
+    withhold(moot, |_| false);
+    moot.wake(OWNER);
+    moot.wait(20);
+}
+
+#[test]
+fn a_withdrawn_request_to_leave_is_not_granted() {
+    let mut moot = Moot::on(3, true);
+    let invite = moot.invite();
+    moot.members[OWNER].running = false;
+    moot.command(MEG, Command::Leave);
+    moot.wait(20);
+    retract_behind_slow_relays(&mut moot, MEG, Command::Join(Box::new(invite)));
+    hear_the_slow_relays(&mut moot);
+    assert!(moot.fold(OWNER).is_member(Scope::Community, moot.key(MEG)));
+}
+
+#[test]
+fn a_withdrawn_request_to_join_is_not_granted() {
+    for (feeds, needs_approval) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut moot = Moot::on(3, feeds);
+        let terms = InviteTerms { needs_approval, ..InviteTerms::default() };
+        let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else {
+            panic!()
+        };
+        moot.members[OWNER].running = false;
+        let guest = moot.arrive(&invite);
+        moot.wait(3);
+        retract_behind_slow_relays(&mut moot, guest, Command::Leave);
+        if needs_approval {
+            moot.command(OWNER, Command::Staff(StaffCommand::Approve(vec![moot.key(guest)])));
+        }
+        hear_the_slow_relays(&mut moot);
+        assert!(!moot.fold(OWNER).is_member(Scope::Community, moot.key(guest)));
+    }
+}
+
+#[test]
+fn a_request_that_was_taken_back_offline_and_granted_later_ends_in_a_leave() {
+    for feeds in [false, true] {
+        let mut moot = Moot::on(3, feeds);
+        let invite = moot.invite();
+        moot.members[OWNER].running = false;
+        let guest = moot.arrive(&invite);
+        moot.wait(30);
+        moot.part(guest, 0..3);
+        moot.command(guest, Command::Leave);
+        moot.wait(60);
+        moot.restart_with_records(OWNER);
+        moot.wait(10);
+        assert!(moot.fold(OWNER).is_member(Scope::Community, moot.key(guest)));
+        moot.part(guest, [2]);
+        moot.restart_with_records(guest);
+        moot.members[guest].client.audit_sleeping_parts();
+        moot.wait(60);
+        assert_eq!(membership(&moot, guest), Membership::Left);
+    }
 }

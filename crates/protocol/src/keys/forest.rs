@@ -118,7 +118,8 @@ impl Forest {
         self.load_from(top, roster, pieces)
     }
 
-    pub(super) fn load_from(
+    /// The same from the piece with a top cohort, which need not be any epoch's.
+    pub fn load_from(
         &mut self,
         top: Option<PieceName>,
         roster: &impl Roster,

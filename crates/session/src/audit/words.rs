@@ -154,7 +154,10 @@ pub fn describe_command(view: &View, command: &StaffCommand) -> String {
         StaffCommand::Invite(_) => "make an invite".into(),
         StaffCommand::Approve(members) => format!("approve {}", who(members)),
         StaffCommand::Decline(members) => format!("decline {}", who(members)),
-        StaffCommand::WithEdits { removal, edits } => {
+        StaffCommand::Revoking { removal, edits } if edits.is_empty() => {
+            format!("{}, and revoke any invite that they came by", describe_command(view, removal))
+        }
+        StaffCommand::Revoking { removal, edits } => {
             let edits = describe_command(view, &StaffCommand::Edit(edits.clone()));
             format!("{}, and {edits}", describe_command(view, removal))
         }

@@ -3,11 +3,9 @@
 mod member_roles;
 mod roles;
 
-use std::collections::BTreeSet;
-
 use folkmoot_client::{InviteInfo, Member, Refusal, Setting, StaffCommand, View};
-use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
-use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey, Scope};
+use folkmoot_protocol::control::{Field, Permissions, Rank};
+use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey};
 use rand::CryptoRng;
 
 pub use self::member_roles::*;
@@ -67,30 +65,10 @@ pub fn is_open(invite: &InviteInfo) -> bool {
     !invite.revoked && invite.max_uses.is_none_or(|most| invite.uses < most)
 }
 
-/// The invites that these accounts came by, less those that are revoked or used up. An expired invite is included,
-/// since it can still fill the approval queue.
-pub fn invites_used_by(view: &View, accounts: &[MemberKey]) -> Vec<InviteId> {
-    let log = view.authority();
-    let last_invite = |&account: &MemberKey| {
-        log.admissions(Scope::Community, account).iter().rev().find_map(|event| {
-            match event.action() {
-                Action::Admit { invite, .. } => *invite,
-                _ => None,
-            }
-        })
-    };
-    let used: BTreeSet<_> = accounts.iter().filter_map(last_invite).collect();
-    let invites = view.invites().into_iter().filter(is_open);
-    invites.map(|invite| invite.id).filter(|id| used.contains(id)).collect()
-}
-
-/// A kick or a ban that also revokes these invites, if there are any.
+/// A kick or a ban that also revokes these invites, and any others that its targets have come by when it is signed.
 pub fn revoking(removal: StaffCommand, invites: &[InviteId]) -> StaffCommand {
-    if invites.is_empty() {
-        return removal;
-    }
     let edits = invites.iter().map(|&invite| (Field::InviteRevoked(invite), Setting::Flag(true)));
-    StaffCommand::WithEdits { removal: Box::new(removal), edits: edits.collect() }
+    StaffCommand::Revoking { removal: Box::new(removal), edits: edits.collect() }
 }
 
 /// The command that lets newcomers by these invites in without approval, until the next ban.

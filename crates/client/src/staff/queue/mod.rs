@@ -12,6 +12,7 @@ use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::{codec_enum, codec_struct};
 
+use super::overruled::Overruled;
 use super::overtaken::{Division, Known, overtakes, reconsidered};
 use crate::core::Core;
 use crate::keys::Keys;
@@ -44,7 +45,7 @@ codec_enum!(StaffCommand {
     9 => Invite(terms),
     10 => Approve(members),
     11 => Decline(members),
-    12 => WithEdits { removal, edits },
+    12 => Revoking { removal, edits },
     16 => GiveRole { role, members },
     17 => Dismiss(target),
     18 => SealedEdit(edits),
@@ -151,7 +152,7 @@ impl Job {
         keys: &'a Keys,
     ) -> impl Iterator<Item = Scope> + 'a {
         let edits = match &self.order.command {
-            StaffCommand::Edit(edits) | StaffCommand::WithEdits { edits, .. } => &edits[..],
+            StaffCommand::Edit(edits) | StaffCommand::Revoking { edits, .. } => &edits[..],
             _ => &[],
         };
         let scopes = edits.iter().filter_map(|(field, setting)| sealed_in(*field, setting));
@@ -193,6 +194,7 @@ pub struct StaffQueue {
     removals: Batches,
     /// Counted apart, so that no ban waits because of a pardon.
     pardons: Batches,
+    pub overruled: Overruled,
 }
 
 type Done = Result<(Vec<EventId>, Option<Box<Invite>>), Refusal>;
@@ -373,6 +375,12 @@ impl StaffQueue {
         steward: &Steward,
         ready: bool,
     ) -> Vec<Errand> {
+        // A queued job may be a newer decision still, or the remedy itself.
+        if self.jobs.is_empty() {
+            for remedy in self.overruled.remedies(core, fold, keys, ready) {
+                self.push(core, fold, None, remedy);
+            }
+        }
         if !self.jobs.is_empty() {
             core.net.attend(&core.io);
         }

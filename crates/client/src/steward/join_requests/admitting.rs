@@ -16,7 +16,7 @@ use crate::keys::Keys;
 use crate::keys::request_keys::RequestKeys;
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::log::rules;
+use crate::log::{newcomers, rules};
 use crate::net::batching::Batches;
 use crate::signing::{Pen, Reread, seal_text};
 use crate::steward::invite_limits::Places;
@@ -120,6 +120,15 @@ impl JoinRequests {
         let events = actions.into_iter().map(|(admit, members)| {
             let admission = pen.sign(core, fold, admit)?;
             key_delivery.welcome(Scope::Community, members);
+            // It would hold everyone's sends until our rotation, so it goes out with that.
+            let authority = &fold.authority;
+            if rules::may(authority, core.key(), Permissions::ROTATE)
+                && authority
+                    .event(admission)
+                    .is_some_and(|it| newcomers::takes_epoch(authority, it))
+            {
+                pen.withhold_until(core.io.now + ADMISSION_WAITS);
+            }
             Ok(admission)
         });
         let events = events.collect();
@@ -260,6 +269,7 @@ impl JoinRequests {
                     || !needs_new_epoch(**member)
                         && !rules::withholds_history(authority, Some(join.invite))
             })
+            .filter(|(_, join)| self.has_read_backlog || join.at >= oldest_request(core))
             .filter(|(_, join)| !self.limits.is_resting(core, join.invite))
             .collect();
         free.sort_by_cached_key(|(member, join)| {
@@ -279,7 +289,7 @@ impl JoinRequests {
     fn leavers(&self, core: &Core, fold: &Fold) -> Vec<MemberKey> {
         let (authority, rank) = (&fold.authority, fold.authority.rank(core.key()));
         let due = self.leaves.iter().filter(|(member, leave)| {
-            (self.has_read_retractions || leave.at >= oldest_request(core))
+            (self.has_read_backlog || leave.at >= oldest_request(core))
                 && authority.is_member(Scope::Community, **member)
                 && leave.round == rules::round(authority, **member)
                 && authority.rank(**member) < rank

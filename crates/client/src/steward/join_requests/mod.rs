@@ -84,8 +84,8 @@ pub struct JoinRequests {
     due: Option<Duration>,
     /// But not before this, since every request and every control event asks for a look at all of them.
     rest_until: Duration,
-    /// Until then, nobody is let go whose request is older than the stream.
-    pub has_read_retractions: bool,
+    /// Until then, nobody is let in or let go whose request is older than the stream, since its retraction may be too.
+    pub has_read_backlog: bool,
     pub version: u64,
 }
 
@@ -253,6 +253,16 @@ impl JoinRequests {
 
     pub fn can_approve(&self, core: &Core, fold: &Fold, member: MemberKey) -> bool {
         self.joins.get(&member).and_then(|join| judge(core, fold, member, join)).is_some()
+    }
+
+    /// Whether any of these applicants could read nothing until a rotation had followed their admission.
+    pub fn would_any_need_an_epoch(&self, fold: &Fold, members: &[MemberKey]) -> bool {
+        let (authority, epoch) = (&fold.authority, fold.authority.epoch(Scope::Community));
+        members.iter().any(|member| {
+            rules::withholds_history(authority, self.joins.get(member).map(|join| join.invite))
+                || rules::round(authority, *member) > 0
+                    && epoch.is_some_and(|epoch| authority.left_out_by_removal(epoch, *member))
+        })
     }
 
     /// Fails if admitting all of `members` would take an invite past its limit. Staff must then choose among them.
