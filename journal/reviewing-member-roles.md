@@ -22,4 +22,4 @@ read those five for leaks, for disagreement between clients, and for what someon
 4. **A change of relays made a call 30 s late.** It drops every search, and a dropped search looked like one that nobody had answered, so the fetch backed off. [A trial](trials/late-call.mbox) shortened that wait for everyone.
    Instead a dropped search now starts again at once. The fetches of a conversation's envelopes and of a member's blocks had the same fault, and the second took it for an empty answer.
 
-Not changed: history also takes a channel's 16 newest lists of posters in the order of placing. Clients can differ only if concurrent edits straddle the sixteenth, and then only on whether a former holder's post is hidden or marked as unverified.
+Not changed: history also takes a channel's 16 newest lists of posters in the order of placing. Clients can differ only if concurrent edits straddle the sixteenth, and then only on whether a former holder's post is hidden or marked as unverified. That was [fixed later](bugs/sixteen-lists-of-posters.md).

@@ -11,7 +11,9 @@ use folkmoot_protocol::roles::Crowd;
 
 use super::rules;
 use crate::View;
-use crate::limits::{CLOCK_TOLERANCE_MS, LISTED_MEMBER_ROLES, RENEWED_RESTRICTIONS};
+use crate::limits::{
+    CLOCK_SPREAD_MS, CLOCK_TOLERANCE_MS, LISTED_MEMBER_ROLES, RENEWED_RESTRICTIONS,
+};
 
 /// A role that confers no rank and no permission. A member may hold many.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -101,7 +103,7 @@ pub fn among_since(authority: &Authority, key: MemberKey, crowd: Crowd) -> Optio
     Some(since.saturating_sub(CLOCK_TOLERANCE_MS / 1000))
 }
 
-/// Whether a mention of `crowd` by `author`, at this Unix second, is one of `key`.
+/// Whether a mention of `crowd` that `author` was allowed at this Unix second is one of `key`.
 pub fn reaches(
     authority: &Authority,
     author: MemberKey,
@@ -109,17 +111,25 @@ pub fn reaches(
     second: u64,
     key: MemberKey,
 ) -> bool {
-    author != key
-        && among_since(authority, key, crowd).is_some_and(|since| since <= second)
-        && (mentionable_since(authority, crowd).is_some_and(|since| since <= second)
-            || rules::may(authority, author, Permissions::MODERATE))
+    author != key && among_since(authority, key, crowd).is_some_and(|since| since <= second)
 }
 
 /// See [`crate::Arrival::mentions_our_crowd`].
 pub fn mentions_crowd_of(authority: &Authority, message: &Message, key: MemberKey) -> bool {
     let (author, second) = (message.content.author, message.sent_ms / 1000);
-    Crowd::among(message.content.body.mentions())
-        .any(|crowd| reaches(authority, author, crowd, second, key))
+    // A call that counts shows that the message was written in a term, though that may be over by now.
+    let was_called = || {
+        let call = authority.edition(Field::Call(message.content.channel, message.id));
+        call.and_then(|(_, edit)| authority.event(edit)).is_some_and(|call| {
+            call.signer() == author && second <= call.at().saturating_add(CLOCK_SPREAD_MS / 1000)
+        })
+    };
+    Crowd::among(message.content.body.mentions()).any(|crowd| {
+        reaches(authority, author, crowd, second, key)
+            && (mentionable_since(authority, crowd).is_some_and(|since| since <= second)
+                || rules::may(authority, author, Permissions::MODERATE)
+                || was_called())
+    })
 }
 
 /// The channels of a scope other than the community, less any whose making is void.
@@ -323,5 +333,28 @@ mod tests {
             mentionable_since(&authority, Crowd::Holders(role)).unwrap()
         };
         assert_eq!(since([&on, &off, &again]), since([&off, &on, &again]));
+    }
+
+    /// Messages are judged by the newest few edits of a list of posters, a lockdown or a timeout.
+    #[test]
+    fn the_order_of_arrival_does_not_decide_which_lists_of_posters_are_the_newest() {
+        let client = founder();
+        let log = &*client.fold.authority;
+        let field = Field::ChannelPosters(client.view().channels()[0].id);
+        let rivals = Vec::from_iter((0..=RENEWED_RESTRICTIONS as u64).map(|number| {
+            let action =
+                Action::Edit { edits: vec![Edit { field, value: Value::Plain(String::new()) }] };
+            let (community, parents) = (Some(log.community()), log.heads().collect());
+            let draft =
+                Draft { community, under: None, parents, at: 1_800_000_000 + number, action };
+            Arc::new(draft.sign(&client.core.me).unwrap())
+        }));
+        let newest = |order: Vec<&Arc<ControlEvent>>| {
+            let mut authority = Authority::clone(log);
+            order.into_iter().for_each(|event| _ = authority.insert(event.clone()).unwrap());
+            Vec::from_iter(authority.edits(field, None).take(RENEWED_RESTRICTIONS).map(|it| it.1))
+        };
+        assert_eq!(newest(rivals.iter().collect()).len(), RENEWED_RESTRICTIONS);
+        assert_eq!(newest(rivals.iter().collect()), newest(rivals.iter().rev().collect()));
     }
 }

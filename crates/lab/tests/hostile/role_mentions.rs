@@ -8,7 +8,6 @@ use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::roles::Crowd;
 
-use crate::known_bug::known_bug;
 use crate::member_roles::{audited, channel, give, refusal, role, take};
 use crate::moot::*;
 use crate::moves::{Move, NEW, stop};
@@ -177,5 +176,21 @@ fn a_hand_over_swallows_no_mention_of_everyone() {
         notified(&moot, YUL) == ["hear ye"]
     };
     assert!(is_notified(false));
-    known_bug("hand-over-swallows-an-everyone", is_notified(true));
+    assert!(is_notified(true));
+}
+
+#[test]
+fn a_demoted_moderators_mention_of_everyone_counts_only_if_it_was_called_in_her_term() {
+    let mut moot = Moot::on(3, true);
+    let (general, in_her_term) = (moot.general(), moot.now().unix_ms);
+    stop(&mut moot, [YUL]);
+    mention(&mut moot, MEG, general, Crowd::Everyone, "hear ye");
+    moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+    moot.wait(20);
+    forge(&mut moot, MEG, Crowd::Everyone, "too late");
+    restart_yul(&mut moot);
+    moot.command(YUL, Command::Follow { channel: general, since_ms: Some(in_her_term) });
+    moot.wait(30);
+    assert!(moot.shown(YUL).contains(&"too late"));
+    assert!(!notified(&moot, YUL).contains(&"too late") && notified(&moot, YUL)[0] == "hear ye");
 }

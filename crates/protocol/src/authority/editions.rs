@@ -8,7 +8,7 @@ use imbl::OrdMap;
 
 use super::Authority;
 use super::event_set::Slot;
-use super::graph::{Graph, Node, Slots, extended};
+use super::graph::{Graph, Node};
 use super::terms::TermState;
 use super::trie::Trie;
 use super::view::View;
@@ -19,8 +19,8 @@ use crate::ids::{EventId, MemberKey};
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct Editions {
-    /// Every traced event that sets the field.
-    candidates: OrdMap<Field, Slots>,
+    /// Every traced event that sets the field, by offset and then id. So parents come first, and all clients agree.
+    candidates: OrdMap<Field, Arc<[Slot]>>,
     winners: OrdMap<Field, Slot>,
     /// The kinds of field among the candidates. Every message is checked against five, and most communities have set few of those.
     kinds: Arc<[Discriminant<Field>]>,
@@ -42,9 +42,11 @@ fn edit_of(node: &Node, field: Field) -> &Edit {
 
 impl Editions {
     pub fn place(&mut self, graph: &Graph, slot: Slot) {
-        let only = Slots::from([slot]);
         for Edit { field, .. } in edits(&graph[slot]) {
-            self.candidates.insert(*field, extended(self.candidates.get(field), &only));
+            let others = self.candidates.get(field).map_or(&[][..], |slots| slots);
+            let place = others.partition_point(|&other| graph.order(other) < graph.order(slot));
+            let all = [&others[..place], &[slot], &others[place..]].concat();
+            self.candidates.insert(*field, all.into());
             if !self.kinds.contains(&discriminant(field)) {
                 self.kinds = self.kinds.iter().copied().chain([discriminant(field)]).collect();
             }
@@ -104,7 +106,7 @@ impl Authority {
         Some((&edit_of(node, field).value, node.event.id()))
     }
 
-    /// The counting edits of a field, the last placed first. With `about`, those that [`edition_about`](Self::edition_about) goes by.
+    /// The counting edits of a field, the greatest offset first. With `about`, those that [`edition_about`](Self::edition_about) goes by.
     pub fn edits(
         &self,
         field: Field,
@@ -120,7 +122,7 @@ impl Authority {
         counting.map(move |&slot| (&edit_of(&self.graph[slot], field).value, self.graph.id(slot)))
     }
 
-    /// The traced edits of a field, void ones too, in the order of placing.
+    /// The traced edits of a field, void ones too, by offset and then id.
     pub fn all_edits(&self, field: Field) -> impl Iterator<Item = &ControlEvent> {
         let candidates =
             self.editions.candidates.get(&field).into_iter().flat_map(|all| all.iter());
