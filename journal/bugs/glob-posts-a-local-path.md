@@ -1,4 +1,4 @@
-# A second file's path is posted as text (open)
+# A second file's path was posted as text
 
 Found by a model that tested the clients from outside.
 
@@ -6,4 +6,6 @@ Found by a model that tested the clients from outside.
 
 **Cause.** `--file` takes one path, and the words that follow are the message.
 
-**Still open.** No fix has been tried, and there is no test.
+**Fix.** A text that is the path of a file which is not attached is refused, with the way to do either. Attaching it instead could send a file that a caption only named.
+
+**Test.** `e2e::sending::a_glob`.

@@ -1,6 +1,7 @@
 //! Writing: messages, replies, reactions, edits and deletions.
 
 use std::io;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use folkmoot_client::{Command as Order, Status};
@@ -125,7 +126,7 @@ impl Command {
             }
             Self::Edit { message, text } => {
                 let own = find_own(session, &message).await?;
-                (own.channel, Body::Edit { of: own.id, text: given(text)? })
+                (own.channel, Body::Edit { of: own.id, text: read_text(text)? })
             }
             Self::Delete { message } => {
                 let own = find_own(session, &message).await?;
@@ -206,6 +207,15 @@ async fn post_with(
     (reply_to, thread): (Option<MessageId>, Option<MessageId>),
     attach: &Attach,
 ) -> Result<Body> {
+    // A shell turns `--file *.txt` into `--file a.txt b.txt`.
+    if let Some(path) = text.as_deref().filter(|text| *text != "-").map(Path::new) {
+        let is_attached = attach.files.iter().any(|file| file.ends_with(path));
+        ensure!(
+            attach.files.is_empty() || is_attached || !path.is_file(),
+            "{} is a file too. Give --file before each file, or to post its name as text, give - and write it to standard input",
+            path.display()
+        );
+    }
     let text = if attach.files.is_empty() { given } else { read_text }(text.unwrap_or_default())?;
     let plain = post(session, &text, reply_to).await?;
     let Some(parts) = plain.post() else { return Ok(plain) };

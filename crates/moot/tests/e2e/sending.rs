@@ -105,3 +105,25 @@ fn two_devices_in_slow_mode_have_one_post_saved_and_every_reader_is_shown_that_o
     assert_eq!(follower.fields("text"), ["first", "last"]);
     [olive, &ana, &phone].iter().for_each(|reader| assert_eq!(reader.read(), ["first", "last"]));
 }
+
+#[test]
+fn a_glob_posts_no_local_path() {
+    let (world, folder) = (World::on(Kind::Ours, 1), tempfile::tempdir().unwrap());
+    let [a, b] = ["a.txt", "b.txt"].map(|name| folder.path().join(name).display().to_string());
+    [&a, &b].iter().for_each(|path| std::fs::write(path, path).unwrap());
+    world.owner.fails(["send", "general", "--file", &a, &b], "is a file too");
+    assert!(world.owner.read().is_empty());
+    world.owner.start(["send", "general", "--file", &a, "-"]).input(&b).exits(0);
+    world.owner.ok(["send", "general", "--file", &a, &a]);
+    assert_eq!(world.owner.read(), [b, a]);
+}
+
+#[test]
+fn an_edit_can_remove_a_caption_but_not_empty_a_message() {
+    let (world, file) = (World::on(Kind::Ours, 1), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&file, "words").unwrap();
+    let (olive, path) = (&world.owner, file.path().to_str().unwrap());
+    olive.ok(["edit", &olive.field(["send", "general", "caption", "--file", path], "id"), ""]);
+    olive.fails(["edit", &olive.say("plain"), ""], "the message is empty");
+    assert_eq!(olive.read(), ["", "plain"]);
+}
