@@ -101,3 +101,28 @@ fn a_deletion_under_a_strangers_junk_is_found_with_the_second_request() {
     assert_eq!(whole_from(Some(first - 1)), Some(1));
     assert!(moot.members[YUL].events.iter().any(|event| matches!(event, Event::Message(_))));
 }
+
+#[test]
+fn a_glance_at_earlier_edits_does_not_wait_for_a_hung_relay() {
+    for feeds in [true, false] {
+        let mut moot = Moot::on(5, feeds);
+        let channel = moot.general();
+        moot.command(YUL, Command::Unfollow(channel));
+        moot.wait(2);
+        let body = Body::Edit { of: folkmoot_protocol::ids::MessageId([1; _]), text: "v2".into() };
+        moot.command(XAN, Command::Send { channel, body: body.clone() });
+        moot.wait(2);
+        moot.relay_lag = [(0, Duration::from_secs(60))].into();
+        moot.members[YUL].events.clear();
+        moot.command(YUL, Command::GlanceAtAmendments { channel, since: 1, until: None });
+        let began = moot.now().elapsed;
+        while !moot.members[YUL].events.iter().any(|event| matches!(event, Event::Finished { .. }))
+        {
+            moot.tick();
+        }
+        assert!(moot.now().elapsed - began < Duration::from_millis(500), "{feeds}");
+        let is_it =
+            |event: &Event| matches!(event, Event::Message(it) if it.message.content.body == body);
+        assert!(moot.members[YUL].events.iter().any(is_it), "{feeds}");
+    }
+}

@@ -1,14 +1,14 @@
 //! Refusing what the relays would save and every reader would ignore.
 
-use folkmoot_client::{Hold, Refusal, Status};
+use folkmoot_client::{Command, Hold, Refusal};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 use folkmoot_protocol::message::Body;
 use folkmoot_session::timeline::Post;
 
 use super::Community;
-use crate::Result;
-use crate::host::timeout;
-use crate::limits::OWN_EDITS_PATIENCE;
+use crate::host::{Instant, timeout};
+use crate::limits::{AMENDMENT_SKEW_S, OWN_EDITS_PATIENCE};
+use crate::{Result, lock};
 
 fn refuse(why: &str) -> Result<()> {
     Err(Refusal::Invalid(why.into()).into())
@@ -55,10 +55,34 @@ impl Community {
         let Some(oldest) = self.mark_unchecked_beside(channel, [&mut post], None).await? else {
             return Ok(());
         };
-        let offline =
-            || self.until(|status: &Status| matches!(status.hold, Some(Hold::Offline { .. })));
-        let fetched = timeout(OWN_EDITS_PATIENCE, self.fetch_amendments(channel, oldest, offline));
-        fetched.await.ok().transpose().map(drop)
+        // Later calls wait their turn, so a batch must not wait for absent relays once for each of its messages.
+        if lock(&self.0.own_edits_missed).is_some_and(|at| at.elapsed() < OWN_EDITS_PATIENCE) {
+            return Ok(());
+        }
+        let oldest = oldest.saturating_sub(AMENDMENT_SKEW_S);
+        let known = self.read(move |reader| reader.archive.amended(channel)).await?;
+        let since =
+            known.filter(|known| known.from <= oldest).map_or(oldest, |it| it.until.max(oldest));
+        let fetch = async {
+            let mut until = None;
+            while let Ok(span) = self
+                .fetch_amendments_page(Command::GlanceAtAmendments { channel, since, until })
+                .await
+            {
+                if span.from <= since {
+                    return true;
+                }
+                until = Some(span.from - 1);
+            }
+            false
+        };
+        let has_come = tokio::select! {
+            biased;
+            _ = self.until(|status| matches!(status.hold, Some(Hold::Offline { .. }))) => return Ok(()),
+            fetched = timeout(OWN_EDITS_PATIENCE, fetch) => fetched.unwrap_or(false),
+        };
+        *lock(&self.0.own_edits_missed) = (!has_come).then(Instant::now);
+        Ok(())
     }
 
     /// A removal names a post and its author, and hides nothing unless the two belong together.
