@@ -62,7 +62,7 @@ A native client whose clock is over 15 minutes slow, on relays that send no `Dat
 - **The follower** can ask such a relay only by date, and the post may have any. So it would have to list the whole channel at each return, and compare that with a stored list of all that it held before. Catching up must cost what was missed, whatever the community's age.
   Reporting a gap instead would mean one at every reconnection.
 
-`where_relays_take_any_date` asserts what happens. And `read --follow` prints nothing that is dated before the oldest post of a full first page.
+`where_relays_take_any_date` asserts what happens.
 
 **An independent check** by a model that wrote none of this accepts the limit for its worst case: a sender who is alone, on relays without NIP-77. Nothing that reaches her depends on the true time, and the follower's only question is by date.
 Two narrower cases are not impossible, only not built:

@@ -21,6 +21,6 @@ At first it gave it up instead, which lost a message that had been called saved.
 
 **The cost.** Two requests to each relay and two round trips for a post in slow mode, and none for a device that has followed the channel for an interval. A relay can link her envelope keys of one interval, which it could already do by her connection.
 
-**What is left.** A reader whose page ends between the two posts shows the later until it loads the next page. Honest rivals are less than a round trip apart.
+A page that ends between the two posts [looks behind its end](bugs/slow-mode-at-a-pages-end.md).
 
 The tests are `hostile::slow_mode`, `e2e::sending::two_devices` and the store's `only_the_earliest_post_of_a_turn`.

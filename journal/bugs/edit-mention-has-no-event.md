@@ -6,8 +6,10 @@
 
 **Cause.** Only the edit is sent to whom it names, and nothing fetched its post. The mark up to which mentions have been received is in the other database.
 
-**Fix.** A new archive drops those marks. The missing event is **still open**.
+**Fix.** A new archive drops those marks. The app fetches the post that such an edit names, up to eight at a time.
 
-**A failed attempt.** The app fetched the post that such an edit names. That stored a whole page while nobody followed, and a post is announced only once, so a bot that then followed missed all of that page (`edited-mention-swallows-a-followers-backlog`). That was worse, and the fetch was taken out. It needs a way to fetch one post alone, or to announce the others later if they are after the follower's mark.
+**A failed attempt.** At first that fetch stored a whole page while nobody followed, and a post is announced only once, so a bot that then followed missed all of that page (`edited-mention-swallows-a-followers-backlog`). That was worse, and the fetch was taken out. It came back once [whatever is stored is owed to the next follower](restarted-bot-misses-posts-that-name-it.md).
 
-**Test.** `store::tests::unseen::a_rebuilt_store`. The story `app/edit-mention-has-no-event` is expected to fail.
+**Tests.** `store::tests::unseen::a_rebuilt_store`, and the stories `app/edit-mention-has-no-event` and `app/edited-mention-swallows-a-followers-backlog`.
+
+**Cost.** A page of 100 messages for each such edit.

@@ -18,7 +18,7 @@ The first try asked only relays with feeds, since the pool did not count an enve
 
 It also kept the envelope of an unsaved post that any one relay listed. A model that tried to break the fix showed that followers then miss it (`repeated-post-is-missed`), since they do not wait for one relay. It takes as many as save a message, and `a_post_that_one_relay_took_reaches_followers` tests that.
 
-**Still open.** A post whose acknowledgements were all lost gets a second date, and a reader who fetches only that copy lists it after its answers.
+A post whose acknowledgements were all lost gets a second date, and [readers place it](resent-post-follows-its-answer.md).
 
 **Test.** `hostile::resent_posts`: `a_resent_post_does_not_reach_a_newcomer_without_history`, `…_a_readmitted_member` and `a_saved_post_reaches_the_other_relays_with_its_first_date`. `a_post_that_never_left_goes_out_under_the_new_key_alone` guards the other side.
 

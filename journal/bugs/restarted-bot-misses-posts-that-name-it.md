@@ -6,8 +6,17 @@
 
 **Cause.** Mentions are fetched at the start, and each post is announced once. Nobody was listening then.
 
-**Fix.** The app notes on the disk each mention that comes while nobody follows a channel that has been followed. It pushes those when following resumes (`store/untold.rs`).
+The same befell any post that a `moot` command fetched while the app was stopped, and one that the app had stored and not yet pushed when it stopped.
 
-**Test.** The story `app/restarted-bot-misses-posts-that-name-it`.
+**Fix.** The store keeps, for each channel, the last serial that the app has pushed to a follower. When following resumes, it pushes the later posts, but no history from before the first follow (`store/untold.rs`).
 
-**Cost.** One row for each such mention. A mention that a command on the same home has fetched meanwhile is still not pushed.
+| Considered | Why not |
+| --- | --- |
+| Note each mention that comes while nobody follows | The first fix. It knew nothing of other processes, of pages or of a stop |
+| Note the serial after the push | A crash in between repeats posts, and a bot would act twice |
+
+The note is written just before the push. A crash between the two, or a connection that ends with a push on its way, still loses that push. No more can be done without acknowledgements from the caller.
+
+**Tests.** The stories `app/restarted-bot-misses-posts-that-name-it` and `app/command-takes-a-followers-posts`, and `store::tests::unseen::a_post_that_was_stored_and_not_pushed`.
+
+**Cost.** Each batch of new posts, at most 20 a second, waits for one more commit without a sync: about 10 ms. A follow scans its channel's index back to the first follow.

@@ -89,3 +89,10 @@ pub const THREADS_SHOWN: usize = 24;
 /// One setting with its key, and their number. They share a record with the communities, which they must not crowd out.
 pub const MAX_SETTING_BYTES: usize = 64;
 pub const MAX_SETTINGS: usize = 150;
+/// How many posts are fetched at once because an edit has added a mention, and for how long. Any member can send such edits.
+pub const MENTION_FETCHES: usize = 8;
+pub const MENTION_PATIENCE: Duration = Duration::from_secs(30);
+/// Posts in one push, of those that were stored while nobody followed their channel.
+pub const UNTOLD_AT_ONCE: usize = 250;
+/// How long posts wait for the disk to note that they were pushed.
+pub const TOLD_PATIENCE: Duration = Duration::from_millis(500);

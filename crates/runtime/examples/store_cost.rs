@@ -43,6 +43,7 @@ fn message(at_ms: u64) -> Arrival {
         message,
         at_ms,
         live: true,
+        was_missed: false,
         may_be_news: false,
         hidden: None,
         if_undone: None,

@@ -52,6 +52,9 @@ pub struct Post {
     /// False if it was fetched as history.
     #[serde(skip)]
     pub live: bool,
+    /// It is live, but was sent while this home was not listening.
+    #[serde(skip)]
+    pub was_missed: bool,
     /// In an [`Update::Changed`]: this change has made it mention the member.
     #[serde(skip)]
     pub adds_mention: bool,
@@ -238,6 +241,8 @@ pub enum Update {
     Gap { until: u64 },
     /// What this home may lack of a channel has changed, as it does with each page that is fetched.
     GapsChanged(ChannelId),
+    /// An edit has named the member in a post that this home lacks. Once fetched, that comes with [`Post::adds_mention`].
+    MentionToFetch { channel: ChannelId, post: Cursor },
     /// There is news in a channel given to `Command::WatchUnread`.
     Unread(ChannelId),
     /// The direct conversations in the view may have changed.
@@ -276,6 +281,7 @@ impl Post {
             saved: None,
             serial: number.into(),
             live: false,
+            was_missed: false,
             adds_mention: false,
         }
     }

@@ -15,6 +15,7 @@ impl Followers {
     pub async fn add(&self, community: &Community, channel: ChannelId) -> Result<()> {
         let mut counts = self.0.lock().await;
         if !counts.contains_key(&channel) {
+            community.resume_telling(channel).await?;
             community.follow(channel).await?;
         }
         *counts.entry(channel).or_default() += 1;
@@ -34,6 +35,7 @@ impl Followers {
     /// For a community that has just been opened.
     pub async fn resume(&self, community: &Community) -> Result<()> {
         for channel in self.0.lock().await.keys() {
+            community.resume_telling(*channel).await?;
             community.follow(*channel).await?;
         }
         Ok(())

@@ -76,6 +76,8 @@ pub struct Arrival {
     pub at_ms: u64,
     /// False if it was fetched as history.
     pub live: bool,
+    /// It is live, but was sent while the member was not listening.
+    pub was_missed: bool,
     /// It was fetched as history, and nothing but that keeps it from being live. See [`crate::Client::is_owed_live`].
     pub may_be_news: bool,
     pub hidden: Option<Hidden>,

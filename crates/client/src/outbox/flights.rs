@@ -291,6 +291,7 @@ impl Outbox {
                 at_ms: message.sent_ms,
                 message,
                 live: true,
+                was_missed: false,
                 may_be_news: false,
                 hidden,
                 if_undone: None,

@@ -10,6 +10,7 @@ mod gaps;
 mod harness;
 mod incomplete;
 mod invites;
+mod late_copies;
 mod links;
 mod moved_at_random;
 mod moved_files;

@@ -36,6 +36,21 @@ fn an_undone_purge_or_removal_comes_back_in_search_and_exports() {
 
 #[test]
 fn a_mention_from_before_a_lockdown_counts_once_that_is_over() {
+    mention_before_a_lockdown(|_| {});
+}
+
+#[test]
+fn so_does_one_that_an_earlier_version_swallowed() {
+    mention_before_a_lockdown(|member| {
+        let mut folders = std::fs::read_dir(member.home.join("communities")).unwrap();
+        let archive = folders
+            .find_map(|it| Some(it.unwrap().path().join("messages.db")).filter(|it| it.exists()));
+        let as_upgraded = "DELETE FROM unseen; INSERT INTO swallowed SELECT serial FROM posts";
+        rusqlite::Connection::open(archive.unwrap()).unwrap().execute_batch(as_upgraded).unwrap();
+    });
+}
+
+fn mention_before_a_lockdown(meanwhile: fn(&Member)) {
     let mut world = World::on(Kind::Ours, 1);
     let (olive, [bo, cy]) = (world.owner.clone(), world.admit(["bo", "cy"]));
     cy.say("@bo please call");
@@ -51,6 +66,7 @@ fn a_mention_from_before_a_lockdown_counts_once_that_is_over() {
     };
     until("the mention has come", || found().is_some());
     assert_eq!(found(), Some(false));
+    meanwhile(&bo);
     olive.ok(["lockdown", "off"]);
     until("the mention counts", || found() == Some(true));
 }

@@ -12,6 +12,7 @@ use folkmoot_session::timeline::{Page, Paging, Part, Post};
 use super::Community;
 use super::pager::Pager;
 use crate::driver::{Clock, SystemClock};
+use crate::limits::LOOK_BEHIND_ROUNDS;
 use crate::{Error, Result, lock};
 
 /// How often a fetch waits out its caller's patience, if late relays are all that keep it. Each search of a page may wait for them
@@ -48,7 +49,21 @@ impl Community {
             Part::Thread(root) => {
                 self.thread_history(&mut pager, root, request, move || give_up(None)).await?
             }
-            Part::All | Part::Main => self.channel_history(&mut pager, request, give_up).await?,
+            Part::All | Part::Main => {
+                let mut stretch = self.channel_history(&mut pager, request, &mut give_up).await?;
+                for _ in 0..LOOK_BEHIND_ROUNDS {
+                    if stretch
+                        .doubts
+                        .iter()
+                        .any(|it| matches!(it, Doubt::Offline | Doubt::TimedOut))
+                        || !self.look_behind(channel, &stretch.posts, || give_up(None)).await?
+                    {
+                        break;
+                    }
+                    stretch = self.channel_history(&mut pager, request, &mut give_up).await?;
+                }
+                stretch
+            }
         };
         pager.finish(&stretch.posts);
         Ok(stretch)

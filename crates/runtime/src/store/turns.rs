@@ -3,8 +3,8 @@
 //! The client cannot see to that alone. History comes newest first, and the other post may have come in another run.
 
 use folkmoot_client::Arrival;
-use folkmoot_protocol::ids::MessageId;
-use folkmoot_session::timeline::Post;
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
+use folkmoot_session::timeline::{Cursor, Post};
 use rusqlite::{OptionalExtension, params};
 
 use super::archive::time;
@@ -51,6 +51,23 @@ impl Reader {
             Some(other) if other < this => Claim::Refused,
             other => Claim::Granted { loser: other.map(|(_, id)| MessageId(id)) },
         })
+    }
+
+    /// The Unix second at which the earliest interval begins that one of these posts has the turn of.
+    pub fn earliest_turn(
+        &self,
+        channel: ChannelId,
+        posts: &[(MemberKey, Cursor)],
+    ) -> Result<Option<u64>> {
+        let sql = "SELECT turn FROM (
+            SELECT turn, id FROM turns WHERE (channel, author) = (?, ?) AND turn <= ? ORDER BY turn DESC LIMIT 1
+        ) WHERE id = ?";
+        let mut turns = Vec::new();
+        for (author, post) in posts {
+            let values = params![channel.0, author.0, post.second(), post.id.0];
+            turns.extend(self.rows::<u64>(sql, values, |row| row.get(0))?);
+        }
+        Ok(turns.into_iter().min())
     }
 
     /// Removes a post that has lost its turn, and gives it as deleted if it was shown. One that has a later turn too stays.

@@ -38,7 +38,33 @@ pub(super) const TABLE: &str = "
 pub(super) const WAITING: &str =
     "CREATE INDEX waiting_mentions ON unseen (channel) WHERE is_mention = 2";
 
+/// The unread marked posts with mentions, which an earlier format did not keep waiting.
+pub(super) const SWALLOWED: &str =
+    "CREATE TABLE swallowed AS SELECT serial FROM posts LEFT JOIN marks USING (channel)
+    WHERE unverified AND length(mentions) > 1 AND NOT mentions_me AND at_ms > ifnull(read_ms, 0)";
+
 impl Archive {
+    /// Has those of [`SWALLOWED`] wait that name the member, and that a lockdown can have marked.
+    pub(super) fn recover_swallowed(&self, view: &View) -> Result<()> {
+        if !self.database.prepare("SELECT 1 FROM swallowed")?.exists([])? {
+            return Ok(());
+        }
+        let transaction = self.database.unchecked_transaction()?;
+        let sql =
+            "SELECT serial, author, channel, at_ms FROM swallowed CROSS JOIN posts USING (serial)
+            WHERE instr(mentions, ?1) AND author != ?1 AND NOT deleted";
+        let mut statement = self.database.prepare(sql)?;
+        for row in statement.query_map([self.me.0], |row| <(u64, _, _, _)>::try_from(row))? {
+            let (serial, author, channel, at_ms) = row?;
+            if view.preceded_staff_only(PublicKey(author), ChannelId(channel), at_ms) {
+                let sql = "INSERT OR IGNORE INTO unseen SELECT id, author, channel, at_ms, 2, NULL FROM posts WHERE serial = ?";
+                self.run(sql, [serial])?;
+            }
+        }
+        self.run("DELETE FROM swallowed", [])?;
+        Ok(transaction.commit()?)
+    }
+
     /// Call it for each message that was new to the archive. `name` is what the member goes by on this device.
     pub(super) fn note_unseen(
         &self,

@@ -11,7 +11,7 @@ use rusqlite::params;
 
 use super::{Archive, Reader};
 use crate::Result;
-use crate::limits::MOST_POSTS_PER_INDEXING;
+use crate::limits::{MOST_POSTS_PER_INDEXING, POST_SKEW_S};
 
 /// A `version` is the post's serial, or minus that of an edit. The next search builds the index again.
 pub(super) const UPGRADE: &str = "
@@ -65,22 +65,38 @@ impl Archive {
     }
 }
 
+struct Edit {
+    version: i64,
+    is_marked: bool,
+    at_ms: u64,
+    written_ms: u64,
+}
+
+impl Edit {
+    /// Whether it claims to have been written after it was sent, as by a fast clock that no relay had corrected yet. It then
+    /// loses to any edit that was truly written after that.
+    fn is_postdated(&self) -> bool {
+        self.written_ms > self.at_ms.saturating_add(POST_SKEW_S * 1000)
+    }
+}
+
 impl Reader {
     /// Gives a post the text of its last edit that counts, and returns that version.
     ///
     /// A post whose last edit is marked is marked too, since other readers may have another text. The removed cannot rewrite
     /// what was seen in time.
     pub(super) fn apply_edit(&self, post: &mut Post) -> Result<Option<i64>> {
-        let sql = "SELECT -serial, unverified, ifnull(at_ms, written_ms) FROM amendments
+        let sql = "SELECT -serial, unverified, ifnull(at_ms, written_ms), written_ms FROM amendments
             WHERE (target, channel, author, kind) = (?, ?, ?, 'edit') ORDER BY written_ms DESC, id DESC";
         let (channel, author, was_marked) = (post.channel, post.author, post.unverified);
-        let mut statement = self.archive.database.prepare_cached(sql)?;
-        let values = params![post.id.0, channel.0, author.0];
-        for edit in statement.query_map(values, |row| <(i64, bool, u64)>::try_from(row))? {
-            let (version, is_marked, at_ms) = edit?;
-            if (self.rules_out)(channel, author, Act::Write, at_ms) {
-                continue;
-            }
+        let mut edits = self.rows(sql, params![post.id.0, channel.0, author.0], |row| {
+            let (version, is_marked, at_ms, written_ms) = row.try_into()?;
+            Ok(Edit { version, is_marked, at_ms, written_ms })
+        })?;
+        edits.retain(|edit| !(self.rules_out)(channel, author, Act::Write, edit.at_ms));
+        let last_true_ms = edits.iter().find(|edit| !edit.is_postdated()).map(|it| it.written_ms);
+        edits.retain(|edit| !edit.is_postdated() || Some(edit.at_ms) >= last_true_ms);
+        for Edit { version, is_marked, .. } in edits {
             post.unverified |= is_marked;
             if was_marked || !is_marked || (self.is_member)(channel, author) {
                 let sql = "SELECT text FROM amendments WHERE serial = -?";

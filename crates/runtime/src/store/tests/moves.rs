@@ -110,3 +110,22 @@ async fn each_pager_gets_every_post_once_however_they_move_meanwhile() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_backlog_with_both_copies_gives_the_first_date_in_either_order() {
+    let orders = [[10_000, 60_000], [60_000, 10_000]].into_iter();
+    for (dates, marked_until) in orders.flat_map(|it| [(it, 0), (it, 10_000), (it, 60_000)]) {
+        let folder = tempdir().unwrap();
+        let mut process = Process::open(folder.path());
+        let copy = |at_ms| {
+            let hidden = (at_ms <= marked_until).then_some(Hidden::Unverified);
+            Arrival { at_ms, hidden, was_missed: true, ..post(10_000, "question") }
+        };
+        process.keep(dates.map(copy).into_iter().chain([post(20_000, "answer")])).await;
+        let page = process.page(0, Page::Newest, 9);
+        assert_eq!(
+            (texts(&page), page[0].unverified),
+            (vec!["question", "answer"], marked_until > 0)
+        );
+    }
+}

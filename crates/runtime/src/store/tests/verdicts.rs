@@ -179,3 +179,27 @@ async fn an_emoji_is_one_reaction_with_or_without_its_variation_selector() {
     process.keep(vec![react(ANA, 5, bare, false)]).await;
     assert_eq!(shown(&process), [Reaction { emoji: bare.into(), by: vec![BO] }]);
 }
+
+#[tokio::test]
+async fn an_offline_edit_does_not_lose_to_a_fast_clock() {
+    const HOUR: u64 = 3_600_000;
+    let first = post(1_000, "v1");
+    let edit = |text: &str, written_ms, at_ms| {
+        let body = Body::Edit { of: first.message.id, text: text.into() };
+        Arrival { at_ms, ..arrival(ANA, HALL, written_ms, body) }
+    };
+    let [fast, next] = [edit("fast", HOUR, 10_000), edit("next", HOUR + 1, 10_001)];
+    let resent = Arrival { at_ms: 90_000, ..fast.clone() };
+    for (last, shown) in
+        [(edit("later", 60_000, 70_000), "later"), (edit("earlier", 2_000, 70_000), "next")]
+    {
+        let mut all = [first.clone(), fast.clone(), next.clone(), resent.clone(), last];
+        for seed in 0..8 {
+            all.shuffle(&mut rand::rngs::StdRng::seed_from_u64(seed));
+            let folder = tempdir().unwrap();
+            let mut process = Process::open(folder.path());
+            process.keep(all.clone()).await;
+            assert_eq!(process.reader.post(first.message.id).unwrap().unwrap().text, shown);
+        }
+    }
+}
