@@ -20,9 +20,13 @@ use crate::disk::{self, Slot, unless_missing};
 use crate::error::Error;
 use crate::event::{Verified, unix_now};
 use crate::feeds::Arrival;
+use crate::files;
 use crate::folder::{self, DIVERGED, FOLLOWED, IDENTITY, JOINING, Purpose};
 use crate::quota::Quotas;
 use crate::store::{Store, Txn};
+
+/// A process that serves appends a barrier every second, and losing a broker stops the log for three.
+const SIGN_OF_LIFE: Duration = Duration::from_secs(10);
 
 /// What the next start needs, if this one is interrupted.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -56,6 +60,9 @@ struct Replica {
 pub fn join(config: &Config, kafka: &Kafka) -> Result<(Store, Member), Error> {
     let data = &*config.data;
     let store = folder::open(data, Purpose::Join)?;
+    if !data.join(IDENTITY).try_exists()? && files::are_in(data)? {
+        return Err(Error::HasFiles(data.join(files::FOLDER)));
+    }
     let topic = patiently(|| kafka::prepare_topic(kafka, config.limits.max_event_bytes))?;
     if !topic.lacks.is_empty() {
         return Err(Error::Log(format!("the topic must have {}", topic.lacks.join(", "))));
@@ -69,6 +76,7 @@ pub fn join(config: &Config, kafka: &Kafka) -> Result<(Store, Member), Error> {
         progress: read(data, JOINING)?.unwrap_or_default(),
     };
     let mut replica = joiner.resume_or_rebuild(store, kafka)?;
+    replica.store.tables()?.adopt_name()?;
     joiner.catch_up(&mut replica)?;
     let has_brought_events = joiner.fill(&mut replica)?;
     joiner.await_filling(&mut replica, has_brought_events)?;
@@ -133,8 +141,12 @@ impl Joiner<'_> {
             Some(has_mark) => !has_mark || (lacks_an_envelope && !is_diverged),
             None => self.identity.is_some() && lacks_an_envelope,
         };
+        // The brokers may have been put back together with this folder, unless some process has served all along.
+        let is_a_copy = mark.is_some() && !store.tables()?.is_named()?;
+        let has_lost = has_lost || (is_a_copy && !is_served(kafka, end)?);
         self.quotas.rewind_log_to(end);
         if let Some(tail) = resumed.filter(|_| self.identity.is_some() && !has_lost) {
+            self.take_earlier_listings(kafka, tail.position())?;
             let followed_to = mark.map_or(0, |mark| mark.offset);
             return Ok(Replica { store, tail, followed: Slot::open(data, FOLLOWED)?, followed_to });
         }
@@ -153,6 +165,26 @@ impl Joiner<'_> {
         let store = unlogged::set_aside(store, data, &self.head)?;
         self.identity = None;
         Ok(Replica { store, tail, followed: Slot::open(data, FOLLOWED)?, followed_to: 0 })
+    }
+
+    /// A listing that was read before its community was carried has been dropped.
+    fn take_earlier_listings(&self, kafka: &Kafka, below: u64) -> Result<(), Error> {
+        if !self.quotas.carries_more_than_before() {
+            return Ok(());
+        }
+        let mut tail = patiently(|| Tail::open(kafka, 0))?;
+        while tail.position() < below {
+            tail.read_group(below - 1)?.iter().for_each(|logged| self.take_listing(&logged.record));
+        }
+        Ok(self.quotas.save_now()?)
+    }
+
+    fn take_listing(&self, record: &Record) {
+        match record {
+            Record::Listing(json) => self.quotas.take_logged_listing(json),
+            Record::Listed(signer, listing) => _ = self.quotas.take_listing(*signer, listing),
+            _ => {}
+        }
     }
 
     /// Appends what was set aside and the log lacks. Returns whether anything had been set aside.
@@ -178,8 +210,9 @@ impl Joiner<'_> {
         if self.identity == self.progress.proposal {
             let listed = |(signer, listing)| Record::Listed(signer, listing);
             let filled = self.identity.filter(|_| self.is_the_filler()).map(Record::Filled);
+            let counted = Record::Counted(self.quotas.counts());
             self.head.append(&Vec::from_iter(
-                self.quotas.listings().into_iter().map(listed).chain(filled),
+                self.quotas.listings().into_iter().map(listed).chain([counted]).chain(filled),
             ))?;
             self.catch_up(replica)?;
         }
@@ -260,9 +293,9 @@ impl Joiner<'_> {
 
     fn note(&mut self, Logged { mark, record, spent }: &Logged) -> Result<(), Error> {
         spent.iter().for_each(|(_, spent)| self.quotas.count_logged(mark.offset, spent));
+        self.take_listing(record);
         match record {
-            Record::Listing(json) => self.quotas.take_logged_listing(json),
-            Record::Listed(signer, listing) => _ = self.quotas.take_listing(*signer, listing),
+            Record::Counted(counts) => self.quotas.count_at_least(counts),
             Record::Begin(next) | Record::Fill(next)
                 if next.generation >= self.next_generation() =>
             {
@@ -278,6 +311,22 @@ impl Joiner<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether a process that listens appends a barrier after the offset `end`. Those of a process that joins have no round.
+fn is_served(kafka: &Kafka, end: u64) -> Result<bool, Error> {
+    let (mut tail, began) = (patiently(|| Tail::open(kafka, end))?, Instant::now());
+    while began.elapsed() < SIGN_OF_LIFE {
+        if let Some(Logged { record: Record::Barrier { round: 1.., .. }, .. }) =
+            tail.poll(RETRY_PAUSE)?
+        {
+            return Ok(true);
+        }
+    }
+    tracing::warn!(
+        "this folder is a copy, and no other process runs; the cluster goes on as a new store"
+    );
+    Ok(false)
 }
 
 /// A tail that goes on from the store's last envelope, if the log has the same one there.

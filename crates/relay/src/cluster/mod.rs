@@ -36,7 +36,7 @@ use crate::event::Verified;
 use crate::intake::{Admission, find_room};
 use crate::limits::MAX_QUEUED_BYTES;
 use crate::mailbox::ReturnAddress;
-use crate::quota::Payer;
+use crate::quota::{Extract, Payer};
 use crate::relay::Shared;
 use crate::writer::Submission;
 
@@ -97,6 +97,8 @@ enum Record {
     Filled(Identity),
     /// A listing that the filling process had taken, with its signer.
     Listed(Key, Listing),
+    /// What it had charged to the shares.
+    Counted(Extract),
 }
 
 /// What a process's threads know of the log.

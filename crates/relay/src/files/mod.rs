@@ -40,6 +40,17 @@ use crate::tcp;
 /// In the data directory.
 pub const FOLDER: &str = "files";
 
+/// Whether the data folder has any file.
+#[cfg(feature = "kafka")]
+pub fn are_in(data: &std::path::Path) -> io::Result<bool> {
+    for group in groups(&data.join(FOLDER))? {
+        if crate::disk::entries(&group)?.iter().any(|file| file.is_dir()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Its name among the `supported_extensions` of the NIP-11 document.
 pub const EXTENSION: &str = "blossom";
 

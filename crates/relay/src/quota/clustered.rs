@@ -4,7 +4,7 @@ use folkmoot_feeds::{Envelope, Key, Listing, Pass};
 use serde::{Deserialize, Serialize};
 
 use super::community::Community;
-use super::ledger::{Account, Cost};
+use super::ledger::{Account, Cost, Extract};
 use super::{Charge, Quotas};
 use crate::event::unix_now;
 
@@ -27,6 +27,23 @@ impl Quotas {
         {
             self.take_listing(envelope.author, &listing);
         }
+    }
+
+    pub fn carries_more_than_before(&self) -> bool {
+        self.has_a_new_community
+    }
+
+    pub fn save_now(&self) -> std::io::Result<()> {
+        self.save_if(|| true)
+    }
+
+    pub fn counts(&self) -> Extract {
+        self.ledger.lock().totals()
+    }
+
+    pub fn count_at_least(&self, counts: &Extract) {
+        self.ledger.lock().raise_to(counts);
+        self.save_soon(unix_now());
     }
 
     /// Each with its signer, in an order in which they can be taken.

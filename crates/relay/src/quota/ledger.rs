@@ -199,6 +199,22 @@ impl Ledger {
     }
 
     /// The total of every pool, and up to `most` of the other tallies.
+    /// How full each pool is. It names no key or address.
+    #[cfg(feature = "kafka")]
+    pub fn totals(&self) -> Extract {
+        self.largest(0, 0)
+    }
+
+    /// Doing this twice changes nothing, nor does doing it to the ledger that they came from.
+    #[cfg(feature = "kafka")]
+    pub fn raise_to(&mut self, Extract(tallies): &Extract) {
+        for ((pool, holder), tally) in tallies {
+            if self.used_by(*pool, *holder) < tally.bytes {
+                self.tallies.insert((*pool, *holder), tally.clone());
+            }
+        }
+    }
+
     fn largest(&self, most: usize, least_bytes: u64) -> Extract {
         let weight = |(_, holder): &(Pool, Holder), tally: &Tally| match holder {
             Holder::Everyone => u64::MAX,

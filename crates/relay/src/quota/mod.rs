@@ -24,8 +24,8 @@ use parking_lot::{Mutex, RwLock};
 pub use self::clustered::Spent;
 pub use self::community::Carried;
 use self::community::{Community, Right};
-pub use self::ledger::Part;
 use self::ledger::{Account, Cost, Lack, Ledger, Pool};
+pub use self::ledger::{Extract, Part};
 pub use self::saved::FILE_NAME;
 use self::saved::Saved;
 use crate::config::Config;
@@ -147,6 +147,9 @@ pub struct Quotas {
     anyone: Arc<Account>,
     ledger: Arc<Mutex<Ledger>>,
     communities: Mutex<Vec<Community>>,
+    /// One of them is not in the file that it was opened from.
+    #[cfg_attr(not(feature = "kafka"), expect(dead_code))]
+    has_a_new_community: bool,
     /// Any community can list another's keys, so a key may have rights in several.
     rights: RwLock<HashMap<Key, Vec<Right>>>,
     /// Unix seconds: when the staff or members of a listed community were last refused, and a pass for another URL was last logged.
@@ -169,6 +172,7 @@ impl Quotas {
             (Saved::read(&config.data)?, unix_now());
         let mut ledger = Ledger::from(ledger);
         ledger.counted_below = counted_below;
+        let has_a_new_community = config.carried.iter().any(|it| !listings.contains_key(&it.owner));
         let community = |carried: &Carried| {
             Community::new(
                 carried.clone(),
@@ -193,6 +197,7 @@ impl Quotas {
             ledger: Arc::new(Mutex::new(ledger)),
             rights: RwLock::new(rights_in(&communities)),
             communities: Mutex::new(communities),
+            has_a_new_community,
             share_refused_at: 0.into(),
             warned_at: 0.into(),
             save_at: u64::MAX.into(),

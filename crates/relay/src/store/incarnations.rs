@@ -64,8 +64,18 @@ impl Tables {
 
     /// The last incarnation, if the store holds all that was acknowledged under the name that it begins with.
     pub fn name(&self) -> Result<Option<Incarnation>, Error> {
-        let is_named = self.manifest()?.is_named();
+        let is_named = self.is_named()?;
         Ok(self.incarnations()?.pop().filter(|_| is_named).map(|last| last.incarnation))
+    }
+
+    /// Whether this is the very folder in which the store took its name.
+    pub fn is_named(&self) -> Result<bool, Error> {
+        Ok(self.manifest()?.is_named())
+    }
+
+    /// Notes that it is.
+    pub fn adopt_name(&self) -> Result<(), Error> {
+        Ok(self.manifest()?.set_named(true)?)
     }
 
     /// Has the next start take a new name.
@@ -92,7 +102,7 @@ impl Tables {
         }
         let incarnations = self.begin(batch, name)?;
         if name.is_none() {
-            self.manifest()?.set_named(true)?;
+            self.adopt_name()?;
         }
         Ok(incarnations)
     }

@@ -1,6 +1,6 @@
 //! The one file outside the engine that says what the engine must hold, and whether the store may keep its name.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -15,6 +15,8 @@ use crate::disk::{Slot, unless_missing};
 pub const MANIFEST: &str = "manifest";
 /// An empty file that the relay never touches again. A copy that is put back over the folder does.
 pub const ORIGIN: &str = "origin";
+/// A network's file system may read its clock twice for one write.
+const SAME_WRITE_MS: i64 = 100;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Contents {
@@ -40,7 +42,21 @@ pub fn was_copied_since_it_served(data: &Path) -> io::Result<bool> {
         [newest, data.join(VERSION_FILE)].map(|it| unless_missing(it.metadata()));
     Ok(journal?.zip(version?).is_some_and(|(journal, version)| {
         (version.ctime(), version.ctime_nsec()) > (journal.mtime(), journal.mtime_nsec())
+            || was_put_back(&journal)
     }))
+}
+
+/// Keeps [`was_copied_since_it_served`] true after the journal has been cut, which gives it a new date.
+pub fn stay_a_copy(data: &Path) -> io::Result<()> {
+    let newest = journal::files(data)?.pop();
+    newest.map_or(Ok(()), |(_, newest)| File::open(newest)?.set_modified(UNIX_EPOCH))
+}
+
+/// A write sets both of a file's dates. A tool that restores a copy then sets one of them back.
+fn was_put_back(about: &Metadata) -> bool {
+    let later_ms = (about.ctime() - about.mtime()) * 1_000
+        + (about.ctime_nsec() - about.mtime_nsec()) / 1_000_000;
+    later_ms > SAME_WRITE_MS
 }
 
 #[derive(Debug)]
@@ -54,9 +70,8 @@ pub struct Manifest {
 impl Manifest {
     pub fn read(data: &Path) -> io::Result<Option<Contents>> {
         let Some(mut found) = Slot::read::<Contents>(data, MANIFEST)? else { return Ok(None) };
-        // A write sets both dates. A tool that puts a copy's bytes back into the same file then sets one of them back.
         let about = data.join(MANIFEST).metadata()?;
-        found.named_in.take_if(|_| about.ctime() > about.mtime() + 1);
+        found.named_in.take_if(|_| was_put_back(&about));
         Ok(Some(found))
     }
 

@@ -344,7 +344,7 @@ fn a_copy_of_which_only_the_changed_files_are_put_back_does_not_keep_its_name() 
 #[test]
 fn a_copy_from_before_the_upgrade_does_not_keep_its_name_and_the_original_does() {
     let name = Incarnation([7; _]);
-    for is_a_copy in [false, true] {
+    for (is_a_copy, is_read_first) in [(false, false), (false, true), (true, false), (true, true)] {
         let data = tempfile::tempdir().unwrap();
         let old = Database::builder(data.path()).open().unwrap();
         let [marks, ..] =
@@ -355,11 +355,15 @@ fn a_copy_from_before_the_upgrade_does_not_keep_its_name_and_the_original_does()
         }
         drop((marks, old));
         if is_a_copy {
-            // A copy's files are new, and keep their old dates.
-            File::open(data.path().join("0.jnl"))
-                .unwrap()
-                .set_modified(std::time::UNIX_EPOCH)
-                .unwrap();
+            // A copy keeps its old dates, and rsync puts back only the files that have changed.
+            let journal = File::options().write(true).open(data.path().join("0.jnl")).unwrap();
+            journal.set_len(journal.metadata().unwrap().len() + 100).unwrap();
+            let written = journal.metadata().unwrap().modified().unwrap();
+            std::thread::sleep(Duration::from_millis(200));
+            journal.set_modified(written).unwrap();
+        }
+        if is_read_first {
+            Store::open_existing(data.path()).unwrap();
         }
         let store = Store::open(data.path()).unwrap();
         assert_eq!(store.tables().unwrap().name().unwrap(), (!is_a_copy).then_some(name));

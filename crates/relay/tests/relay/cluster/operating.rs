@@ -56,6 +56,9 @@ fn an_operators_commands_lose_nothing() {
     a_converted_relay_serves_the_whole_under_its_name_with_its_listing_and_one_share(machines);
     rewritten_notes_do_not_fill_the_common_share(machines);
     a_backup_has_what_other_processes_acknowledged(machines);
+    a_cluster_that_may_have_been_rolled_back_takes_a_new_name(machines);
+    a_process_that_begins_to_carry_a_community_has_its_earlier_listing(machines);
+    a_relay_with_files_is_not_converted(machines);
     an_import_reaches_every_process(machines);
     catching_up_does_not_undo_a_deletion(machines);
 }
@@ -82,8 +85,7 @@ fn a_large_event_does_not_wreck_a_conversion(machines: &mut Machines) {
 fn a_converted_relay_serves_the_whole_under_its_name_with_its_listing_and_one_share(
     machines: &mut Machines,
 ) {
-    let owner =
-        hex_simd::encode_to_string(Key::from(&keys(shares::OWNER)).0, hex_simd::AsciiCase::Lower);
+    let owner = owner();
     let urls = begin_anew(
         machines,
         &format!("--kafka-topic=converted --carry={owner}=1GB --url={}", shares::URL),
@@ -92,7 +94,14 @@ fn a_converted_relay_serves_the_whole_under_its_name_with_its_listing_and_one_sh
     let single = shares::carrying(&data, Limits::UNTHROTTLED);
     let mut client = shares::list(&single, shares::OWNER, 1, &[], shares::EPOCH);
     client.publish_all(&Vec::from_iter(chat.iter().map(feed_client::json)));
-    let name = store_at(&single.url());
+    let used =
+        |url: &str| metric(url, &format!("share_used_bytes{{owner=\"{owner}\",part=\"chat\"}}"));
+    let all_used = |url: &str| {
+        used(url) + metric(url, &format!("share_used_bytes{{owner=\"{owner}\",part=\"reserve\"}}"))
+    };
+    let (name, used_before, all_used_before) =
+        (store_at(&single.url()), used(&single.url()), all_used(&single.url()));
+    assert_ne!(all_used_before, 0);
     drop((client, single));
 
     // The conversion hangs where it opens this file, and is killed there.
@@ -109,15 +118,15 @@ fn a_converted_relay_serves_the_whole_under_its_name_with_its_listing_and_one_sh
     for url in &urls[..2] {
         assert_eq!((list(url, EVERYTHING).len(), store_at(url)), (chat.len(), name.clone()));
         assert_eq!(metric(url, &format!("listed_members{{owner=\"{owner}\"}}")), 1);
+        assert_eq!(all_used(url), all_used_before);
     }
 
-    let used = |url| metric(url, &format!("share_used_bytes{{owner=\"{owner}\",part=\"chat\"}}"));
     let sent = [save(machines, 0, 10), save(machines, 1, 10)].concat();
     start(machines, &[2]);
     for url in &urls[1..] {
         list(url, EVERYTHING);
         assert_eq!(
-            used(url),
+            used(url) - used_before,
             sent.iter().map(|it| it.to_json().unwrap().len() as u64).sum::<u64>()
         );
     }
@@ -148,6 +157,57 @@ fn a_backup_has_what_other_processes_acknowledged(machines: &mut Machines) {
     // The log has lost nothing, so a process that starts on the backup changes nothing.
     start(machines, &[2]);
     assert_eq!(store_at(&machines.urls()[2]), name);
+}
+
+fn a_cluster_that_may_have_been_rolled_back_takes_a_new_name(machines: &mut Machines) {
+    let name_alone = |machines: &mut Machines, index: usize| {
+        machines.relays = Default::default();
+        start(machines, &[index]);
+        store_at(&machines.urls()[index])["id"].clone()
+    };
+    begin_anew(machines, "--kafka-topic=rolled-back");
+    let first = name_alone(machines, 0);
+    save(machines, 0, 10);
+    assert_eq!(name_alone(machines, 0), first);
+    backup(&machines.relay_data(0), &machines.relay_data(1)).unwrap();
+    let second = name_alone(machines, 1);
+    assert_ne!(second, first);
+    assert_eq!(name_alone(machines, 1), second);
+    fs::remove_file(machines.relay_data(1).join("manifest")).unwrap();
+    assert_ne!(name_alone(machines, 1), second);
+    assert_eq!(list(&machines.urls()[1], EVERYTHING).len(), 10);
+}
+
+fn owner() -> String {
+    hex_simd::encode_to_string(Key::from(&keys(shares::OWNER)).0, hex_simd::AsciiCase::Lower)
+}
+
+fn a_process_that_begins_to_carry_a_community_has_its_earlier_listing(machines: &mut Machines) {
+    let (urls, owner) = (begin_anew(machines, "--kafka-topic=carried-late"), owner());
+    let single = shares::carrying(&machines.relay_data(0), Limits::UNTHROTTLED);
+    drop((shares::list(&single, shares::OWNER, 1, &[], shares::EPOCH), single));
+    let plain = machines.options.clone();
+    let carrying =
+        [&plain[..], &[format!("--carry={owner}=1GB"), format!("--url={}", shares::URL)]].concat();
+    for (index, options) in [(0, &carrying), (1, &plain), (1, &carrying)] {
+        (machines.relays[index], machines.options) = (None, options.clone());
+        start(machines, &[index]);
+        save(machines, index, 1);
+        export(&machines.relay_data(index), vec![]).unwrap();
+    }
+    assert_eq!(metric(&urls[1], &format!("listed_members{{owner=\"{owner}\"}}")), 1);
+}
+
+fn a_relay_with_files_is_not_converted(machines: &mut Machines) {
+    begin_anew(machines, "--kafka-topic=with-files");
+    let files = machines.relay_data(0).join("files");
+    let file = files.join("ab").join("ab".repeat(32));
+    fs::create_dir_all(&file)
+        .and_then(|()| fs::write(file.join("cd".repeat(32)), "bytes"))
+        .unwrap();
+    assert!(machines.refusal_to_join(0).contains("moot servers set"));
+    fs::remove_dir_all(files).unwrap();
+    start(machines, &[0]);
 }
 
 fn an_import_reaches_every_process(machines: &mut Machines) {
