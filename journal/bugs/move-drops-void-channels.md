@@ -24,4 +24,5 @@ They take only an event that makes one channel, as the real program's do, so tha
 **One that no steward saw.** If its making reached the relays only after a pack had covered its place, the owner copied that event without reading it, and left its chat. Staff now take such an event from any comparison of the log, and a move that meets one copies again.
 The test is `so_is_one_that_no_steward_saw`. Three simpler stagings did not show it, since catching up brings every loose event.
 
-**What is left.** By reading, such a making whose own past is void and unseen too.
+**One whose past is void and unseen too.** With 3 or 25 earlier events by the same admin, nothing was lost, since a waiting event's parents are fetched. It was lost if she had appointed its maker, for a copy asked only for the events of known staff.
+Staff take void grants from a comparison as well, and a move that meets one copies again. The tests are `so_is_one_whose_own_past` and `so_is_one_whose_makers_appointment_is`.

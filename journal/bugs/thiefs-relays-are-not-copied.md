@@ -1,13 +1,16 @@
-# What members wrote on a thief's relays is not copied back
+# What members wrote on a thief's relays was not copied back
 
-**This is open.** It was found by a model that read the documents.
+Found by a model that read the documents.
 
-**How it shows.** A thief moves the community, a member posts there, and `owner take` undoes the move. The heir's read lacks that post, and exits with 0.
+**How it showed.** A thief moves the community, a member posts there, and `owner take` undoes the move. The heir's read lacked that post, and exited with 0.
 
-**Cause.** A succession ends a list with no former relays, so nothing is owed.
+**Cause.** A succession ends a list with no former relays, so nothing was owed.
 
-**What was tried.** `relays add` and then `relays remove` of his relay brings the post back. That was not made automatic, since a listed relay counts toward the quorum.
+**Fix.** The heir's client queues a list that has his relays as former ones, and `owner take` tries to retire them. So they are read and copied as in any move, and count toward no quorum.
+A new device may never see his void lists. So a former relay that no counting list has had is taken to have been able to save a message alone.
 
-**Options that were not built.** Listing his relays as former ones for one copy would show him the new epoch's addresses, and let him drag the copy out. Authors could send their posts again, but most devices keep no envelopes of channels. Reporting that time as lost would make reads exit with 4 for good after every such theft.
+**A wrong guess.** This was at first turned down because it shows him the new epoch's addresses. Any relay is shown those, and they open nothing.
 
-**Test.** `e2e::moved_history::thiefs_relays_are_not_copied`, which is expected to fail.
+**Tests.** `e2e::moved_history::thiefs_relays_are_not_copied`, and for a relay that is gone `e2e::owner::a_thief_purges`.
+
+**Cost.** Members connect to his relays until they are retired. While one is out of reach reads exit with 4, and after `retire --anyway` so do those that reach back to before the take. Only the lists that the heir had seen count, up to 16 relays.

@@ -398,7 +398,8 @@ impl Client {
         }
         if !self.fold.news.in_fold() {
             let mut pen = self.signer.pen();
-            self.rescue.drive(&mut self.core, &mut self.fold, &self.catch_up, &mut pen);
+            let is_heir = self.ownership.is_heir(&self.core);
+            self.rescue.drive(&mut self.core, &mut self.fold, &self.catch_up, &mut pen, is_heir);
             self.signer.take(&mut self.core, &mut self.fold, pen.finish());
             if self.ownership.has_work(&self.core, &self.fold) {
                 let may_sign = self.readiness(pass).0.may_sign();

@@ -62,6 +62,11 @@ impl Ownership {
         self.pending.is_some()
     }
 
+    /// Whether a succession that makes us the owner waits to be signed.
+    pub fn is_heir(&self, core: &Core) -> bool {
+        matches!(&self.pending, Some((_, Stage::Unsigned(order))) if order.heir == core.key())
+    }
+
     pub fn has_work(&self, core: &Core, fold: &Fold) -> bool {
         self.pending.is_some() || self.must_seek_guests(core, fold)
     }
@@ -180,8 +185,11 @@ impl Client {
                 };
                 return self.core.io.emit(Event::Finished { task, result });
             }
-            // Whatever an honest owner has saved must be in its past, or it would fall. A thief's relays may never answer.
-            Stage::Unsigned(order) if order.last_good.is_some() => {
+            // Whatever an honest owner has saved must be in its past, or it would fall. A thief's relays may never answer, and
+            // whoever asks for a rescue accepts that.
+            Stage::Unsigned(order)
+                if order.last_good.is_some() || self.rescue.awaits_succession() =>
+            {
                 self.succeed(&order).map(Stage::Signed)
             }
             Stage::Unsigned(mut order) if may_sign && self.core.has_read_since(order.since) => {

@@ -17,10 +17,16 @@ impl RelayList {
     }
 }
 
+/// Whether no list that counts has ever had this former relay. A thief's had, and there it may have saved messages alone.
+pub fn was_a_thiefs(authority: &Authority, url: &String) -> bool {
+    RelayList::history(authority).all(|(_, list)| !list.listed.contains(url))
+}
+
 impl View {
     /// Whether these relays alone could ever save a message.
     pub fn could_save(&self, relays: &[String]) -> bool {
         RelayList::history(self.authority()).any(|(_, list)| list.is_saved_by(relays))
+            || relays.iter().any(|url| was_a_thiefs(self.authority(), url))
     }
 
     /// Whether they still could when the last of them was taken off the list.
@@ -28,6 +34,7 @@ impl View {
         let lists = RelayList::history(self.authority()).map(|(_, list)| list);
         let last = lists.filter(|list| list.listed.iter().any(|url| relays.contains(url))).last();
         last.is_some_and(|list| list.is_saved_by(relays))
+            || relays.iter().any(|url| was_a_thiefs(self.authority(), url))
     }
 }
 
@@ -43,7 +50,13 @@ pub fn losses(authority: &Authority, scope: Scope) -> Vec<(&ControlEvent, Vec<St
         (is_given_up && list.abandoned.iter().any(is_gone)).then_some(())?;
         let mut relays = [&list.abandoned[..], &list.lost].concat();
         relays.retain(is_gone);
-        let last = earlier.windows(2).rfind(|pair| pair[0].1.is_saved_by(&relays))?;
+        let ends_a_theft = |before: &RelayList, after: &RelayList| {
+            let is_new = |url: &&String| after.former.contains(url) && !before.former.contains(url);
+            relays.iter().filter(is_new).any(|url| was_a_thiefs(authority, url))
+        };
+        let mut changes = earlier.windows(2);
+        let last =
+            changes.rfind(|it| it[0].1.is_saved_by(&relays) || ends_a_theft(&it[0].1, &it[1].1))?;
         Some((last[1].0, relays))
     };
     (0..all.len()).filter_map(loss).collect()

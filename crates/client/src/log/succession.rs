@@ -7,11 +7,11 @@ use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Draft, Edit, Field, Value};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
-use folkmoot_protocol::limits::MAX_BATCH;
+use folkmoot_protocol::limits::{MAX_BATCH, MAX_RELAYS};
 use folkmoot_protocol::recovery::Paper;
 
 use super::rules;
-use crate::{Refusal, RelayList, StaffCommand, Succession, Theft, View};
+use crate::{Refusal, RelayList, Setting, StaffCommand, Succession, Theft, View};
 
 /// What undoing a theft does, as far as this client has seen the thief's work.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -22,9 +22,11 @@ pub struct Fallout {
     pub banned: Vec<MemberKey>,
     /// Those who get back their membership, their rank, a role or a private channel.
     pub restored: Vec<MemberKey>,
+    /// The relays that only undone lists name, the newest first. Members may have written there, so they become former ones.
+    pub thiefs_relays: Vec<String>,
     /// Those of `banned` whom the succession names, in the order of their keys.
     pub(crate) named: Vec<MemberKey>,
-    /// What the heir does afterwards: she bans the others, and repeats her own kicks and demotions that fall.
+    /// What the heir does afterwards: she bans the others, repeats her own kicks and demotions that fall, and lists those relays.
     pub(crate) follow_up: Vec<StaffCommand>,
 }
 
@@ -124,9 +126,9 @@ impl Theft {
             after.insert(event).map(|_| after).map_err(invalid)
         };
         let after = trial(vec![stolen])?;
-        if RelayList::of(&after).is_none() {
+        let Some(list) = RelayList::of(&after) else {
             return Err(invalid("the community had no relays yet at that entry. Name a later one"));
-        }
+        };
 
         let mut seen = BTreeSet::from([heir]);
         let suspects = [stolen].into_iter().chain(self.bans.iter().copied());
@@ -152,7 +154,12 @@ impl Theft {
         let hers =
             undone.iter().filter_map(|&id| before.event(id).filter(|event| event.signer() == heir));
         let repeated = hers.filter_map(|event| repeat(before, &after, event.action()));
-        let follow_up = Vec::from_iter(ban.into_iter().chain(repeated));
+        let thiefs_relays = fallen_relays(before, &undone, &list);
+        let listing = (!thiefs_relays.is_empty()).then(|| {
+            let list = RelayList { former: [&list.former[..], &thiefs_relays].concat(), ..list };
+            StaffCommand::Edit(vec![(Field::Relays, Setting::Text(list.to_text()))])
+        });
+        let follow_up = Vec::from_iter(ban.into_iter().chain(repeated).chain(listing));
         for command in &follow_up {
             match command {
                 StaffCommand::Demote(target) => _ = seen.insert(*target),
@@ -180,8 +187,16 @@ impl Theft {
             .chain(back_in_a_channel.flatten())
             .filter(|&key| seen.insert(key))
             .collect();
-        Ok(Fallout { undone, banned, restored, named, follow_up })
+        Ok(Fallout { undone, banned, restored, thiefs_relays, named, follow_up })
     }
+}
+
+/// The relays that `undone` events have listed, as far as `list` lacks them and has room.
+fn fallen_relays(before: &Authority, undone: &[EventId], list: &RelayList) -> Vec<String> {
+    let lists = undone.iter().rev().filter_map(|&id| RelayList::set_by(before.event(id)?.action()));
+    let mut seen = BTreeSet::from_iter(list.listed.iter().chain(&list.former).cloned());
+    let new = lists.flat_map(|list| list.listed).filter(|url| seen.insert(url.clone()));
+    new.take(MAX_RELAYS.saturating_sub(list.former.len())).collect()
 }
 
 /// Those whom an heir has banned, and who would be let back because she takes the community a second time.

@@ -24,6 +24,8 @@ enum Stage {
         task: Task,
         relays: Vec<String>,
         since: Duration,
+        /// That is over, and we have yet to become the owner.
+        awaits_succession: bool,
     },
     Signed {
         task: Task,
@@ -36,18 +38,24 @@ impl Rescue {
         matches!(self.0, Some(Stage::Signed { .. }))
     }
 
+    pub fn awaits_succession(&self) -> bool {
+        matches!(self.0, Some(Stage::Merging { awaits_succession: true, .. }))
+    }
+
+    /// `is_heir` says that a succession which makes us the owner waits to be signed.
     pub fn begin(
         &mut self,
         core: &mut Core,
         fold: &Fold,
         task: Task,
         relays: Vec<String>,
+        is_heir: bool,
     ) -> Result<(), Refusal> {
         check_relays(&relays)?;
-        if core.owner(fold) != core.key() {
+        if !core.is_owner(fold) && !is_heir {
             return Err(Refusal::NotPermitted);
         }
-        let merging = Stage::Merging { task, relays, since: core.io.now };
+        let merging = Stage::Merging { task, relays, since: core.io.now, awaits_succession: false };
         if let Some(Stage::Merging { task, .. } | Stage::Signed { task, .. }) =
             self.0.replace(merging)
         {
@@ -64,9 +72,10 @@ impl Rescue {
         fold: &mut Fold,
         catch_up: &CatchUp,
         pen: &mut Pen<'_>,
+        is_heir: bool,
     ) {
-        let (task, result) = match &self.0 {
-            Some(Stage::Merging { task, relays, since }) => {
+        let (task, result) = match &mut self.0 {
+            Some(Stage::Merging { task, relays, since, awaits_succession }) => {
                 let has_heard_all = core.net.all_in_reach_answered(*since)
                     || core.io.due(*since + SLOWER_RELAYS_WAIT);
                 let is_merged = has_heard_all
@@ -76,6 +85,9 @@ impl Rescue {
                 let Some(old) = RelayList::of(&fold.authority).filter(|_| is_merged) else {
                     return;
                 };
+                if is_heir {
+                    return *awaits_succession = true;
+                }
                 let lost = [old.listed, old.former].concat();
                 let list = RelayList::new(relays.clone(), lost.clone()).with_lost(&lost);
                 let edit = Edit { field: Field::Relays, value: Value::Plain(list.to_text()) };

@@ -19,7 +19,7 @@ use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::log::rules;
+use crate::log::{abandoned, rules};
 use crate::net::saved_acks_among;
 use crate::net::{Found, RelayId, RelaySet};
 use crate::replication::pass_on::PassOn;
@@ -217,8 +217,12 @@ pub fn with_silent(
 /// Whether these relays, of which one is a former one, were once enough to save a message. Under a short list that takes fewer.
 fn may_have_saved_alone(core: &Core, fold: &Fold, former: RelaySet, listed: RelaySet) -> bool {
     let mut lists = RelayList::history(&fold.authority).map(|(_, list)| list);
-    !former.is_empty()
-        && lists.any(|list| {
+    let was_a_thiefs = |url| abandoned::was_a_thiefs(&fold.authority, &url);
+    if former.is_empty() {
+        return false;
+    }
+    core.net.urls_of(former).into_iter().any(was_a_thiefs)
+        || lists.any(|list| {
             let relays = core.net.named(&list.listed);
             !(relays & former).is_empty()
                 && (relays & (former | listed)).len() >= saved_acks_among(list.listed.len())

@@ -5,7 +5,6 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::Place;
 
-use crate::known_bug::known_bug;
 use crate::member_roles::{give, role, view};
 use crate::moot::*;
 use crate::moves::{Move, stop};
@@ -120,5 +119,22 @@ fn a_move_drops_no_request() {
         [OWNER, device].map(|staff| moot.members[staff].client.applicants().len()) == [1, 1]
     };
     assert!(is_listed(false));
-    known_bug("move-drops-requests", is_listed(true));
+    assert!(is_listed(true));
+}
+
+#[test]
+fn a_move_copies_an_old_request_and_none_that_was_taken_back() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let (nina, gone) = (applicant(&mut moot), applicant(&mut moot));
+        moot.ask(gone, Ask::Retract);
+        for _ in 0..600 {
+            moot.ask(XAN, Ask::Retract);
+            moot.tick();
+        }
+        moot.pass_days(8);
+        moot.restart_with_records(OWNER);
+        Move::new(&mut moot).in_full();
+        assert_listed_and_approved(&mut moot, nina);
+    }
 }

@@ -9,7 +9,6 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
 use moot_lab::simulate::{Relay, RelayPlot};
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::successions::paper;
 
@@ -255,5 +254,5 @@ fn the_recovery_key_rescues_a_community_whose_owners_key_is_lost() {
         answer.is_ok() && has_moved(&moot, ANN)
     };
     assert!(is_rescued(false));
-    known_bug("no-rescue-without-the-owners-key", is_rescued(true));
+    assert!(is_rescued(true));
 }

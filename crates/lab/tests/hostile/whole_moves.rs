@@ -762,8 +762,8 @@ fn so_is_one_that_the_owners_next_device_would_not_hear_of() {
     assert!(read_afresh(&mut moot, channel).0.contains("meanwhile"));
 }
 
-/// The move begins `wait_s` after the owner has caught up. Ann signs so many `earlier` events, which are as void.
-fn is_unseen_void_channel_moved(wait_s: u64, earlier: u64) -> bool {
+/// The move begins `wait_s` after the owner has caught up. Ann signs so many `earlier` events, which are as void, and appoints any other `maker`.
+fn is_unseen_void_channel_moved(wait_s: u64, earlier: u64, maker: usize) -> bool {
     let (mut moot, channel) = (Moot::on(OLD.end, false), ChannelId([0x7f; 16]));
     let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
     let name = |moot: &mut Moot, by| {
@@ -775,8 +775,14 @@ fn is_unseen_void_channel_moved(wait_s: u64, earlier: u64) -> bool {
         moot.set(ANN, field, Setting::Number(at));
         unseen.push(moot.fold(ANN).edition(field).unwrap().1);
     }
-    name(&mut moot, ANN);
-    let (_, made) = moot.fold(ANN).edition(Field::ChannelName(channel)).unwrap();
+    if maker != ANN {
+        let (to, rank, permissions) = (moot.key(maker), Rank::MODERATOR, Permissions::CHANNELS);
+        moot.order(ANN, StaffCommand::Grant { to, rank, permissions, role: None });
+        unseen.extend(moot.fold(ANN).heads());
+        moot.wait(2);
+    }
+    name(&mut moot, maker);
+    let (_, made) = moot.fold(maker).edition(Field::ChannelName(channel)).unwrap();
     moot.command(XAN, Command::Send { channel, body: Body::text("meanwhile") });
     moot.wait(2);
     stop(&mut moot, ANN..=YUL);
@@ -787,8 +793,9 @@ fn is_unseen_void_channel_moved(wait_s: u64, earlier: u64) -> bool {
     let all = Vec::from_iter(
         moot.relays[0].as_ref().unwrap().events().map(|it| format!("[\"EVENT\",{it}]")),
     );
-    let ann = moot.key(ANN);
-    moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_by(ann));
+    for key in [ANN, maker].map(|signer| moot.key(signer)) {
+        moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_by(key));
+    }
     moot.forge(OWNER, demotion);
     [OWNER, MEG].into_iter().for_each(|member| moot.restart_with_records(member));
     moot.wait(60);
@@ -811,18 +818,26 @@ fn is_unseen_void_channel_moved(wait_s: u64, earlier: u64) -> bool {
 
 #[test]
 fn so_is_one_that_no_steward_saw() {
-    assert!(is_unseen_void_channel_moved(13, 0));
+    assert!(is_unseen_void_channel_moved(13, 0, ANN));
 }
 
 #[test]
 fn so_is_one_that_the_move_is_the_first_to_meet() {
-    assert!(is_unseen_void_channel_moved(0, 0));
+    assert!(is_unseen_void_channel_moved(0, 0, ANN));
 }
 
 #[test]
 fn so_is_one_whose_own_past_is_void_and_unseen_too() {
-    assert!(is_unseen_void_channel_moved(0, 3));
-    assert!(is_unseen_void_channel_moved(13, 3));
+    for (wait_s, earlier) in [(0, 3), (13, 3), (0, 25), (13, 25)] {
+        assert!(is_unseen_void_channel_moved(wait_s, earlier, ANN), "{wait_s} s, {earlier}");
+    }
+}
+
+#[test]
+fn so_is_one_whose_makers_appointment_is() {
+    for (wait_s, earlier) in [(0, 0), (13, 0), (0, 3)] {
+        assert!(is_unseen_void_channel_moved(wait_s, earlier, XAN), "{wait_s} s, {earlier}");
+    }
 }
 
 #[test]

@@ -98,7 +98,7 @@ async fn show(session: &Session<'_>) -> Result<()> {
     session.answer(json, format!("{}{limit}", names::describe(&view, owner)))
 }
 
-fn ask_for_paper() -> Result<Paper> {
+pub fn ask_for_paper() -> Result<Paper> {
     let text = match io::stdin().is_terminal() {
         true => rpassword::prompt_password("Recovery key: ")?,
         false => io::read_to_string(io::Read::take(io::stdin(), 1_000))?,
@@ -125,16 +125,19 @@ async fn succeed(session: &Session<'_>, succession: Succession, dry_run: bool) -
         let queued = session.queued().await?;
         let is_signed = community.latest_view().await?.authority().succession()
             != before.authority().succession();
-        ensure!(is_signed, "nothing was changed: {}", queued.reason);
+        let way_out = match heir == community.me() {
+            true => ". If most relays are gone for good, use `moot relays rescue --take`",
+            false => "",
+        };
+        ensure!(is_signed, "nothing was changed: {}{way_out}", queued.reason);
         bail!(queued);
     };
     (json["state"], json["owner"], json["events"]) = (json!("saved"), json!(heir), json!([saved?]));
     let mut advice = "";
     if heir == community.me() {
-        session.home.set_current(community.id())?;
-        let is_ready = |status: &Status| status.hold.is_none() && status.unsaved == 0;
-        if session.until(session.patience(), is_ready).await?.is_none() {
-            note("warning: messages wait for a new key. Run `moot steward` to make one");
+        take_office(session).await?;
+        if !fallout.thiefs_relays.is_empty() {
+            copy_back(session, &fallout.thiefs_relays).await?;
         }
     } else {
         advice = " Messages wait until their app or a moderator's has changed the key.";
@@ -142,6 +145,39 @@ async fn succeed(session: &Session<'_>, succession: Succession, dry_run: bool) -
     let view = community.latest_view().await?;
     let (owner, fallout) = (names::describe(&view, heir), describe(&view, &fallout));
     session.options.show(json, format_args!("{owner} is the owner.{advice}{fallout}"));
+    Ok(())
+}
+
+/// For one who has just become the owner.
+pub async fn take_office(session: &Session<'_>) -> Result<()> {
+    session.home.set_current(session.community.id())?;
+    let is_ready = |status: &Status| status.hold.is_none() && status.unsaved == 0;
+    if session.until(session.patience(), is_ready).await?.is_none() {
+        note("warning: messages wait for a new key. Run `moot steward` to make one");
+    }
+    Ok(())
+}
+
+/// The thief could drag this out, so it gets no more time for moving.
+async fn copy_back(session: &Session<'_>, relays: &[String]) -> Result<()> {
+    let retired = async {
+        session
+            .community
+            .until(|status| status.former_relays.iter().any(|it| relays.contains(&it.url)))
+            .await?;
+        session.community.retire_former_relays(false).await
+    };
+    let copying = |_: &Status| "copying what members wrote on the thief's relays".to_owned();
+    let why = match session.wait_explained_by(copying, 2 * session.patience(), retired).await? {
+        Some(Ok(_)) => return Ok(()),
+        Some(Err(error)) => format!("\n{error}"),
+        None => String::new(),
+    };
+    note(format_args!(
+        "warning: what members wrote on the thief's relays ({}) is not all copied back. They are read until \
+         `moot relays retire`, and while they are out of reach, reads exit with 4{why}",
+        relays.join(", ")
+    ));
     Ok(())
 }
 

@@ -32,6 +32,9 @@ pub enum Change {
         /// Accept the risks without being asked
         #[arg(long)]
         yes: bool,
+        /// The owner's key is lost too, so become the owner. Asks for the recovery key, or reads it from standard input
+        #[arg(long)]
+        take: bool,
     },
     /// Copy your private channels from the former relays, so that the owner can retire those
     Copy,
@@ -61,7 +64,9 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
             }
             set(session, relays, anyway).await?;
         }
-        Some(Change::Rescue { relays: Urls { urls }, yes }) => rescue(session, urls, yes).await?,
+        Some(Change::Rescue { relays: Urls { urls }, yes, take }) => {
+            rescue(session, urls, yes, take).await?
+        }
         Some(Change::Retire) => {
             warn_if_given_up(finish(session, community.retire_former_relays(anyway)).await?)
         }
@@ -122,21 +127,35 @@ async fn copy(session: &Session<'_>) -> Result<()> {
     files
 }
 
-async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool) -> Result<()> {
+async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool, take: bool) -> Result<()> {
     let community = &session.community;
     let status = community.status().await?;
     let owner = community.latest_view().await?.authority().owner();
-    ensure!(owner == Some(community.me()), Refusal::NotPermitted);
+    let is_owner = owner == Some(community.me());
+    ensure!(is_owner || take, "{}. If the owner's key is lost, add --take", Refusal::NotPermitted);
     let old = [status.relays, status.former_relays].concat();
     let in_reach: Vec<_> = old.iter().filter(|old| old.answered).map(|old| &*old.url).collect();
     ensure!(!in_reach.is_empty(), "none of the relays is in reach, and a rescue needs one");
     session.home.check_move(community, &relays, true).await?;
     note(format_args!("In reach: {} of {} ({}).", in_reach.len(), old.len(), in_reach.join(", ")));
     note(RESCUE_RISK);
+    if !is_owner {
+        note(
+            "Any of the owner's own actions that only the lost relays hold are undone, bans included.",
+        );
+    }
     if !yes {
         confirm().await?;
     }
-    if !finish(session, community.rescue(relays)).await? {
+    let is_copied = if is_owner {
+        finish(session, community.rescue(relays)).await?
+    } else {
+        let paper = tokio::task::spawn_blocking(super::owner::ask_for_paper).await??;
+        let is_copied = finish(session, community.rescue_as_heir(paper, relays)).await?;
+        super::owner::take_office(session).await?;
+        is_copied
+    };
+    if !is_copied {
         note(format_args!("warning: {COPY_UNFINISHED}"));
     }
     // They were about the old relays, and the answer is from the new ones.

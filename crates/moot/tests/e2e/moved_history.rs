@@ -53,18 +53,21 @@ fn thiefs_relays_are_not_copied() {
     let made = thief.json(["channel", "create", "docs"]);
     thief.ok(["relays", "set", den.url()]);
     ana.say("on his relay");
-    let take = ["owner", "take", "--stolen-after", made["events"][0].as_str().unwrap()];
+    let take = [
+        "--timeout",
+        "60s",
+        "owner",
+        "take",
+        "--stolen-after",
+        made["events"][0].as_str().unwrap(),
+    ];
     crate::owner::with_paper(&hal, take, &paper, 0);
-    let mut read = hal.start(["read", "general"]);
-    let (is_whole, posts) = (read.wait().success(), read.output());
-    assert!(posts.contains("before"));
-    let held = !is_whole || posts.contains("on his relay");
-    crate::operating::known_bug::known_bug("thiefs-relays-are-not-copied", held);
-
-    // While it runs, the heir can copy from it by hand.
-    hal.ok(["relays", "add", den.url()]);
-    hal.ok(["relays", "remove", den.url()]);
     assert_eq!(hal.read(), ["before", "on his relay"]);
+    assert_eq!(hal.status()["former_relays"], serde_json::json!([]));
+    drop(den);
+    let phone = ana.second_device("phone");
+    phone.ok(["recover", &hal.field(["address"], "address")]);
+    assert_eq!(phone.read(), ["before", "on his relay"]);
 }
 
 #[test]

@@ -72,7 +72,10 @@ fn a_thief_purges_the_staff_and_moves_the_relays_and_is_undone() {
     drop(following);
     assert_eq!(ana.ok(["relays"]), relays);
     ada.say("so am I");
-    assert_eq!(heir.read().first().unwrap(), "before");
+    // His relay has the only copy of a message.
+    assert_eq!(heir.read_partly().first().unwrap(), "before");
+    heir.ok(["relays", "retire", "--anyway"]);
+    assert_eq!(heir.read_partly().first().unwrap(), "before");
     assert_eq!(ana.list(["members"], "role"), ["owner", "admin", "member"]);
     assert!(!world.readable_by(thief).contains("we are back"));
 }

@@ -60,3 +60,20 @@ fn a_ban_and_a_message_on_relays_that_were_only_cut_off_are_brought_over() {
     assert_eq!(phone.status()["bans"], 1);
     assert_eq!(phone.read(), ["meanwhile"]);
 }
+
+#[test]
+fn no_rescue_without_the_owners_key() {
+    let mut world = World::on(Kind::Ours, 3);
+    let paper = crate::owner::found(&world);
+    let ([ana], heir) = (world.admit(["ana"]), world.home("olive2").init());
+    ana.say("on the old relays");
+    let address = world.owner.field(["address"], "address");
+    world.only([0]);
+    heir.start(["--timeout", "2s", "recover", &address]).wait();
+    let new = world.spare_relay("new");
+    crate::owner::with_paper(&heir, ["relays", "rescue", "--yes", "--take", new.url()], &paper, 0);
+    ana.say("on the new one");
+    world.only([]);
+    assert_eq!(heir.read_partly(), ["on the old relays", "on the new one"]);
+    heir.ok(["ban", &ana.key()]);
+}

@@ -30,6 +30,15 @@ impl Community {
             _ => unreachable!("a succession is one event"),
         }
     }
+
+    /// [`Self::rescue`] for one who first has to take the place of a lost owner's key. Whatever that key signed falls, unless a
+    /// relay in reach or this device has it.
+    pub async fn rescue_as_heir(&self, paper: Paper, relays: Vec<String>) -> Result<bool> {
+        folkmoot_protocol::invite::check_relays(&relays)?;
+        let succession = Succession { paper: Some(paper), heir: self.me(), theft: None };
+        self.command(Command::Succeed(Box::new(succession))).await?;
+        self.rescue(relays).await
+    }
 }
 
 /// Tells when the list of relays has changed.

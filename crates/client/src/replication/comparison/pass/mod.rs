@@ -199,6 +199,10 @@ impl Pass {
         if let Some(authors) = job.authors.as_mut().filter(|_| is_junk) {
             authors.note_junk(&event, &self.keys);
         }
+        if !self.chat.unattested.is_empty() && !is_fit(core, fold, keys, job.terms.subject, &event)
+        {
+            job.terms.unattested_bytes = job.terms.unattested_bytes.saturating_sub(bytes);
+        }
         match self.stage {
             Stage::Listing(_) if self.page.envelopes.contains_key(&id) => {
                 self.page.list(relay, id, 0);
@@ -219,7 +223,9 @@ impl Pass {
     /// Goes as far as it can. It has ended once it has no targets.
     pub fn drive(&mut self, context: &mut Context<'_>) {
         while !self.share.targets.is_empty() {
-            if self.keys_left_out != context.job.keys_left_out()
+            let is_spent = context.job.terms.unattested_bytes == 0
+                && !std::mem::take(&mut self.chat.unattested).is_empty();
+            if (is_spent || self.keys_left_out != context.job.keys_left_out())
                 && !matches!(self.stage, Stage::Draining)
             {
                 // The page begins again, with fewer authors.
@@ -257,7 +263,7 @@ impl Pass {
             }
             job.begin(core, fold, keys);
         }
-        if job.terms.takes_unattested {
+        if job.terms.unattested_bytes > 0 {
             self.chat.unattested = subject.unattested(fold, keys);
         }
         let mut search =

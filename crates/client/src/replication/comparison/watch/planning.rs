@@ -192,7 +192,11 @@ impl Watch {
             until,
             reach,
             is_requested: false,
-            takes_unattested: has_lost && self.role != Role::Member,
+            unattested_bytes: match self.role {
+                _ if !has_lost => 0,
+                Role::Member => MEMBERS_UNATTESTED_BYTES,
+                _ => usize::MAX,
+            },
             is_thrifty,
             audit,
         };
