@@ -613,6 +613,10 @@ async fn queued_against(status: u16) -> (World, folkmoot_runtime::Sent) {
 async fn queued_with(mood: Mood) -> (World, folkmoot_runtime::Sent) {
     let world = World::new(1).await;
     world.servers[0].be(mood);
+    queue_a_file(world).await
+}
+
+async fn queue_a_file(world: World) -> (World, folkmoot_runtime::Sent) {
     let path = world.folder.path().join("a file.bin");
     std::fs::write(&path, b"x").unwrap();
     let file = world.owner.pack(NewFile::open(path).unwrap()).await.unwrap();
@@ -623,7 +627,15 @@ async fn queued_with(mood: Mood) -> (World, folkmoot_runtime::Sent) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_queued_file_outlasts_a_restart_but_not_a_refusal() {
-    let passing = futures_util::future::join_all([408, 429, 502].map(queued_against)).await;
+    let mut passing =
+        futures_util::future::join_all([302, 404, 408, 429, 502].map(queued_against)).await;
+    // This one comes from a proxy whose relay is down.
+    let mut world = World::on_relays("", PASSES_ALL).await;
+    world.upload(b"x").await.unwrap();
+    world.relay.be(Mood::Says("", 403));
+    world.relay.relay = Relay::start(Config::new(world.folder.path().join("other"))).unwrap();
+    world.owner.until(|status| !status.relays[2].connected).await.unwrap();
+    passing.push(queue_a_file(world).await);
     // This one begins later, so the others have failed as often when it is given up.
     let (_world, mut too_large) = queued_against(413).await;
     assert!(too_large.saved().await.unwrap_err().to_string().contains("413"));
@@ -781,4 +793,27 @@ async fn a_false_receipt_retires_no_server() {
     let (moved, lied) = tokio::join!(owner.set_file_servers(urls(&new), false), lie);
     lied.unwrap();
     known_bug::known_bug("move-drops-private-files", moved.is_err() || new[0].has(&files[0].blob));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn command_deletes_a_queued_file() {
+    let world = World::new(1).await;
+    let home = Home::open(world.folder.path().join("home"), None).unwrap();
+    let folder = world.folder.path().join("home/communities").join(world.owner.id().to_string());
+    // As it is while another process writes it, before its post is queued.
+    let parcel = folder.join("upload-0.db");
+    std::fs::write(&parcel, b"x").unwrap();
+    let command = home.connect(world.owner.id(), Duty::StandIn).await.unwrap();
+    let general = names::channel(&command.view().await.unwrap(), "general").unwrap().id;
+    command.until(|status| status.hold.is_none()).await.unwrap();
+    command.send_tracked(general, Body::text("hi")).await.unwrap().saved().await.unwrap();
+    command.close().await.unwrap();
+    assert!(parcel.exists());
+
+    // Once that process has gone, it is left over.
+    let (id, World { owner, folder: _kept, .. }) = (command.id(), world);
+    owner.close().await.unwrap();
+    drop((command, owner));
+    let _next = home.connect(id, Duty::StandIn).await.unwrap();
+    until("it is deleted", || !parcel.exists()).await;
 }

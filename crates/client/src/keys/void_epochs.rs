@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use folkmoot_protocol::authority::{Authority, Verdict, Void};
+use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::SignedHeader;
@@ -68,15 +68,10 @@ pub fn may_have_rotated(
     })
 }
 
-/// Those who have rotated under a grant that the end of someone else's term made void. Messages may have been saved under their keys.
+/// The holders of grants that the end of someone else's term made void. Messages may have been saved under their keys, or in their channels.
 pub fn void_appointees(authority: &Authority) -> impl Iterator<Item = MemberKey> {
-    let channels = authority.private_channels().map(Scope::Channel);
-    let scopes = [Scope::Community].into_iter().chain(channels);
-    let void = scopes.flat_map(|scope| authority.rotations(scope)).filter(|rotation| {
-        rotation.verdict == Verdict::Void(Void::GrantIsVoid)
-            && ended_term(authority, rotation.event).is_some()
-    });
-    void.map(|rotation| rotation.event.signer())
+    let void = authority.all_appointments().filter(|grant| ended_term(authority, grant).is_some());
+    void.filter_map(|grant| grant.appointee())
 }
 
 /// The first rotation whose maker knew that `void` was void.

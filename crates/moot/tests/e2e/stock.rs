@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use serde_json::{Value, json};
 
-use crate::harness::{Front, Kind, Passage, World, until};
+use crate::harness::{Front, Kind, Passage, Relay, World, until};
 
 #[test]
 fn a_community_moves_onto_them() {
@@ -134,12 +134,8 @@ fn a_wait_that_the_relays_cause_is_put_down_to_them() {
     });
 }
 
-#[test]
-fn history_that_a_forced_move_leaves_behind_is_said_to_be_gone() {
-    let world = World::on(Kind::Ours, 3);
-    let olive = &world.owner;
-    let [ana] = world.admit(["ana"]);
-    ana.say("too old");
+/// A relay for which all that has been said so far is too old.
+fn refusing_old_chat(world: &World) -> (Front, Relay) {
     // Only chat, since the log can be given new dates.
     let is_chat = |event: &String| event.contains(r#"["w","#);
     let old = Vec::from_iter(world.relays[0].events().into_iter().filter(is_chat));
@@ -150,6 +146,26 @@ fn history_that_a_forced_move_leaves_behind_is_said_to_be_gone() {
         }
         _ => Passage::On(frame),
     });
+    (front, new)
+}
+
+#[test]
+fn old_chat_cannot_be_moved() {
+    let world = World::on(Kind::Ours, 3);
+    world.owner.say("too old");
+    let (front, _new) = refusing_old_chat(&world);
+    let is_moved = world.owner.start(["relays", "set", &front.url]).wait().success();
+    assert_eq!(world.owner.read(), ["too old"]);
+    crate::operating::known_bug::known_bug("old-chat-cannot-be-moved", is_moved);
+}
+
+#[test]
+fn history_that_a_forced_move_leaves_behind_is_said_to_be_gone() {
+    let world = World::on(Kind::Ours, 3);
+    let olive = &world.owner;
+    let [ana] = world.admit(["ana"]);
+    ana.say("too old");
+    let (front, _new) = refusing_old_chat(&world);
     olive.ok(["relays", "set", &front.url, "--anyway"]);
     olive.say("new");
     let phone = ana.second_device("phone");

@@ -54,7 +54,7 @@ impl Community {
             // Or a crash could bring the post back without its files.
             self.flush().await?;
             files.iter().for_each(|file| self.drop_parcel(file));
-            self.remove_parcels(&files, false).await;
+            self.remove_parcels(&files).await;
             let worst = self.delete_all(&files, &[self.me()]).await?;
             if worst != Deletion::Unanswered {
                 self.0.handle.call(move |client, now| client.end_uploads(now, id, None)).await?;

@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use super::{Community, Inner};
 use crate::files::{
     BRISK_UPLOAD, BYTES_AT_HAND, FILES_AT_HAND, Fault, FileError, NewFile, PARCEL_PAUSES,
-    PARCEL_REFUSALS, Prepared, Spool, UNSENT_PARCELS, UPLOAD_STALL, Watcher,
+    PARCEL_REFUSALS, Prepared, Server, Spool, UNSENT_PARCELS, UPLOAD_STALL, Watcher,
 };
 use crate::host::{Instant, sleep, spawn, timeout};
 use crate::limits::CHORE_INTERVAL;
@@ -154,7 +154,7 @@ impl Community {
             kept.push(file.clone());
             for part in parcel.prepared.thumbnail.iter().chain([&parcel.prepared.file]) {
                 if let Err(error) = disk::keep(&self.0.folder, part).await {
-                    self.remove_parcels(&kept, false).await;
+                    self.remove_parcels(&kept).await;
                     return Err(error);
                 }
             }
@@ -163,12 +163,24 @@ impl Community {
         Ok(())
     }
 
-    pub(super) async fn remove_parcels(&self, files: &[Attachment], others: bool) {
-        let blobs: Vec<Blob> = files.iter().flat_map(Attachment::blobs).cloned().collect();
+    pub(super) async fn remove_parcels(&self, files: &[Attachment]) {
+        let names = Vec::from_iter(files.iter().flat_map(Attachment::blobs).map(disk::name));
         let folder = self.0.folder.clone();
-        if let Err(error) = blocking(move || disk::remove(&folder, &blobs, others)).await {
+        if let Err(error) = blocking(move || disk::remove(&folder, &names)).await {
             tracing::debug!("a file that no post waits for stays until a later start: {error}");
         }
+    }
+
+    /// A process that was killed may have left some. They are listed first, so that none is taken which is written meanwhile.
+    async fn remove_leftover_parcels(&self) -> Result<()> {
+        let folder = self.0.folder.clone();
+        let names = blocking(move || disk::unattended(&folder)).await?;
+        let has_packed = !lock(&self.0.dispatch.parcels.unplaced).is_empty();
+        if names.is_empty() || has_packed || self.unsent().await? > 0 {
+            return Ok(());
+        }
+        let folder = self.0.folder.clone();
+        blocking(move || disk::remove(&folder, &names)).await
     }
 
     pub(super) async fn ciphertext_at_hand(&self, file: &Attachment) -> Result<Option<Spool>> {
@@ -239,9 +251,8 @@ impl Community {
 pub(super) async fn carry(community: Weak<Inner>) -> Option<()> {
     let this = Community(community.upgrade()?);
     let (handle, dispatch) = (this.0.handle.clone(), this.0.dispatch.clone());
-    // A process that was killed may have left some.
-    if matches!(this.unsent().await, Ok(0)) && lock(&dispatch.parcels.unplaced).is_empty() {
-        this.remove_parcels(&[], true).await;
+    if let Err(error) = this.remove_leftover_parcels().await {
+        tracing::debug!("files that no post waits for stay until a later start: {error}");
     }
     drop(this);
     let mut begun = HashSet::default();
@@ -266,11 +277,14 @@ async fn carry_one(community: Weak<Inner>, id: MessageId, files: Vec<Attachment>
             placed = this.place_kept(&files) => placed,
         };
         let Err(error) = placed else { break None };
-        refusals = if is_refusal(&error) { refusals + 1 } else { 0 };
+        let is_online = was_online && this.reaches_relays().await.ok()?;
+        let absent = this.status().await.ok()?.relays.into_iter().filter(|it| !it.connected);
+        let absent = Server::all(absent.map(|relay| relay.url));
+        refusals = if is_online && is_refusal(&error, &absent) { refusals + 1 } else { 0 };
         if refusals >= PARCEL_REFUSALS {
             break Some(Refusal::Invalid(error.to_string()));
         }
-        if was_online && this.reaches_relays().await.ok()? {
+        if is_online {
             this.0.handle.post(move |client, _| client.stall_uploads(id, Stall::Failed)).ok()?;
         }
         tracing::debug!("a queued post's files are not uploaded yet: {error}");
@@ -284,19 +298,21 @@ async fn carry_one(community: Weak<Inner>, id: MessageId, files: Vec<Attachment>
     });
     if let Some(files) = ended.await.ok()? {
         this.flush().await.ok()?;
-        this.remove_parcels(&files, false).await;
+        this.remove_parcels(&files).await;
     } else if let Err(error) = this.discard_abandoned_uploads().await {
         tracing::debug!("the files of a cancelled post are not deleted yet: {error}");
     }
     Some(())
 }
 
-/// Whether waiting is unlikely to help.
-fn is_refusal(error: &Error) -> bool {
+/// Whether waiting is unlikely to help. What answers for an `absent` relay may be a proxy or a captive portal.
+fn is_refusal(error: &Error, absent: &[Server]) -> bool {
     match error {
         Error::Refused(_) | Error::Files(FileError::NoServers) => true,
         Error::Files(FileError::NotStored { faults, .. }) => {
-            faults.0.iter().all(|(_, fault)| matches!(fault, Fault::Refused(_)))
+            faults.0.iter().all(|(name, fault)| {
+                matches!(fault, Fault::Refused(_)) && absent.iter().all(|it| it.name() != name)
+            })
         }
         _ => false,
     }

@@ -445,7 +445,7 @@ fn refusal(Reply { status, reason, .. }: &Reply) -> Fault {
     match status {
         // It takes no uploads, or has no room for this one.
         501 | 507 => Fault::Refused(answer),
-        408 | 429 | 500.. => Fault::Busy(answer),
+        300..400 | 404 | 408 | 410 | 429 | 500.. => Fault::Busy(answer),
         _ => Fault::Refused(answer),
     }
 }

@@ -37,10 +37,23 @@ impl Seat {
         Ok(try_lock(&Self::path(folder, number))?.map(|lock| Self { number, _lock: lock }))
     }
 
+    /// Whether a process other than the caller's has a seat.
+    pub fn has_company(folder: &Path) -> Result<bool> {
+        let mut taken = 0;
+        for number in Self::used(folder) {
+            taken += usize::from(Self::if_vacant(folder, number)?.is_none());
+        }
+        Ok(taken > 1)
+    }
+
+    fn used(folder: &Path) -> impl Iterator<Item = u32> {
+        (0..).take_while(|&number| Self::path(folder, number).exists())
+    }
+
     /// Deletes a community's files, unless a process has it open.
     pub fn remove_all(folder: &Path) -> Result<()> {
-        let used = (0..).take_while(|&number| Self::path(folder, number).exists());
-        let held = used.map(|number| Self::if_vacant(folder, number)?.ok_or(Error::InUse));
+        let held =
+            Self::used(folder).map(|number| Self::if_vacant(folder, number)?.ok_or(Error::InUse));
         let _held = held.collect::<Result<Vec<_>>>()?;
         // Left by a crash without `state.db`, they would be in no list, and could not be forgotten.
         for name in names_in(folder).map_err(Error::at(folder))? {

@@ -6,13 +6,13 @@ use folkmoot_protocol::file::{Blob, sealed_size};
 use rusqlite::{OptionalExtension, params};
 
 use super::files::{Database, open_database};
-use super::{exists, make_room, names_in, remove_file};
+use super::{Seat, exists, make_room, names_in, remove_file};
 use crate::files::{BLOCK_BYTES, Spool, SpoolWriter};
 use crate::{Error, Result, blocking};
 
 const PREFIX: &str = "upload-";
 
-fn name(blob: &Blob) -> String {
+pub(crate) fn name(blob: &Blob) -> String {
     format!("{PREFIX}{}.db", blob.hash)
 }
 
@@ -59,11 +59,21 @@ pub(crate) async fn read(folder: &Path, blob: &Blob) -> Result<Option<Spool>> {
     work.1.finish().await.map(Some)
 }
 
-/// Deletes those of `blobs`, or with `others` all but those.
-pub(crate) fn remove(folder: &Path, blobs: &[Blob], others: bool) -> Result<()> {
-    let names = Vec::from_iter(blobs.iter().map(name));
-    for file in names_in(folder).map_err(Error::at(folder))? {
-        if file.starts_with(PREFIX) && names.iter().any(|name| file.starts_with(name)) != others {
+/// The files of all of them, unless another process runs. That may be writing one for a post that it has yet to queue.
+pub(crate) fn unattended(folder: &Path) -> Result<Vec<String>> {
+    let all = files(folder)?;
+    Ok(if all.is_empty() || Seat::has_company(folder)? { Vec::new() } else { all })
+}
+
+fn files(folder: &Path) -> Result<Vec<String>> {
+    let names = names_in(folder).map_err(Error::at(folder))?;
+    Ok(names.into_iter().filter(|name| name.starts_with(PREFIX)).collect())
+}
+
+/// Deletes those with these names, and their journals.
+pub(crate) fn remove(folder: &Path, names: &[String]) -> Result<()> {
+    for file in files(folder)? {
+        if names.iter().any(|name| file.starts_with(name)) {
             let path = folder.join(file);
             remove_file(&path).map_err(Error::at(path))?;
         }

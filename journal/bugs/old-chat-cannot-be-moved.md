@@ -1,0 +1,12 @@
+# A relay that takes no old dates cannot be given old chat (open)
+
+Found by a model that tried moves to [other people's relays](../other-peoples-relays.md).
+
+**How it shows.** Default strfry takes no event over three years old. An older community's move to it is refused before anything changes. With `--anyway` that history stays behind, and reads say so.
+
+**Cause.** The log can be put in new envelopes, since its events have signatures of their own. A message's only signature is its envelope's, which covers the date, and only its author could make another.
+
+**What was weighed.** A copier could wrap the signed envelope in one of today. But relays page by the outer date, so three years of history would lie in one second, and no page could find its part. Every reader would need a second address for each span of time, and those on 0fc936e would take the empty pages for whole.
+That is a new format, and was not built. The relay's operator can raise `rejectEventsOlderThanSeconds`.
+
+**Test.** `e2e::stock::old_chat_cannot_be_moved`, which is expected to fail.
