@@ -166,7 +166,9 @@ def listing_comes(f: Facts) -> Cases:
     for relay, spans in f.spans("unlisted", "listed", lambda line: [line.relay]).items():
         troubles = [*outages[relay], *f.cut["olive", relay], *f.lying[relay], *f.busy]
         for start, end, _ in spans:
-            chances = ((t, t + PATIENCE) for t in range(int(start) + 1, int(min(end, last_listed(f, relay))) - PATIENCE))
+            chances = (
+                (t, t + PATIENCE) for t in range(int(start) + 1, int(min(end, last_listed(f, relay))) - PATIENCE)
+            )
             missed = [span for span in chances if f.is_running("olive", *span) and not meets(troubles, *span)]
             yield missed and f"relay {relay} had no listing from {start:.1f} to {end:.1f} s"
 
