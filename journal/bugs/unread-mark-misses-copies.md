@@ -8,6 +8,6 @@
 
 To store the mark would not have helped a member who was away for the whole move. To do without the bound in every look would have every member download a raid's junk every ten seconds.
 
-**What is left.** A copied post under more junk than that is not marked.
+A copied post could lie under more junk than that. So if a channel has not been read since the last move, or since that relay lost data, further junk marks it as unread. That may be a false alarm, which reading it ends.
 
-**Tests.** `hostile::unread::a_post_that_has_been_copied` and `what_the_banned_write_late`.
+**Tests.** `hostile::unread::a_post_that_has_been_copied`, `a_copied_post_under_much_junk` and `what_the_banned_write_late`.

@@ -302,3 +302,28 @@ fn what_the_banned_write_late_neither_marks_a_channel_nor_hides_a_post() {
         assert_eq!(is_marked(&moot, channel), has_post);
     }
 }
+
+#[test]
+fn a_copied_post_under_much_junk_is_marked() {
+    let mut moot = Moot::on(3, true);
+    let (channel, read_ms) = (moot.general(), moot.now().unix_ms);
+    moot.command(YUL, Command::Unfollow(channel));
+    moot.wait(2);
+    let date = moot.unix_s();
+    let (content, sealed, address) = moot.seal(MEG, "unread", moot.now().unix_ms);
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(60);
+    Move::new(&mut moot).in_full();
+    moot.wait(60);
+    stop(&mut moot, [OWNER, ANN, MEG, XAN, YUL]);
+    moot.publish(MEG, |today, _| Publisher { date, ..today }.message(&content, &sealed, &address));
+    (0..200).for_each(|_| moot.post(XAN, &"x".repeat(3_900), moot.now().unix_ms));
+    // She who has read the channel since the move cannot lack a copy.
+    for (read_ms, is_unread) in [(read_ms, true), (moot.now().unix_ms - 5_000, false)] {
+        moot.members[YUL].events.clear();
+        moot.restart_with_records(YUL);
+        watch(&mut moot, &[channel], read_ms);
+        moot.wait(15);
+        assert_eq!(is_marked(&moot, channel), is_unread);
+    }
+}

@@ -5,12 +5,14 @@
 //! reactions, edits and the like does the look page back through them.
 //!
 //! A post that a refill or a move has copied reached its relay after its write key was closed, as a removed member's junk does.
-//! So the first look at a relay takes those too, until it has met too much junk.
+//! So the first look at a relay takes those too, until it has met too much junk. Where copies are likely it goes on, and a
+//! channel with more junk counts as unread.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use folkmoot_feeds::WriteKey;
+use folkmoot_protocol::control::Field;
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::{Body, Message};
@@ -36,11 +38,21 @@ pub enum Progress {
     Failed,
 }
 
+/// How far back a channel is asked about. No question mixes two of these.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Depth {
+    #[default]
+    LastAnswer,
+    /// The relay has not answered for it before, so this may be much further.
+    ReadMark,
+    /// To before the last move or the relay's last loss, so posts have come to the relay as copies.
+    Copies,
+}
+
 /// Channels that have yet to be asked about under one address secret.
 #[derive(Debug)]
 struct Batch {
-    /// The relay has not answered for them before, so they may go back much further than the rest.
-    is_first: bool,
+    depth: Depth,
     /// How many newer secrets their scope has.
     age: usize,
     secret: Secret,
@@ -50,6 +62,9 @@ struct Batch {
 
 #[derive(Debug, Default)]
 struct Question {
+    depth: Depth,
+    /// Whether it asks for what came late too.
+    takes_late: bool,
     /// The addresses that may still show news.
     open: BTreeMap<Tag, ChannelId>,
     keys: WriteKeys,
@@ -90,7 +105,7 @@ impl Look {
         secrets: &Secrets,
     ) -> Self {
         let (batches, tally) =
-            (batches(core, fold, keys, &watches, secrets).into(), Tally::new(watches));
+            (batches(core, fold, keys, relay, &watches, secrets).into(), Tally::new(watches));
         let (question, locked) = Default::default();
         Self {
             relay,
@@ -136,7 +151,10 @@ impl Look {
                 }
                 Some(Opened::Locked { .. }) | None => true,
             };
-            match self.late_junk_bytes.filter(|_| is_junk) {
+            match self.late_junk_bytes.filter(|_| is_junk && self.question.takes_late) {
+                Some(0) if self.question.depth == Depth::Copies => {
+                    self.tally.note(channel, Seen::Unopened)
+                }
                 Some(left) => self.late_junk_bytes = Some(left.saturating_sub(size)),
                 None => self.tally.charge(channel, size),
             }
@@ -187,11 +205,11 @@ impl Look {
     }
 
     fn next_question(&mut self) -> Question {
-        let mut question = Question::default();
-        let is_first = self.batches.front().map(|batch| batch.is_first);
+        let depth = self.batches.front().map(|batch| batch.depth);
+        let mut question = Question { depth: depth.unwrap_or_default(), ..Question::default() };
         while question.open.len() < FILTER_ADDRESSES
             && question.keys.len() < REPLACED_WRITE_KEYS
-            && self.batches.front().map(|batch| batch.is_first) == is_first
+            && self.batches.front().map(|batch| batch.depth) == depth
             && let Some(Batch { secret, keys, mut channels, .. }) = self.batches.pop_front()
         {
             channels.retain(|&channel| self.is_quiet(channel));
@@ -202,15 +220,14 @@ impl Look {
     }
 
     fn ask(&mut self, core: &mut Core, is_page: bool) -> Stage {
-        let Question { open, keys, until, pages, .. } = &mut self.question;
+        let Question { depth, takes_late, open, keys, until, pages, .. } = &mut self.question;
         let since = open.values().filter_map(|&channel| self.tally.since(channel)).min();
         let Some(since) = since else { return Stage::BetweenQuestions };
         let search = Search::new(Purpose::Unread, open.keys().copied().collect());
-        self.late_junk_bytes.take_if(|left| *left == 0);
-        let takes_late = self.late_junk_bytes.is_some();
+        *takes_late = self.late_junk_bytes.is_some_and(|left| left > 0 || *depth == Depth::Copies);
         let keys = keys
             .iter()
-            .map(|(&key, &closing)| (key, if takes_late { WriteKey::Open } else { closing }));
+            .map(|(&key, &closing)| (key, if *takes_late { WriteKey::Open } else { closing }));
         let search = search.under(keys.collect()).since(since).until(*until).on(self.relay.into());
         *pages += u32::from(is_page);
         let search = match is_page {
@@ -291,16 +308,26 @@ fn batches(
     core: &Core,
     fold: &Fold,
     keys: &Keys,
+    relay: RelayId,
     watches: &BTreeMap<ChannelId, Watch>,
     secrets: &Secrets,
 ) -> Vec<Batch> {
-    let mut groups = BTreeMap::<(Scope, bool), Vec<_>>::new();
+    let mut lists = fold.authority.edits(Field::Relays, None);
+    let last_move = lists.next().filter(|_| lists.next().is_some());
+    let moved = last_move.and_then(|(_, edit)| Some(fold.authority.event(edit)?.at()));
+    let copied_until = moved.max(core.net.lost_before(relay));
+    let mut groups = BTreeMap::<(Scope, Depth), Vec<_>>::new();
     for (&channel, watch) in watches {
-        let group = groups.entry((channel.scope(), watch.quiet_before.is_none()));
+        let depth = match watch.quiet_before {
+            _ if Some(watch.since()) <= copied_until => Depth::Copies,
+            Some(_) => Depth::LastAnswer,
+            None => Depth::ReadMark,
+        };
+        let group = groups.entry((channel.scope(), depth));
         group.or_default().push((channel, watch.since()));
     }
     let mut batches = Vec::new();
-    for ((scope, is_first), group) in groups {
+    for ((scope, depth), group) in groups {
         let write_keys = BTreeMap::from_iter(
             write_keys::of(core, fold, keys, scope).map(|key| (key.epoch, key)),
         );
@@ -316,7 +343,7 @@ fn batches(
             let channels = Vec::from_iter(owed.map(|&(channel, _)| channel));
             if !write_keys.is_empty() {
                 batches.push(Batch {
-                    is_first,
+                    depth,
                     age,
                     secret: used.secret.clone(),
                     keys: write_keys,
@@ -325,6 +352,6 @@ fn batches(
             }
         }
     }
-    batches.sort_by_key(|batch| (batch.is_first, batch.age));
+    batches.sort_by_key(|batch| (batch.depth, batch.age));
     batches
 }
