@@ -6,7 +6,7 @@
 
 **Cause.** The post could have been backdated, so it was marked, and a marked post mentioned nobody for good. A device that first came after the lockdown did get the mention.
 
-**Fix.** Such a mention is stored as waiting. The store's writer lets it count, and announces it, once all may post in its channel again.
+**Fix.** Such a mention is stored as waiting. The store's writer lets it count, and announces it, once all may post in its channel again. That includes one from the second in which the lockdown began.
 
 An upgrade lists the unread marked posts. The rows do not say why they were marked, so the log decides: one that names the member waits likewise if its author is still in, and a lockdown but no timeout came after it. Mentions of a role are not recovered.
 

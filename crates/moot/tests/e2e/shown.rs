@@ -36,12 +36,13 @@ fn an_undone_purge_or_removal_comes_back_in_search_and_exports() {
 
 #[test]
 fn a_mention_from_before_a_lockdown_counts_once_that_is_over() {
-    mention_before_a_lockdown(|_| {});
+    mention_before_a_lockdown(false, |_| {});
+    mention_before_a_lockdown(true, |_| {});
 }
 
 #[test]
 fn so_does_one_that_an_earlier_version_swallowed() {
-    mention_before_a_lockdown(|member| {
+    mention_before_a_lockdown(false, |member| {
         let mut folders = std::fs::read_dir(member.home.join("communities")).unwrap();
         let archive = folders
             .find_map(|it| Some(it.unwrap().path().join("messages.db")).filter(|it| it.exists()));
@@ -50,12 +51,14 @@ fn so_does_one_that_an_earlier_version_swallowed() {
     });
 }
 
-fn mention_before_a_lockdown(meanwhile: fn(&Member)) {
+fn mention_before_a_lockdown(in_its_second: bool, meanwhile: fn(&Member)) {
     let mut world = World::on(Kind::Ours, 1);
     let (olive, [bo, cy]) = (world.owner.clone(), world.admit(["bo", "cy"]));
-    cy.say("@bo please call");
     // Dates count whole seconds.
-    std::thread::sleep(Duration::from_secs(1));
+    let begun_ms = std::time::UNIX_EPOCH.elapsed().unwrap().subsec_millis();
+    std::thread::sleep(Duration::from_millis((1_000 - begun_ms).into()));
+    cy.say("@bo please call");
+    std::thread::sleep(Duration::from_secs((!in_its_second).into()));
     olive.ok(["lockdown", "on"]);
     // So that the relay does not send the message as one that has only just arrived.
     world.only([]);
