@@ -3,6 +3,7 @@
 use folkmoot_client::{Arrival, Command, Event};
 use folkmoot_protocol::message::Body;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 
 fn timeline(moot: &Moot, reader: usize) -> Vec<&Arrival> {
@@ -73,4 +74,22 @@ fn posts_from_the_future_move_no_honest_date_by_more_than_two_seconds() {
         let post = posts.iter().find(|post| post.message.content.body == Body::text(&text));
         assert!(post.unwrap().message.sent_ms <= moot.now().unix_ms + 2_000);
     }
+}
+
+#[test]
+fn an_answer_follows_its_question_on_relays_that_tell_no_time() {
+    let keeps_its_order = |slow_ms| {
+        let mut moot = Moot::on(3, false);
+        moot.boast = Box::new(|_, info| info.unix_ms = None);
+        moot.wait(60);
+        moot.members[YUL].slow_ms = slow_ms;
+        moot.restart_with_records(YUL);
+        moot.command(YUL, Command::Follow { channel: moot.general(), since_ms: None });
+        moot.wait(10);
+        say(&mut moot, XAN, "question");
+        say(&mut moot, YUL, "answer");
+        bodies(&moot, XAN) == ["question", "answer"].map(Body::text)
+    };
+    assert!(keeps_its_order(3_000));
+    known_bug("order-without-date", keeps_its_order(20_000));
 }
