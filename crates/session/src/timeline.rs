@@ -130,6 +130,11 @@ pub struct Paging {
     pub pager: u64,
 }
 
+impl Paging {
+    /// The `pager`s from here on are for callers who gave none. Each keeps its own place, and can go on from another's as 0 does.
+    pub const FIRST_UNNAMED: u64 = 1 << 63;
+}
+
 impl From<Part> for Paging {
     fn from(part: Part) -> Self {
         Self { part, pager: 0 }

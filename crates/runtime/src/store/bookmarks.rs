@@ -46,14 +46,25 @@ pub(crate) struct Place {
 }
 
 impl Place {
+    /// See [`Paging::FIRST_UNNAMED`].
+    pub fn shared(self) -> Self {
+        let pager = if self.paging.pager < Paging::FIRST_UNNAMED { self.paging.pager } else { 0 };
+        Self { paging: Paging { pager, ..self.paging }, ..self }
+    }
+
     fn key(self) -> Vec<u8> {
         let part = match &self.paging.part {
             Part::All => &[][..],
             Part::Main => &[0],
             Part::Thread(root) => &root.0,
         };
-        [&self.channel.0[..], &self.paging.pager.to_be_bytes(), &self.at_ms.to_be_bytes(), part]
-            .concat()
+        [
+            &self.channel.0[..],
+            &self.shared().paging.pager.to_be_bytes(),
+            &self.at_ms.to_be_bytes(),
+            part,
+        ]
+        .concat()
     }
 }
 

@@ -129,3 +129,18 @@ async fn a_backlog_with_both_copies_gives_the_first_date_in_either_order() {
         );
     }
 }
+
+#[tokio::test]
+async fn two_connections_that_name_no_pager_each_get_a_post_once() {
+    let folder = tempdir().unwrap();
+    let mut process = Process::open(folder.path());
+    let [early, late, reconnected] = [0, 1, 2].map(|number| Paging::FIRST_UNNAMED + number);
+    let resent = fetched(60_000, "resent");
+    process.keep([fetched(20_000, "anchor"), resent.clone()]).await;
+    let next = Page::Before(process.page(early, Page::Newest, 2)[0].cursor());
+    process.keep([Arrival { at_ms: 10_000, ..resent }]).await;
+    assert_eq!(process.page(reconnected, next, 9), []);
+    assert_eq!(texts(&process.page(late, Page::Newest, 1)), ["anchor"]);
+    assert_eq!(process.page(early, next, 9), []);
+    assert_eq!(texts(&process.page(late, next, 9)), ["resent"]);
+}
