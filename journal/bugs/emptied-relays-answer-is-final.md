@@ -12,6 +12,9 @@ We did not ask for marks wherever stores are new. Staff believe few marks, and a
 
 **Cost.** One more round trip for an old page, while a relay is down and others have been replaced. A private channel in which nothing was said until every relay had been replaced calls that time lost.
 
-**What is left.** If the owner refills relays that run on empty folders, and they then get their own back, pages that were read in between stay closed. A stock relay that was refilled before a run began passes for whole.
+**The second fix.** If the owner refilled relays that ran on empty folders, and they then got their own back, pages that were read in between stayed closed. A fetch that rests on enough replaced stores now stores their dates with its messages (`Cause::Refilled`).
+Each read compares those with the stores that the relays have, and the time is a gap again if they differ. Reopening at the moment of the change was rejected: a kill between the two databases' commits would have lost it.
 
-**Tests.** `hostile::emptied_pages`.
+**What is left.** A stock relay that was wiped and refilled in part before a run began passes for whole. It names no store, so its answers are the very ones that it would give had the missing posts never been sent.
+
+**Tests.** `hostile::emptied_pages` and `e2e::gaps::what_was_read_while_the_relays_ran_on_temporary_folders`.

@@ -178,10 +178,10 @@ pub enum Outcome {
     FilesOwed(Vec<Scope>),
     /// What the relays in reach had came before this, as [`Event::Message`].
     Amendments {
-        /// The Unix seconds of which none is missing. Nothing if too few relays answered in time.
+        /// The Unix seconds of which none is missing, but for what is `left`. Nothing if too few relays answered in time.
         whole: Option<std::ops::RangeInclusive<u64>>,
-        /// Set if the relays have answered, and it is a key that has left fewer seconds whole, or none.
-        key_gap: Option<crate::Cause>,
+        /// What the relays could not give of each channel, or the member could not open.
+        left: std::collections::BTreeMap<ChannelId, crate::Gaps>,
     },
     /// The messages came before this, as [`Event::Message`].
     History {

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use folkmoot_protocol::codec_enum;
+use folkmoot_protocol::{codec_enum, codec_struct};
 
 /// A stretch of one channel in which this device may lack messages.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,7 +40,20 @@ pub enum Cause {
         /// One of the two has yet to do that. If not, a message is missing only if the device that sent it has not been back.
         is_awaited: bool,
     },
+    /// Nothing is known to be missing, but that is the word of `stores` which have replaced enough others to have saved a
+    /// message. It holds while the relays keep them: see [`crate::Client::review_gaps`].
+    Refilled { stores: Vec<LaterStore> },
 }
+
+/// A relay's store that has replaced another.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LaterStore {
+    pub url: String,
+    /// The Unix second at which it did, which tells it from any other.
+    pub since: u64,
+}
+
+codec_struct!(LaterStore { url, since });
 
 codec_enum!(Cause {
     0 => Unfetched,
@@ -52,6 +65,7 @@ codec_enum!(Cause {
     6 => Lost { relays },
     7 => Expired,
     8 => Uncarried { is_awaited },
+    9 => Refilled { stores },
 });
 
 impl Gap {
@@ -62,6 +76,7 @@ impl Gap {
             Cause::Unread { could_save: false, .. }
                 | Cause::Expired
                 | Cause::Uncarried { is_awaited: false }
+                | Cause::Refilled { .. }
         )
     }
 
@@ -69,8 +84,16 @@ impl Gap {
     pub fn is_final(&self) -> bool {
         matches!(
             self.cause,
-            Cause::Lost { .. } | Cause::Expired | Cause::Uncarried { is_awaited: false }
+            Cause::Lost { .. }
+                | Cause::Expired
+                | Cause::Uncarried { is_awaited: false }
+                | Cause::Refilled { .. }
         )
+    }
+
+    /// Whether it is not what a fetch has left.
+    pub fn is_unasked(&self) -> bool {
+        matches!(self.cause, Cause::Unfetched | Cause::Skipped)
     }
 
     pub fn seconds(&self) -> RangeInclusive<u64> {

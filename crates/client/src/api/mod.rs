@@ -3,11 +3,13 @@
 mod command;
 mod event;
 mod gap;
+mod gaps;
 mod io;
 mod status;
 
 pub use command::*;
 pub use event::*;
 pub use gap::*;
+pub use gaps::Gaps;
 pub use io::*;
 pub use status::*;

@@ -11,12 +11,11 @@ use folkmoot_pool::{Backoff, Budget};
 use folkmoot_protocol::ids::ChannelId;
 use rand::Rng;
 
-use super::gaps::Gaps;
 use crate::GapChange;
 use crate::limits::{
     FILL_AGAIN, FILL_AGAIN_IN_VAIN, FILL_AGAIN_SOON, FILL_BYTES, FILL_REQUEST_BYTES,
 };
-use crate::{Cause, Gap};
+use crate::{Cause, Gap, Gaps};
 
 /// What to fetch.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -56,7 +55,9 @@ impl Filling {
         let is_news = channel.gaps.is_empty() || matches!(change, GapChange::Opened(_));
         channel.gaps.apply(change);
         // What nobody has asked for is not fetched unasked.
-        channel.gaps.close(&(0..=u64::MAX), |cause| *cause == Cause::Unfetched);
+        channel.gaps.close(&(0..=u64::MAX), |cause| {
+            matches!(cause, Cause::Unfetched | Cause::Refilled { .. })
+        });
         if channel.gaps.is_empty() {
             self.channels.remove(&id);
         } else if is_news {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{Action, ControlEvent, Field};
+use folkmoot_protocol::control::{ControlEvent, Field};
 use folkmoot_protocol::ids::ChannelId;
 
 use crate::limits::RESUME_SLACK_S;
@@ -51,9 +51,6 @@ fn rescues(authority: &Authority) -> Vec<Rescue<'_>> {
 }
 
 fn was_made_after(authority: &Authority, channel: ChannelId, rescue: &ControlEvent) -> bool {
-    let mut namings = authority.events().filter(|event| {
-        matches!(event.action(), Action::Edit { edits }
-            if edits.iter().any(|edit| edit.field == Field::ChannelName(channel)))
-    });
+    let mut namings = authority.all_edits(Field::ChannelName(channel));
     namings.all(|naming| authority.in_past(rescue.id(), naming.id()))
 }

@@ -184,3 +184,25 @@ fn an_old_wipe_marks_no_later_channel() {
         assert_eq!((moot.shown(YUL), has_firm_gap(&moot)), (vec!["minutes"], !is_later));
     }
 }
+
+#[test]
+fn a_channel_that_was_silent_while_every_relay_was_replaced_is_not_called_lost() {
+    for is_member_online in [true, false] {
+        let (mut moot, channel) = (Moot::on(3, true), crate::moves::VAULT);
+        moot.set(ANN, Field::ChannelName(channel), Setting::Text(String::new()));
+        let members = vec![moot.key(ANN), moot.key(YUL)];
+        moot.order(ANN, StaffCommand::AddToChannel { channel, members });
+        moot.order(ANN, StaffCommand::Rotate(channel.scope()));
+        crate::moves::stop(&mut moot, ANN + usize::from(is_member_online)..=YUL);
+        moot.wait(60);
+        for relay in 0..3 {
+            wipe(&mut moot, [relay]);
+            moot.wait(120);
+        }
+        moot.restart_with_records(YUL);
+        moot.command(YUL, Command::History { channel, until: None, count: 50 });
+        moot.wait(20);
+        let is_whole = stored_causes(&moot, YUL).is_empty();
+        crate::known_bug::known_bug("silent-channel-is-called-lost", is_whole);
+    }
+}

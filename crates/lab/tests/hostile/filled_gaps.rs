@@ -8,14 +8,20 @@ use crate::flooder::read_history;
 use crate::moot::*;
 use crate::traffic::*;
 
-/// The causes of the gaps that a store beside this member's client would hold, but for what nobody has asked for.
-pub fn stored_causes(moot: &Moot, member: usize) -> Vec<Cause> {
-    let mut gaps = Gaps::default();
+/// The gaps that a store beside this member's client would hold.
+pub fn stored_gaps(moot: &Moot, member: usize) -> Gaps {
+    let mut gaps = Gaps::unfetched();
     for event in &moot.members[member].events {
         if let Event::GapsChanged { change, .. } = event {
             gaps.apply(change);
         }
     }
+    moot.members[member].client.review_gaps(gaps)
+}
+
+/// Their causes, but for what nobody has asked for.
+pub fn stored_causes(moot: &Moot, member: usize) -> Vec<Cause> {
+    let gaps = stored_gaps(moot, member);
     gaps.into_iter().map(|gap| gap.cause).filter(|cause| *cause != Cause::Unfetched).collect()
 }
 

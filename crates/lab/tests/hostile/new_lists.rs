@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Outcome, RelayList, StaffCommand};
 use folkmoot_protocol::control::{Action, Draft, Edit, Field, Value};
-use folkmoot_session::history::{self, Connection, Coverage, Doubt, Fetched, Request, Source};
+use folkmoot_session::history::{self, Asked, Connection, Doubt, Fetched, Request, Source};
 use folkmoot_session::timeline::{Page, Post};
 
 use crate::flooder::TICKS_A_SECOND;
@@ -22,7 +22,7 @@ const PATIENCE_S: usize = 12;
 /// Yul's #general, as the app reads it.
 struct App<'a> {
     moot: &'a mut Moot,
-    coverage: RefCell<Coverage>,
+    asked: RefCell<Asked>,
 }
 
 impl Source for App<'_> {
@@ -32,8 +32,12 @@ impl Source for App<'_> {
         self.moot.unix_s()
     }
 
-    fn coverage<T>(&self, with: impl FnOnce(&mut Coverage) -> T) -> T {
-        with(&mut self.coverage.borrow_mut())
+    fn asked<T>(&self, with: impl FnOnce(&mut Asked) -> T) -> T {
+        with(&mut self.asked.borrow_mut())
+    }
+
+    async fn gaps(&mut self) -> Result<folkmoot_client::Gaps, Self::Error> {
+        Ok(crate::filled_gaps::stored_gaps(self.moot, YUL))
     }
 
     async fn connection(&mut self) -> Result<Connection, Infallible> {
@@ -76,7 +80,7 @@ impl Source for App<'_> {
 
 fn doubts(moot: &mut Moot) -> Vec<Doubt> {
     let request = Request { page: Page::Newest, limit: 50, enough: 1, batch: 50 };
-    let mut app = App { moot, coverage: RefCell::default() };
+    let mut app = App { moot, asked: RefCell::default() };
     let read = pin!(history::read(&mut app, request));
     let Poll::Ready(Ok(stretch)) = read.poll(&mut Context::from_waker(Waker::noop())) else {
         unreachable!("it awaits nothing outside the test")

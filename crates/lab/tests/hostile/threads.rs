@@ -4,12 +4,12 @@ use std::ops::RangeInclusive;
 
 use folkmoot_client::{Cause, Command, Event, Outcome, StaffCommand};
 use folkmoot_protocol::control::Action;
-use folkmoot_protocol::ids::{EventId, MessageId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
 use folkmoot_protocol::message::{Body, KeyRef, Sealing, epoch_ref};
 
 use crate::attestations::{ALL_KINDS, MadeUp, attest, with_a_made_up_rotation};
 use crate::moot::*;
-use crate::moves::stop;
+use crate::moves::{VAULT, stop};
 use crate::traffic::BOTH_KINDS;
 use crate::whole_pages::made_up_rotation;
 
@@ -51,8 +51,8 @@ fn read<const N: usize>(moot: &mut Moot, roots: [MessageId; N]) -> [Option<bool>
     moot.wait(12);
     let mut ends =
         Vec::from_iter(moot.members[YUL].events.iter().filter_map(|event| match event {
-            Event::Finished { task, result: Ok(Outcome::Amendments { whole, .. }) } => {
-                Some((*task, whole.is_some()))
+            Event::Finished { task, result: Ok(Outcome::Amendments { whole, left }) } => {
+                Some((*task, whole.is_some() && left.values().all(|gaps| gaps.is_empty())))
             }
             _ => None,
         }));
@@ -164,12 +164,17 @@ fn a_deletion_under_an_epoch_that_the_reader_has_missed_comes_before_the_search_
 
 /// Gives the seconds that Yul is told are whole, and what key she is told is missing.
 fn ask(moot: &mut Moot, command: Command) -> (Option<RangeInclusive<u64>>, Option<Cause>) {
+    let is_thread = matches!(command, Command::FindThread { .. });
     moot.members[YUL].events.clear();
     moot.command(YUL, command);
     moot.wait(12);
     let end = moot.members[YUL].events.iter().find_map(|event| match event {
-        Event::Finished { result: Ok(Outcome::Amendments { whole, key_gap }), .. } => {
-            Some((whole.clone(), key_gap.clone()))
+        Event::Finished { result: Ok(Outcome::Amendments { whole, left }), .. } => {
+            let Some(gap) = left.get(&moot.general()).and_then(|gaps| gaps.iter().next()) else {
+                return Some((whole.clone(), None));
+            };
+            let rest = whole.as_ref().filter(|whole| !is_thread && gap.until < *whole.end());
+            Some((rest.map(|whole| gap.until + 1..=*whole.end()), Some(gap.cause.clone())))
         }
         _ => None,
     });
@@ -208,4 +213,48 @@ fn a_thread_that_lacks_a_key_says_which_kind() {
         let command = Command::FindThread { channel, root, since: 0, until: None };
         assert_eq!(ask(&mut moot, command), (None, Some(cause)));
     }
+}
+
+/// The causes of what Yul's search for edits in these channels leaves of each.
+fn left_of(moot: &mut Moot, channels: &[ChannelId]) -> Vec<Vec<Cause>> {
+    moot.members[YUL].events.clear();
+    moot.command(YUL, Command::FindAmendments { channels: channels.into(), since: 1, until: None });
+    moot.wait(14);
+    let left = moot.members[YUL].events.iter().find_map(|event| match event {
+        Event::Finished { result: Ok(Outcome::Amendments { whole: Some(_), left }), .. } => {
+            Some(left)
+        }
+        _ => None,
+    });
+    let firm = |id| left.unwrap()[id].iter().filter(|gap| gap.is_firm());
+    channels.iter().map(|id| firm(id).map(|gap| gap.cause.clone()).collect()).collect()
+}
+
+#[test]
+fn one_private_channels_missing_key_marks_no_search_of_the_others() {
+    let mut moot = crate::moves::with_a_private_channel(true);
+    let rotation = moot.fold(ANN).rotations(VAULT.scope()).next_back().unwrap().event.clone();
+    let draft = moot.draft(OWNER, rotation.action().clone());
+    stop(&mut moot, OWNER..YUL);
+    moot.forge(OWNER, draft);
+    moot.wait(700);
+    let general = moot.general();
+    let left = left_of(&mut moot, &[general, VAULT]);
+    assert!(left[0].is_empty() && !left[1].is_empty(), "{left:?}");
+}
+
+#[test]
+fn edits_in_a_conversation_that_has_not_been_carried_over_are_not_called_known() {
+    let mut moot = Moot::on(3, true);
+    crate::direct::dm(&mut moot, XAN, YUL, "my password");
+    crate::direct::dm(&mut moot, YUL, XAN, "delete that");
+    let channel = crate::direct::conversation(&mut moot, YUL, XAN);
+    stop(&mut moot, [XAN, YUL]);
+    crate::moves::Move::new(&mut moot).in_full();
+    moot.restart_with_records(YUL);
+    moot.wait(20);
+    assert_eq!(left_of(&mut moot, &[channel]), [[Cause::Uncarried { is_awaited: true }]]);
+    moot.restart_with_records(XAN);
+    moot.wait(60);
+    assert_eq!(left_of(&mut moot, &[channel]), [[]]);
 }

@@ -91,9 +91,6 @@ impl Command {
 }
 
 fn show(session: &Session<'_>, posts: &[Post]) -> Result<()> {
-    if posts.iter().any(|post| post.unchecked) {
-        session.doubt(folkmoot_session::history::Doubt::Unchecked.to_string());
-    }
     session.answer(posts, Vec::from_iter(posts.iter().map(line)).join("\n"))
 }
 

@@ -91,3 +91,26 @@ fn a_former_channel_makes_no_search_or_export_incomplete() {
     let folder = tempfile::tempdir().unwrap();
     ann.ok(["export-history", &folder.path().join("all").display().to_string()]);
 }
+
+#[test]
+fn an_export_fetches_the_rest_of_a_former_channel_or_says_that_it_lacks_some() {
+    let mut world = World::on(Kind::Ours, 3);
+    let ([ann], olive) = (world.admit(["ann"]), world.owner.clone());
+    olive.ok(["channel", "create", "board", "--private"]);
+    olive.ok(["channel", "add", "board", "ann"]);
+    ann.ok(["send", "board", "agenda"]);
+    olive.ok(["send", "board", "minutes"]);
+    olive.ok(["channel", "remove", "board", &ann.key()]);
+    olive.ok(["send", "board", "not for Ann"]);
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name: &str| folder.path().join(name).display().to_string();
+
+    world.only([]);
+    ann.start(["export-history", &path("offline"), "--timeout=1"]).exits(4);
+    assert!(read(&path("offline")).0["incomplete"].to_string().contains("board"));
+    world.only(0..3);
+    ann.ok(["export-history", &path("all")]);
+    let posts = read(&path("all")).1.concat();
+    assert!(posts.iter().map(|post| &post["text"]).eq(["agenda", "minutes"]), "{posts:?}");
+    assert_eq!(ann.list(["search", "minutes"], "text"), ["minutes"]);
+}

@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::harness::{Kind, Member, World};
+use crate::harness::{Kind, Member, World, until};
 
 /// Relays list by the second, so what is said after this is on another page.
 fn let_a_second_pass() {
@@ -93,4 +93,42 @@ fn pins_say_so_if_a_pinned_post_may_be_on_relays_that_are_down() {
     assert!(bo.start(["pins", "general"]).exits(4).errors().contains("did not answer"));
     world.only(0..8);
     assert_eq!(bo.list(["pins", "general"], "text"), ["rules"]);
+}
+
+#[test]
+fn a_post_whose_deletion_may_have_been_left_on_former_relays_is_not_called_current() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, [ada, bo]) = (&world.owner, world.admit(["ada", "bo"]));
+    olive.ok(["grant", "ada", "admin"]);
+    ada.ok(["channel", "create", "den", "--private"]);
+    ada.ok(["channel", "add", "den", "bo"]);
+    let post = ada.field(["send", "den", "my password"], "id");
+    ada.ok(["pin", &post]);
+    assert_eq!(bo.list(["pins", "den"], "text"), ["my password"]);
+    ada.ok(["delete", &post]);
+    let new = world.spare_relay("new");
+    olive.ok(["relays", "set", new.url(), "--anyway"]);
+    assert!(bo.start(["pins", "den"]).exits(4).errors().contains("gave them up"));
+}
+
+#[test]
+fn what_was_read_while_the_relays_ran_on_temporary_folders_is_read_again() {
+    let mut world = World::on(Kind::Ours, 1);
+    let (olive, [bo]) = (world.owner.clone(), world.admit(["bo"]));
+    olive.say("a kraken");
+    let (folder, aside) = (world.relays[0].data().to_owned(), world.home("aside").home);
+    world.only([]);
+    std::fs::rename(&folder, &aside).unwrap();
+    world.only([0]);
+    let _steward = olive.steward();
+    until("the relay is refilled", || bo.start(["members"]).wait().success());
+    crate::shown::talk_on(&olive);
+    assert!(bo.list(["search", "kraken", "--all"], "text").is_empty());
+
+    world.only([]);
+    std::fs::remove_dir_all(&folder).unwrap();
+    std::fs::rename(aside, folder).unwrap();
+    world.only([0]);
+    until("the relay is trusted", || bo.start(["members"]).wait().success());
+    assert_eq!(bo.list(["search", "kraken", "--all"], "text"), ["a kraken"]);
 }

@@ -23,6 +23,7 @@ mod pending;
 mod promises;
 mod proxies;
 mod queued;
+mod read_at_random;
 mod reasons;
 mod recovery;
 mod relays;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::harness::{Kind, MOOT, Member, World, until};
 
 /// A fetch leaves its newest seconds open. This puts what has been said so far before those, and beyond the page that fetches them again.
-fn talk_on(member: &Member) {
+pub fn talk_on(member: &Member) {
     for _ in 0..3 {
         std::thread::sleep(Duration::from_secs(1));
         member.start(["send", "general", "-", "--lines"]).input(&"talk\n".repeat(40)).exits(0);

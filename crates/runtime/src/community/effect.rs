@@ -6,6 +6,7 @@ use folkmoot_protocol::message::Body;
 use folkmoot_session::timeline::Post;
 
 use super::Community;
+use super::amendments::{Searched, first_open};
 use crate::host::{Instant, timeout};
 use crate::limits::{AMENDMENT_SKEW_S, OWN_EDITS_PATIENCE};
 use crate::{Result, lock};
@@ -52,7 +53,8 @@ impl Community {
     /// An edit has to follow those from the member's other devices, and a deletion has to reach whomever they named.
     async fn fetch_own_edits(&self, mut post: Post) -> Result<()> {
         let channel = post.channel;
-        let Some(oldest) = self.mark_unchecked_beside(channel, [&mut post], None).await? else {
+        let gaps = self.mark_unchecked_beside(channel, [&mut post], None, None).await?;
+        let Some(oldest) = first_open(&gaps) else {
             return Ok(());
         };
         // Later calls wait their turn, so a batch must not wait for absent relays once for each of its messages.
@@ -60,19 +62,18 @@ impl Community {
             return Ok(());
         }
         let oldest = oldest.saturating_sub(AMENDMENT_SKEW_S);
-        let known = self.read(move |reader| reader.archive.amended(channel)).await?;
-        let since =
-            known.filter(|known| known.from <= oldest).map_or(oldest, |it| it.until.max(oldest));
+        let open = self.gaps_in(channel, crate::store::Stream::Amendments).await?;
+        let since = first_open(&open.within(&(oldest..=u64::MAX))).unwrap_or(oldest);
         let fetch = async {
             let mut until = None;
-            while let Ok(span) = self
+            while let Some(Searched { whole, .. }) = self
                 .fetch_amendments_page(Command::GlanceAtAmendments { channel, since, until })
                 .await
             {
-                if span.from <= since {
+                if *whole.start() <= since {
                     return true;
                 }
-                until = Some(span.from - 1);
+                until = Some(whole.start() - 1);
             }
             false
         };

@@ -2,11 +2,9 @@
 
 use std::pin::pin;
 
-use folkmoot_client::{Cause, Command, Gaps, Hold, Outcome};
+use folkmoot_client::{Command, Gaps, Outcome};
 use folkmoot_protocol::ids::ChannelId;
-use folkmoot_session::history::{
-    self, Connection, Coverage, Doubt, Fetched, Request, Source, Stretch,
-};
+use folkmoot_session::history::{self, Asked, Connection, Fetched, Request, Source, Stretch};
 use folkmoot_session::timeline::{Page, Paging, Part, Post};
 
 use super::Community;
@@ -52,10 +50,7 @@ impl Community {
             Part::All | Part::Main => {
                 let mut stretch = self.channel_history(&mut pager, request, &mut give_up).await?;
                 for _ in 0..LOOK_BEHIND_ROUNDS {
-                    if stretch
-                        .doubts
-                        .iter()
-                        .any(|it| matches!(it, Doubt::Offline | Doubt::TimedOut))
+                    if stretch.stopped.is_some()
                         || !self.look_behind(channel, &stretch.posts, || give_up(None)).await?
                     {
                         break;
@@ -78,47 +73,19 @@ impl Community {
         let (channel, dispatch) = (pager.channel, &self.0.dispatch);
         // What has come and could not be stored would be a hole in a span that is known to be whole.
         if dispatch.store.message_writer.flush().await.is_err() {
-            dispatch.with_coverage(channel, Coverage::forget);
-        }
-        if let Some(since) = self.gaps(channel).await?.iter().find(|gap| gap.until == u64::MAX) {
-            dispatch.with_coverage(channel, |coverage| coverage.interrupt(since.from));
+            lock(&dispatch.asked).remove(&channel);
         }
         let correction_ms = self.clock_correction_ms().await?;
         let mut source = Channel { community: self, id: channel, pager, correction_ms, give_up };
         let mut stretch = history::read(&mut source, request).await?;
-        let seconds = stretch.seconds(request.page);
-        let was_fetched =
-            !stretch.doubts.iter().any(|doubt| matches!(doubt, Doubt::Offline | Doubt::TimedOut));
-        let given = was_fetched.then(|| seconds.clone());
-        if let Some(oldest) = self.mark_unchecked_beside(channel, &mut stretch.posts, given).await?
-            && was_fetched
-        {
-            let is_checked =
-                self.fetch_amendments(channel, oldest, || (source.give_up)(None)).await?;
-            stretch.posts = self.amended_in_place(&stretch.posts).await?;
-            if !is_checked {
-                self.mark_unchecked_beside(channel, &mut stretch.posts, Some(seconds.clone()))
-                    .await?;
-                stretch.doubts.push(Doubt::Unchecked);
-            }
-        }
-        stretch.gaps = self.gaps(channel).await?.within(&seconds);
-        stretch.gaps.close(&seconds, |cause| was_fetched && *cause == Cause::Unfetched);
-        if stretch.gaps.iter().any(|gap| matches!(gap.cause, Cause::Lost { .. })) {
-            stretch.doubts.push(Doubt::Lost);
-        }
-        if stretch.gaps.iter().any(|gap| gap.cause == Cause::Uncarried { is_awaited: true }) {
-            stretch.doubts.push(Doubt::Uncarried);
-        }
+        let of_edits = if stretch.stopped.is_none() {
+            let given = Some(stretch.seconds(request.page));
+            self.check(channel, &mut stretch.posts, given, || (source.give_up)(None)).await?
+        } else {
+            self.mark_unchecked_beside(channel, &mut stretch.posts, None, None).await?
+        };
+        stretch.judge(&of_edits);
         Ok(stretch)
-    }
-
-    /// These posts as they now are. One that has moved meanwhile keeps its place, since the next page goes on from there.
-    async fn amended_in_place(&self, page: &[Post]) -> Result<Vec<Post>> {
-        let dates = foldhash::HashMap::from_iter(page.iter().map(|post| (post.id, post.at_ms)));
-        let mut posts = self.posts(page.iter().map(|post| post.id).collect()).await?;
-        posts.iter_mut().for_each(|post| post.at_ms = dates[&post.id]);
-        Ok(posts)
     }
 
     /// A page from the disk alone, with the gaps in it.
@@ -148,33 +115,9 @@ impl Community {
             Stretch::stored(pager.stored(limit.saturating_add(1)).await?, page, limit);
         pager.finish(&stretch.posts);
         stretch.gaps = gaps.within(&stretch.seconds(page));
+        stretch.judge(&Gaps::default());
         self.mark_unchecked(channel, &mut stretch.posts).await?;
         Ok(stretch)
-    }
-
-    /// What this home may lack of a channel.
-    pub async fn gaps(&self, channel: ChannelId) -> Result<Gaps> {
-        Ok(self.gaps_of(vec![channel]).await?.swap_remove(0).1)
-    }
-
-    pub(super) async fn gaps_of(&self, channels: Vec<ChannelId>) -> Result<Vec<(ChannelId, Gaps)>> {
-        let status = self.stored_snapshot().await?.status;
-        let is_receiving =
-            !matches!(status.hold, Some(Hold::Offline { .. } | Hold::RelaysEmptied { .. }))
-                && !status.has_backlog
-                && !self.0.dispatch.store.message_writer.has_overflowed();
-        let follows = lock(&self.0.dispatch.waiting).follows.clone();
-        self.read(move |reader| {
-            let gaps = |id| {
-                let mut gaps = reader.archive.gaps(id)?;
-                if let Some(Some(seconds)) = follows.get(&id).filter(|_| is_receiving) {
-                    gaps.receive(seconds);
-                }
-                Ok((id, gaps))
-            };
-            channels.into_iter().map(gaps).collect()
-        })
-        .await
     }
 
     /// Stores at least the newest `count` messages from the Unix second `until` and before, if there are so many.
@@ -212,8 +155,12 @@ impl<F: Future, G: FnMut(Option<u64>) -> F> Source for Channel<'_, '_, G> {
         SystemClock::default().now().unix_ms.saturating_add_signed(self.correction_ms) / 1000
     }
 
-    fn coverage<T>(&self, with: impl FnOnce(&mut Coverage) -> T) -> T {
-        self.community.0.dispatch.with_coverage(self.id, with)
+    fn asked<T>(&self, with: impl FnOnce(&mut Asked) -> T) -> T {
+        with(lock(&self.community.0.dispatch.asked).entry(self.id).or_default())
+    }
+
+    async fn gaps(&mut self) -> Result<Gaps> {
+        self.community.gaps(self.id).await
     }
 
     async fn connection(&mut self) -> Result<Connection> {

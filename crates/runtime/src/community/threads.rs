@@ -2,18 +2,38 @@
 
 use std::ops::RangeInclusive;
 
-use folkmoot_client::Command;
-use folkmoot_protocol::control::Field;
+use folkmoot_client::{Command, Gaps};
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_session::history::{Connection, Doubt, Request, Stretch};
 use folkmoot_session::timeline::{Page, Part, Post, Replies};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Community;
+use super::amendments::Searched;
 use super::pager::Pager;
 use crate::Result;
+use crate::driver::{Clock, SystemClock};
 use crate::limits::{AMENDMENT_TRIES, POST_FETCH, POST_SKEW_S, SEARCH_FETCHES_AT_ONCE};
 use crate::store::Job;
+
+/// What a fetch has gone without.
+#[derive(Debug, Default)]
+struct Lack {
+    /// Why it did not get to its end.
+    stopped: Option<Doubt>,
+    gaps: Gaps,
+}
+
+impl Lack {
+    fn stopped(doubt: Doubt) -> Self {
+        Self { stopped: Some(doubt), ..Self::default() }
+    }
+
+    fn add(&mut self, other: Self) {
+        self.stopped = self.stopped.or(other.stopped);
+        self.gaps.extend(other.gaps);
+    }
+}
 
 impl Community {
     /// The threads that this home has replies of, the one with the latest first, each by its root.
@@ -50,135 +70,117 @@ impl Community {
             Page::Before(cursor) => (0, Some(cursor.second())),
             Page::After(cursor) => (cursor.second(), None),
         };
-        let (mut doubt, mut failures) = (Some(Doubt::Offline), 0);
+        let (mut lack, mut failures) = (Lack::stopped(Doubt::Offline), 0);
         while failures < AMENDMENT_TRIES && self.is_in_reach().await? {
-            doubt = Some(Doubt::TimedOut);
+            lack.stopped = Some(Doubt::TimedOut);
             let fetch =
                 self.fetch_amendments_page(Command::FindThread { channel, root, since, until });
-            let span = tokio::select! {
-                span = fetch => span,
+            let searched = tokio::select! {
+                searched = fetch => searched,
                 _ = give_up() => break,
             };
-            doubt = span.err().or(doubt);
-            let Some(span) = span.ok().filter(|span| until.is_none_or(|until| span.from <= until))
-            else {
+            let goes_back = |it: &Searched| until.is_none_or(|until| *it.whole.start() <= until);
+            let Some(Searched { whole, left }) = searched.filter(goes_back) else {
                 failures += 1;
                 continue;
             };
+            let from = *whole.start();
+            lack.gaps.extend(left.into_values().flatten());
             self.0.dispatch.store.message_writer.flush().await?;
             let so_far = cut(pager.stored(one_more).await?);
-            let is_full = so_far.more && span.from <= *so_far.seconds(page).start();
-            if span.from <= since || is_full {
-                doubt = None;
+            if from <= since || so_far.more && from <= *so_far.seconds(page).start() {
+                lack.stopped = None;
                 break;
             }
-            until = Some(span.from - 1);
+            until = Some(from - 1);
         }
 
         let mut stretch = cut(pager.stored(one_more).await?);
-        let oldest = stretch.posts.first().map(|post| post.at_ms);
-        if let (Some(near_ms), None) = (oldest, doubt) {
-            doubt = self.fetch_root(channel, root, near_ms, &mut give_up).await?;
+        let correction_ms = self.clock_correction_ms().await?;
+        let now_ms = SystemClock::default().now().unix_ms.saturating_add_signed(correction_ms);
+        let near_ms = stretch.posts.first().map_or(now_ms, |post| post.at_ms);
+        let written = root.written_ms(near_ms).min(near_ms) / 1000;
+        lack.gaps = lack.gaps.within(&stretch.seconds(page)).within(&(written..=u64::MAX));
+        if lack.stopped.is_none() {
+            lack.add(self.fetch_root(channel, root, written..=near_ms / 1000, &mut give_up).await?);
             stretch = cut(pager.stored(one_more).await?);
-            if let Some(oldest) =
-                self.mark_unchecked_beside(channel, &mut stretch.posts, None).await?
-            {
-                let is_checked = self.fetch_amendments(channel, oldest, give_up).await?;
-                doubt = doubt.or((!is_checked).then_some(Doubt::Unchecked));
-                stretch = cut(pager.stored(one_more).await?);
-            }
         }
-        if doubt.is_some() {
-            self.mark_unchecked(channel, &mut stretch.posts).await?;
-        }
-        stretch.doubts.extend(doubt);
-        Ok(stretch)
+        let of_edits = match lack.stopped {
+            None => self.check(channel, &mut stretch.posts, None, give_up).await?,
+            Some(_) => self.mark_unchecked_beside(channel, &mut stretch.posts, None, None).await?,
+        };
+        let doubts = Doubt::all(lack.stopped, &lack.gaps, &of_edits);
+        Ok(Stretch { stopped: lack.stopped, doubts, ..stretch })
     }
 
-    /// `oldest_ms` is the date of the thread's oldest post at hand. Gives the reason why the root, or any reply, may be missing.
+    /// The Unix `seconds` reach from when it was written to the thread's oldest post at hand, or else to the present.
     async fn fetch_root<F: Future>(
         &self,
         channel: ChannelId,
         root: MessageId,
-        oldest_ms: u64,
+        seconds: RangeInclusive<u64>,
         give_up: &mut impl FnMut() -> F,
-    ) -> Result<Option<Doubt>> {
-        let (written, oldest) =
-            (root.written_ms(oldest_ms).min(oldest_ms) / 1000, oldest_ms / 1000);
-        let mut doubt = self.fetch_post(channel, root, written..=written, give_up()).await?;
+    ) -> Result<Lack> {
+        let (written, oldest) = seconds.clone().into_inner();
+        let lack = self.fetch_post(channel, root, written..=written, give_up()).await?;
         // It is dated when it was sent, which may be long after it was written.
         let later = self.gaps(channel).await?.within(&(written + POST_SKEW_S..=oldest));
-        if doubt.is_none() && !later.is_empty() {
-            doubt = self.fetch_post(channel, root, written..=oldest, give_up()).await?;
+        if lack.stopped.is_some() || later.is_empty() {
+            return Ok(lack);
         }
-        // Only a page of the channel says what a change of relays has left behind.
-        if self.latest_view().await?.authority().edits(Field::Relays, None).nth(1).is_some() {
-            tokio::select! {
-                fetched = self.fetch_history(channel, Some(written), 1) => { fetched?; }
-                _ = give_up() => return Ok(Some(Doubt::TimedOut)),
-            }
-        }
-        let since = self.gaps(channel).await?.within(&(written..=u64::MAX));
-        let mut left = since.iter().filter_map(Doubt::of);
-        Ok(doubt.or(left.find(|doubt| matches!(doubt, Doubt::Lost | Doubt::Uncarried))))
+        self.fetch_post(channel, root, seconds, give_up()).await
     }
 
     /// The posts that have these ids, each fetched from about its Unix second unless this home has it, with their edits.
-    /// Those that are hidden are left out. So are those that could not be fetched, and then there is a doubt.
+    /// Those that are hidden are left out. If one, or an edit or deletion of one, could not be fetched, there is a doubt.
     pub async fn fetch_posts<F: Future + Send>(
         &self,
         channel: ChannelId,
         wanted: Vec<(MessageId, u64)>,
         give_up: impl Fn() -> F,
-    ) -> Result<(Vec<Post>, Option<Doubt>)> {
+    ) -> Result<(Vec<Post>, Vec<Doubt>)> {
         let fetches = wanted
             .iter()
             .map(|&(id, second)| self.fetch_post(channel, id, second..=second, give_up()));
         let fetches =
             stream::iter(Vec::from_iter(fetches)).buffer_unordered(SEARCH_FETCHES_AT_ONCE);
-        let doubt = fetches.try_collect::<Vec<_>>().await?.into_iter().flatten().next();
-        let ids = Vec::from_iter(wanted.into_iter().map(|(id, _)| id));
-        let mut posts = self.posts(ids.clone()).await?;
-        if let Some(oldest) = self.mark_unchecked_beside(channel, &mut posts, None).await?
-            && self.is_in_reach().await?
-            && self.fetch_amendments(channel, oldest, give_up).await?
-        {
-            posts = self.posts(ids).await?;
-        }
+        let mut lack = Lack::default();
+        fetches.try_collect::<Vec<_>>().await?.into_iter().for_each(|each| lack.add(each));
+        let mut posts = self.posts(wanted.into_iter().map(|(id, _)| id).collect()).await?;
         posts.retain(|post| post.channel == channel);
-        Ok((posts, doubt))
+        let of_edits = match self.is_in_reach().await? {
+            true => self.check(channel, &mut posts, None, give_up).await?,
+            false => self.mark_unchecked_beside(channel, &mut posts, None, None).await?,
+        };
+        Ok((posts, Doubt::all(lack.stopped, &lack.gaps, &of_edits)))
     }
 
-    /// Looks for a post in about these Unix seconds. Gives the reason why it may be there, though it has not come.
+    /// Looks for a post in about these Unix seconds. Nothing is lacking if it has come, or is not there.
     async fn fetch_post(
         &self,
         channel: ChannelId,
         id: MessageId,
         seconds: RangeInclusive<u64>,
         give_up: impl Future,
-    ) -> Result<Option<Doubt>> {
+    ) -> Result<Lack> {
         let seconds =
             seconds.start().saturating_sub(POST_SKEW_S)..=seconds.end().saturating_add(POST_SKEW_S);
         let fetch = async {
             let mut until = Some(*seconds.end());
             while !self.read(move |reader| reader.has_post(id)).await? {
                 if until < Some(*seconds.start()) {
-                    return Ok(self
-                        .gaps(channel)
-                        .await?
-                        .within(&seconds)
-                        .iter()
-                        .find_map(Doubt::of));
+                    let gaps = self.gaps(channel).await?.within(&seconds);
+                    return Ok(Lack { stopped: None, gaps });
                 } else if !self.is_in_reach().await? {
-                    return Ok(Some(Doubt::Offline));
+                    return Ok(Lack::stopped(Doubt::Offline));
                 }
                 until = self.fetch_history(channel, until, POST_FETCH).await?.next;
             }
-            Ok(None)
+            Ok(Lack::default())
         };
         tokio::select! {
             fetched = fetch => fetched,
-            _ = give_up => Ok(Some(Doubt::TimedOut)),
+            _ = give_up => Ok(Lack::stopped(Doubt::TimedOut)),
         }
     }
 

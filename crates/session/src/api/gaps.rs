@@ -38,7 +38,7 @@ pub enum GapCause {
 
 impl Gap {
     pub fn all(channel: ChannelId, gaps: Gaps) -> impl Iterator<Item = Self> {
-        gaps.into_iter().map(move |gap| {
+        gaps.into_iter().filter_map(move |gap| {
             let (from, firm) = (to_ms(gap.from), gap.is_firm());
             let until = gap.until.checked_add(1).map(|after| to_ms(after) - 1);
             let (cause, relays) = match gap.cause {
@@ -51,8 +51,9 @@ impl Gap {
                 Cause::Lost { relays } => (GapCause::Lost, relays),
                 Cause::Expired => (GapCause::Expired, Vec::new()),
                 Cause::Uncarried { .. } => (GapCause::Uncarried, Vec::new()),
+                Cause::Refilled { .. } => return None,
             };
-            Self { channel: Id(channel), from, until, cause, relays, firm }
+            Some(Self { channel: Id(channel), from, until, cause, relays, firm })
         })
     }
 }

@@ -3,21 +3,23 @@
 //! The store has holes: it holds mentions from channels never opened, and nothing from while one was closed. So a
 //! page is cut where what was fetched from the relays ends.
 
-mod coverage;
+mod asked;
+mod doubt;
 #[cfg(test)]
 mod tests;
 
-use std::fmt;
 use std::ops::RangeInclusive;
 
-use folkmoot_client::{Cause, Gap, Gaps, RelayStatus, SAVED_ACKS, Status};
+use folkmoot_client::{Cause, Gap, Gaps, RelayStatus, Status};
 
-pub use self::coverage::Coverage;
-use self::coverage::Span;
+pub use self::asked::Asked;
+pub use self::doubt::Doubt;
 use crate::timeline::{Cursor, Page, Post};
 
 /// After an empty stretch, how many times as far ahead a forward read looks next.
 const WIDENING: u64 = 4;
+/// How often a read fetches the same seconds, if the follower passes over some of them meanwhile.
+const FETCHES_OF_ONE_SPAN: usize = 2;
 
 /// How one fetch from the relays went. The messages themselves are in the store.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -34,6 +36,13 @@ pub struct Fetched {
     pub unknown_address: bool,
     /// Some relay holds more junk than could be read through, and it may be the only honest one with a message.
     pub buried: bool,
+}
+
+impl Fetched {
+    /// The Unix seconds that it has gone through, back from `until` or else from the present.
+    pub fn seconds(&self, until: Option<u64>) -> RangeInclusive<u64> {
+        self.next.map_or(0, |next| next.saturating_add(1))..=until.unwrap_or(u64::MAX)
+    }
 }
 
 /// The parts of the client's status that bear on history.
@@ -62,7 +71,10 @@ pub trait Source {
     /// The Unix second.
     fn now_s(&self) -> u64;
 
-    fn coverage<T>(&self, with: impl FnOnce(&mut Coverage) -> T) -> T;
+    fn asked<T>(&self, with: impl FnOnce(&mut Asked) -> T) -> T;
+
+    /// What the store may lack, after all the fetches that have ended.
+    async fn gaps(&mut self) -> Result<Gaps, Self::Error>;
 
     async fn connection(&mut self) -> Result<Connection, Self::Error>;
 
@@ -90,94 +102,6 @@ pub struct Request {
     pub batch: usize,
 }
 
-/// A reason why a saved message may be missing from a page.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Doubt {
-    Offline,
-    TimedOut,
-    /// See [`Fetched::lacks_key`].
-    NoKey,
-    /// See [`Fetched::unknown_address`].
-    UnknownAddress,
-    /// See [`Fetched::buried`].
-    Buried,
-    /// This many relays did not answer, and all that saved some message could be among them.
-    Unanswered(usize),
-    /// Some posts are [`Post::unchecked`].
-    Unchecked,
-    /// See [`folkmoot_client::Cause::Lost`]. Asking again does not help.
-    Lost,
-    /// See [`folkmoot_client::Cause::Uncarried`].
-    Uncarried,
-}
-
-impl Doubt {
-    /// What a gap means for a read that has gone through it.
-    pub fn of(gap: &Gap) -> Option<Self> {
-        Some(match &gap.cause {
-            _ if !gap.is_firm() => return None,
-            Cause::Unfetched | Cause::Expired => return None,
-            Cause::Skipped => Self::TimedOut,
-            Cause::Unread { relays, .. } => Self::Unanswered(relays.len()),
-            Cause::NoKey => Self::NoKey,
-            Cause::UnknownAddress => Self::UnknownAddress,
-            Cause::Buried => Self::Buried,
-            Cause::Lost { .. } => Self::Lost,
-            Cause::Uncarried { .. } => Self::Uncarried,
-        })
-    }
-}
-
-impl fmt::Display for Doubt {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Offline => {
-                write!(f, "no relay is in reach, so these are only the messages on this device")
-            }
-            Self::TimedOut => {
-                write!(f, "the relays did not finish answering, so messages may be missing")
-            }
-            Self::NoKey => {
-                write!(
-                    f,
-                    "a key that you are entitled to has not arrived, so messages may be missing"
-                )
-            }
-            Self::UnknownAddress => {
-                write!(
-                    f,
-                    "a key from that time was withdrawn and you do not have it, so messages may be missing"
-                )
-            }
-            Self::Buried => {
-                write!(f, "a relay holds too much junk to read through, so messages may be missing")
-            }
-            Self::Unchecked => {
-                write!(
-                    f,
-                    "these messages may have been edited or deleted: too few relays answered in time, or a later key is missing"
-                )
-            }
-            Self::Lost => {
-                write!(
-                    f,
-                    "the community lost most of its relays or gave them up, and earlier messages that only those held are gone"
-                )
-            }
-            Self::Uncarried => {
-                write!(
-                    f,
-                    "the community has changed relays or they have lost data, so earlier messages may be missing until each of you has been online with a device from before that"
-                )
-            }
-            Self::Unanswered(count) => {
-                let relays = if *count == 1 { "relay" } else { "relays" };
-                write!(f, "{count} {relays} did not answer; anything held only there is missing")
-            }
-        }
-    }
-}
-
 /// Consecutive posts of a channel, and what they may lack.
 #[derive(Debug, Default)]
 pub struct Stretch {
@@ -189,6 +113,8 @@ pub struct Stretch {
     pub locked: usize,
     /// The most relays that left one fetch unanswered. A few do no harm.
     pub unanswered: usize,
+    /// Why the relays were not asked for all of it, if they were to be.
+    pub stopped: Option<Doubt>,
     /// If there are none, every saved message in the stretch is among the posts, or is hidden or not the member's to read.
     pub doubts: Vec<Doubt>,
     /// What the store may lack of the stretch, and why.
@@ -217,6 +143,16 @@ impl Stretch {
         }
     }
 
+    /// Works out its doubts. Edits or deletions of its posts may lie in the gaps `of_edits`.
+    pub fn judge(&mut self, of_edits: &Gaps) {
+        self.doubts = Doubt::all(self.stopped, &self.gaps, of_edits);
+        let unread = self.gaps.iter().filter_map(|gap| match &gap.cause {
+            Cause::Unread { relays, could_save } => Some((could_save, relays.len())),
+            _ => None,
+        });
+        self.unanswered = unread.max().filter(|_| self.stopped.is_none()).map_or(0, |most| most.1);
+    }
+
     /// Whether a saved message, an edit or a deletion may be missing.
     pub fn is_partial(&self) -> bool {
         !self.doubts.is_empty()
@@ -226,22 +162,35 @@ impl Stretch {
 /// Reads a page, and first fetches whatever part of it the store is not known to hold. The newest page is always
 /// fetched. If the relays cannot be asked, it gives what the store has, with a doubt.
 pub async fn read<S: Source>(source: &mut S, request: Request) -> Result<Stretch, S::Error> {
-    let mut reading = Reading { source, request, locked: 0, unanswered: 0, doubts: Vec::new() };
-    let whole = match request.page {
+    let mut reading = Reading { source, request, locked: 0, gaps: Gaps::default(), stopped: None };
+    let fetched = match request.page {
         Page::Newest => reading.backwards(None).await?,
         Page::Before(cursor) => reading.backwards(Some(cursor.second())).await?,
         Page::After(cursor) => reading.forwards(cursor).await?,
     };
-    let Stretch { posts, more, .. } = match whole {
+    let stretch = match fetched {
         Some(stretch) => stretch,
-        None => reading.stored().await?,
+        None => {
+            reading.gaps = reading.source.gaps().await?;
+            reading.stored().await?
+        }
     };
-    let Reading { source, locked, unanswered, mut doubts, .. } = reading;
-    let Connection { relays, .. } = source.connection().await?;
-    if unanswered >= SAVED_ACKS.min(relays / 2 + 1) {
-        doubts.push(Doubt::Unanswered(unanswered));
-    }
-    Ok(Stretch { posts, more, locked, unanswered, doubts, gaps: Gaps::default() })
+    let gaps = reading.gaps.within(&stretch.seconds(request.page));
+    let mut stretch = Stretch { locked: reading.locked, stopped: reading.stopped, gaps, ..stretch };
+    stretch.judge(&Gaps::default());
+    Ok(stretch)
+}
+
+/// Unix seconds that a read has fetched, or need not.
+struct Span {
+    /// 0 if it reaches the start of the channel.
+    first: u64,
+    /// Included. `u64::MAX` if it reaches the present.
+    last: u64,
+    /// Messages in it that could not be opened.
+    locked: usize,
+    /// They are read before its posts, or one might close after the page had been read without its messages.
+    gaps: Gaps,
 }
 
 /// A read under way. Its methods give `None` if the relays could not be asked, and note why.
@@ -249,8 +198,9 @@ struct Reading<'a, S> {
     source: &'a mut S,
     request: Request,
     locked: usize,
-    unanswered: usize,
-    doubts: Vec<Doubt>,
+    /// Those of the spans that it has relied on.
+    gaps: Gaps,
+    stopped: Option<Doubt>,
 }
 
 impl<S: Source> Reading<'_, S> {
@@ -258,7 +208,7 @@ impl<S: Source> Reading<'_, S> {
     async fn backwards(&mut self, mut until: Option<u64>) -> Result<Option<Stretch>, S::Error> {
         loop {
             let Some(span) = self.cover(until, until).await? else { return Ok(None) };
-            self.rely_on(span);
+            self.rely_on(&span);
             let mut stretch = self.stored().await?;
             stretch.posts.retain(|post| post.cursor().second() >= span.first);
             stretch.more |= span.first > 0;
@@ -287,7 +237,7 @@ impl<S: Source> Reading<'_, S> {
                 width = until.unwrap_or(now_s).saturating_sub(next).min(next - from) / 2;
                 continue;
             }
-            self.rely_on(span);
+            self.rely_on(&span);
             let mut stretch = self.stored().await?;
             stretch.posts.retain(|post| post.cursor().second() <= span.last);
             stretch.more |= span.last < u64::MAX;
@@ -304,36 +254,44 @@ impl<S: Source> Reading<'_, S> {
         wanted: Option<u64>,
         until: Option<u64>,
     ) -> Result<Option<Span>, S::Error> {
-        if let Some(known) = self.source.coverage(|coverage| coverage.around(wanted?)) {
-            // The read that fetched it has reported what was locked.
-            return Ok(Some(Span { locked: 0, ..known }));
-        }
-        if self.source.connection().await?.connected == 0 {
-            self.doubts.push(Doubt::Offline);
-            return Ok(None);
-        }
-        let now_s = self.source.now_s();
-        let pending = self.source.coverage(|coverage| coverage.begin(until, now_s));
-        let Some(fetched) = self.source.fetch(until, self.request.batch).await? else {
-            self.doubts.push(Doubt::TimedOut);
-            return Ok(None);
-        };
-        self.source.coverage(|coverage| coverage.finish(pending, fetched));
-        Ok(Some(Span::of(until, fetched)))
-    }
-
-    fn rely_on(&mut self, span: Span) {
-        self.locked += span.locked;
-        self.unanswered = self.unanswered.max(span.unanswered);
-        for (applies, doubt) in [
-            (span.lacks_key, Doubt::NoKey),
-            (span.unknown_address, Doubt::UnknownAddress),
-            (span.buried, Doubt::Buried),
-        ] {
-            if applies && !self.doubts.contains(&doubt) {
-                self.doubts.push(doubt);
+        if let Some(wanted) = wanted {
+            let gaps = self.source.gaps().await?;
+            if let Some(known) = self.source.asked(|asked| asked.around(wanted, &gaps)) {
+                let (gaps, (first, last)) = (gaps.within(&known), known.into_inner());
+                // The read that fetched it has reported what was locked.
+                return Ok(Some(Span { first, last, locked: 0, gaps }));
             }
         }
+        let mut span = None;
+        for _ in 0..FETCHES_OF_ONE_SPAN {
+            span = self.fetch(until).await?;
+            if span.as_ref().is_none_or(|span| !span.gaps.iter().any(Gap::is_unasked)) {
+                break;
+            }
+        }
+        Ok(span)
+    }
+
+    async fn fetch(&mut self, until: Option<u64>) -> Result<Option<Span>, S::Error> {
+        if self.source.connection().await?.connected == 0 {
+            self.stopped = Some(Doubt::Offline);
+            return Ok(None);
+        }
+        let Some(fetched) = self.source.fetch(until, self.request.batch).await? else {
+            self.stopped = Some(Doubt::TimedOut);
+            return Ok(None);
+        };
+        self.source.asked(|asked| asked.note(until, fetched));
+        let (first, last) = fetched.seconds(until).into_inner();
+        let mut gaps = self.source.gaps().await?.after_fetching(&(first..=last));
+        // A fetch from the present replaces no gap that a fast clock has left in the future.
+        gaps = gaps.within(&(first..=until.unwrap_or(self.source.now_s().max(first))));
+        Ok(Some(Span { first, last, locked: fetched.locked, gaps }))
+    }
+
+    fn rely_on(&mut self, span: &Span) {
+        self.locked += span.locked;
+        self.gaps.extend(span.gaps.iter().cloned());
     }
 
     fn is_enough(&self, stretch: &Stretch) -> bool {

@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
+use folkmoot_client::{GapChange, SAVED_ACKS};
 use proptest::prelude::*;
 
 use super::*;
@@ -32,7 +33,11 @@ struct Channel {
     /// In order. `None` is a message that is not a post, such as a reaction.
     saved: Vec<(u64, Option<Post>)>,
     store: BTreeMap<Cursor, Post>,
-    coverage: RefCell<Coverage>,
+    /// Nothing until the store has any.
+    gaps: Option<Gaps>,
+    asked: RefCell<Asked>,
+    /// The seconds that have been followed. The last reach the present while it is.
+    received: Vec<RangeInclusive<u64>>,
     followed: bool,
     relays: Relays,
     locked: usize,
@@ -49,8 +54,14 @@ impl Source for Channel {
         self.now_ms / 1000
     }
 
-    fn coverage<T>(&self, with: impl FnOnce(&mut Coverage) -> T) -> T {
-        with(&mut self.coverage.borrow_mut())
+    fn asked<T>(&self, with: impl FnOnce(&mut Asked) -> T) -> T {
+        with(&mut self.asked.borrow_mut())
+    }
+
+    async fn gaps(&mut self) -> Result<Gaps, Infallible> {
+        let mut gaps = self.gaps.clone().unwrap_or_else(Gaps::unfetched);
+        self.received.iter().for_each(|seconds| gaps.receive(seconds));
+        Ok(gaps)
     }
 
     async fn connection(&mut self) -> Result<Connection, Infallible> {
@@ -81,6 +92,19 @@ impl Source for Channel {
         let posts = self.saved[start..end].iter().filter_map(|(_, post)| post.clone());
         let given = posts.filter(|post| unanswered < SAVED_ACKS || post.serial % 2 == 0);
         self.store.extend(given.map(|post| (post.cursor(), post)));
+        let seconds = if start > 0 { first } else { 0 }..=until.unwrap_or(self.now_s());
+        let (relays, could_save) = (vec![String::new(); unanswered], unanswered >= SAVED_ACKS);
+        let causes = [
+            (unanswered > 0).then_some(Cause::Unread { relays, could_save }),
+            self.lacks_key.then_some(Cause::NoKey),
+            self.unknown_address.then_some(Cause::UnknownAddress),
+            self.buried.then_some(Cause::Buried),
+        ];
+        let left = causes.into_iter().flatten().map(|cause| (0, cause));
+        let left = left.chain([(self.now_s(), Cause::Unfetched)]);
+        let left =
+            left.filter_map(|(from, cause)| Gap { from, until: u64::MAX, cause }.within(&seconds));
+        self.change_gaps(GapChange::Fetched { left: left.collect(), seconds });
         if self.relays == Relays::GapDuringFetch {
             self.relays = Relays::Honest;
             self.skip_a_post();
@@ -126,14 +150,32 @@ impl Channel {
         self.saved.push((self.now_s(), (kind != Kind::Reaction).then_some(post)));
     }
 
+    fn change_gaps(&mut self, change: GapChange) {
+        self.gaps.get_or_insert_with(Gaps::unfetched).apply(&change);
+    }
+
     fn skip_a_post(&mut self) {
         self.send(1, Kind::Skipped);
-        self.coverage(Coverage::forget);
+        let (from, until) = (self.now_s(), self.now_s());
+        self.change_gaps(GapChange::Opened(Gap { from, until, cause: Cause::Skipped }));
     }
 
     fn follow(&mut self, on: bool) {
-        self.followed = on;
-        self.coverage(if on { Coverage::follow } else { Coverage::unfollow });
+        match (std::mem::replace(&mut self.followed, on), on) {
+            (false, true) => {
+                // A follow brings what has been sent in its first second.
+                let now_s = self.now_s();
+                let sent =
+                    self.saved.iter().filter(|it| it.0 == now_s).filter_map(|it| it.1.clone());
+                self.store.extend(sent.map(|post| (post.cursor(), post)));
+                self.received.push(now_s..=u64::MAX);
+            }
+            (true, false) => {
+                let first = *self.received.pop().unwrap().start();
+                self.received.push(first..=self.now_s() - 1);
+            }
+            _ => {}
+        }
     }
 
     fn posts(&self) -> impl Iterator<Item = &Post> {
@@ -205,7 +247,7 @@ fn a_page_of_a_followed_channel_is_not_called_whole_while_offline() {
     channel.follow(true);
     channel.page(Page::Newest);
     channel.relays = Relays::Unreachable;
-    channel.coverage(|coverage| coverage.interrupt(channel.now_s() - 1));
+    channel.follow(false);
     assert_eq!(channel.page(Page::After(channel.cursor(9))).doubts, [Doubt::Offline]);
 }
 
@@ -323,7 +365,7 @@ fn step() -> impl Strategy<Value = Step> {
 fn check_read(channel: &mut Channel, request: Request) {
     let Request { page, limit, enough, .. } = request;
     let (before, relays) = (channel.saved.len() as u64, channel.relays);
-    let coverage = channel.coverage(|coverage| format!("{coverage:?}"));
+    let coverage = channel.asked(|asked| format!("{asked:?}"));
     let all = nearest(channel.posts(), page, usize::MAX);
     let mut stretch = channel.read(request);
     assert!(stretch.posts.len() <= limit);

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 pub use self::front::{Front, Passage};
-pub use self::member::{MOOT, Member};
+pub use self::member::{MOOT, Member, Running};
 pub use self::relay::{Kind, Relay};
 
 /// Generous, because the tests are about what happens and not how fast.

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use crate::{Cause, Gap, GapChange};
 
 /// Oldest first. Gaps of different causes may overlap, and those of one cause neither overlap nor touch.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Gaps(Vec<Gap>);
 
 impl Gaps {
@@ -42,6 +42,19 @@ impl Gaps {
     /// For seconds that have been followed. What a follower passes over has gaps of its own.
     pub fn receive(&mut self, seconds: &RangeInclusive<u64>) {
         self.close(seconds, |cause| *cause == Cause::Unfetched);
+    }
+
+    /// What an answer lacks that has just had these seconds fetched. The last few stay unfetched in the store, but only for what
+    /// is still on its way to the relays, which was not saved when the answer was asked for.
+    pub fn after_fetching(mut self, seconds: &RangeInclusive<u64>) -> Self {
+        self.receive(seconds);
+        self
+    }
+
+    /// The parts of the firm ones that lie in firm ones of `other`.
+    pub fn shared_with(&self, other: &Self) -> Self {
+        let firm = other.iter().filter(|gap| gap.is_firm());
+        firm.flat_map(|gap| self.within(&gap.seconds())).filter(Gap::is_firm).collect()
     }
 
     /// Takes `seconds` out of the gaps whose cause `is_over`.

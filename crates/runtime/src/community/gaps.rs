@@ -1,0 +1,83 @@
+//! The one record of what this home may lack, which every kind of read answers from.
+//!
+//! A second leaves it in two ways: by a fetch that enough relays have answered, or by a follow that they have served.
+//! Either is stored no sooner than its messages.
+
+use std::ops::RangeInclusive;
+
+use folkmoot_client::{Cause, Gap, Gaps, Hold};
+use folkmoot_protocol::ids::ChannelId;
+
+use super::Community;
+use crate::store::Stream;
+use crate::{Result, lock};
+
+/// A channel that this process follows.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Followed {
+    /// Its [`folkmoot_client::Client::followed_seconds`], once its backlog is in.
+    pub seconds: Option<RangeInclusive<u64>>,
+    /// The seconds that a page has fetched too early to close them.
+    paged: Option<RangeInclusive<u64>>,
+}
+
+impl Followed {
+    /// The Unix seconds of which it brings whatever the store lacks.
+    pub fn received(&self) -> Option<RangeInclusive<u64>> {
+        let (first, last) = self.seconds.clone()?.into_inner();
+        // What was still on its way to the relays during that page comes live, if the follow had begun by then.
+        let paged = self.paged.as_ref().filter(|paged| paged.contains(&first));
+        Some(paged.map_or(first, |paged| *paged.start())..=last)
+    }
+
+    pub fn note_page(&mut self, left: &[Gap]) {
+        let recent = left.iter().find(|gap| gap.cause == Cause::Unfetched);
+        if let Some(recent) = recent.filter(|_| self.received() == self.seconds) {
+            self.paged = Some(recent.seconds());
+        }
+    }
+}
+
+impl Community {
+    /// What this home may lack of a channel.
+    pub async fn gaps(&self, channel: ChannelId) -> Result<Gaps> {
+        self.gaps_in(channel, Stream::All).await
+    }
+
+    pub(super) async fn gaps_in(&self, channel: ChannelId, stream: Stream) -> Result<Gaps> {
+        Ok(self.gaps_of(vec![channel], stream).await?.swap_remove(0).1)
+    }
+
+    pub(super) async fn gaps_of(
+        &self,
+        channels: Vec<ChannelId>,
+        stream: Stream,
+    ) -> Result<Vec<(ChannelId, Gaps)>> {
+        let status = self.stored_snapshot().await?.status;
+        let is_receiving = stream == Stream::All
+            && !matches!(status.hold, Some(Hold::Offline { .. } | Hold::RelaysEmptied { .. }))
+            && !status.has_backlog
+            && !self.0.dispatch.store.message_writer.has_overflowed();
+        let follows = lock(&self.0.dispatch.waiting).follows.clone();
+        let stored = self.read(move |reader| {
+            let gaps = |id| {
+                let mut gaps = reader.archive.gaps(id, stream)?;
+                if is_receiving && let Some(seconds) = follows.get(&id).and_then(Followed::received)
+                {
+                    gaps.receive(&seconds);
+                }
+                Ok((id, gaps))
+            };
+            channels.into_iter().map(gaps).collect::<Result<Vec<_>>>()
+        });
+        let stored = stored.await?;
+        let is_refilled = |gap: &Gap| matches!(gap.cause, Cause::Refilled { .. });
+        if !stored.iter().any(|(_, gaps)| gaps.iter().any(is_refilled)) {
+            return Ok(stored);
+        }
+        let reviewed = self.0.handle.call(move |client, _| {
+            Vec::from_iter(stored.into_iter().map(|(id, gaps)| (id, client.review_gaps(gaps))))
+        });
+        Ok(reviewed.await?)
+    }
+}

@@ -1,0 +1,13 @@
+# The search for edits ignored lost and uncarried history
+
+Found by a model that [reviewed the code](../reviewing-the-last-changes.md).
+
+**How it showed.** A pinned post was deleted, and its private channel was given up in a move. A device that had the post showed its text and exited with 0. A search did the same in a conversation that had not been carried over.
+
+**Cause.** The search for edits kept a record of its own, one span with no causes, and asked only whether enough listed relays had answered.
+
+**Fix.** It leaves each channel the gaps that a page would, in [the same table](../one-record-of-gaps.md). A post before such a gap is unchecked.
+
+**Tests.** `e2e::gaps::a_post_whose_deletion_may_have_been_left` and `hostile::threads::edits_in_a_conversation`.
+
+**Cost.** After a rescue, older pins and search results stay unchecked for good. A conversation that awaits a voucher adds a round trip to a search.
