@@ -128,6 +128,11 @@ impl Net {
         self.select(|relay| relay.lost_before() >= Some(unix_s)) & self.listed
     }
 
+    /// The relays whose store began as a backup or a copy.
+    pub fn on_backups(&self) -> RelaySet {
+        self.select(|relay| relay.store_date.is_some_and(|date| date.is_restored))
+    }
+
     /// The listed relays of which we cannot yet tell whether they have lost anything.
     pub fn unjudged(&self) -> RelaySet {
         let is_dated = |relay: &Relay| relay.present_date().and(relay.listed_s).is_some();

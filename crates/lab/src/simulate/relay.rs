@@ -91,6 +91,7 @@ pub struct Relay {
     /// When it was last given an event. It has no clock, so a wipe takes that for its date.
     last_published: Duration,
     created_at: Duration,
+    is_restored: bool,
     /// How old an ephemeral event can be, if it has such a limit as strfry has.
     pub ephemeral_lifetime_s: Option<u64>,
     /// It refuses expired events (NIP-40), and takes ephemeral ones without an `OK`, as nostr-rs-relay does.
@@ -109,19 +110,24 @@ impl Relay {
             starts: Arc::new(AtomicU64::new(1)),
             last_published: Duration::ZERO,
             created_at: Duration::ZERO,
+            is_restored: false,
             ephemeral_lifetime_s: None,
             heeds_expiry: false,
         }
     }
 
     pub fn info(&self, unix_s: u64) -> RelayInfo {
-        let created_at = self.created_at.as_secs();
+        let (created_at, is_restored) = (self.created_at.as_secs(), self.is_restored);
         let features = Features {
             feeds: self.feeds.is_some(),
             author_sets: self.feeds.is_some(),
             negentropy: false,
             max_limit: Some(self.page),
-            store: self.incarnation().map(|run| StoreDate { id: run.store(), created_at }),
+            store: self.incarnation().map(|run| StoreDate {
+                id: run.store(),
+                created_at,
+                is_restored,
+            }),
             ..Features::default()
         };
         RelayInfo { features, unix_ms: Some(unix_s * 1000) }
@@ -153,7 +159,7 @@ impl Relay {
 
     pub fn wipe(&mut self) {
         self.events.clear();
-        self.created_at = self.last_published;
+        (self.created_at, self.is_restored) = (self.last_published, false);
         let incarnation = self.next_incarnation(None);
         if let Some(feeds) = &mut self.feeds {
             *feeds = model::Relay::new(incarnation);
@@ -165,6 +171,7 @@ impl Relay {
         let events = std::mem::take(&mut self.events);
         self.last_published = now;
         self.wipe();
+        self.is_restored = true;
         self.subscriptions.clear();
         for event in events.into_values().rev() {
             self.publish(Duration::from_secs(event.created_at).min(now), usize::MAX, event);

@@ -1,0 +1,60 @@
+//! Every relay is restored from a backup that lacks a removal. The owner, who has it, is then online for a while.
+
+use std::time::Duration;
+
+use crate::known_bug::known_bug;
+use crate::moot::*;
+use crate::private_channels::{readable_by, remove, vault, yul_says};
+use crate::witnesses::{Stopped, say, sealed_under, start, stop, stop_everyone};
+
+fn back_up(moot: &Moot) -> Stopped {
+    moot.relays.iter().cloned().enumerate().collect()
+}
+
+/// Yul comes back after the owner has left.
+fn restore_and_visit(moot: &mut Moot, mut backups: Stopped, seconds: u64) {
+    stop_everyone(moot);
+    stop(moot, 0..backups.len());
+    let now = Duration::from_secs(moot.unix_s());
+    backups.iter_mut().for_each(|(_, backup)| backup.as_mut().unwrap().restore(now));
+    start(moot, backups);
+    moot.restart_with_records(OWNER);
+    moot.wait(seconds);
+    stop_everyone(moot);
+    moot.restart_with_records(YUL);
+}
+
+#[test]
+fn the_owner_does_not_vouch_before_her_log_is_back() {
+    for seconds in [1, 3, 5, 8, 20] {
+        let mut moot = vault(true, true);
+        crate::moves::stop(&mut moot, [YUL]);
+        moot.wait(30);
+        let backups = back_up(&moot);
+        remove(&mut moot, OWNER, XAN);
+        restore_and_visit(&mut moot, backups, seconds);
+        yul_says(&mut moot, "secret");
+        moot.wait(60);
+        assert_eq!(readable_by(&moot, XAN), [""; 0], "after {seconds} s");
+    }
+}
+
+#[test]
+fn a_restored_relay_gets_the_ban_and_its_key() {
+    for relays in [1, 3, 8] {
+        let mut moot = Moot::on(relays, true);
+        crate::moves::stop(&mut moot, [YUL]);
+        moot.wait(30);
+        let backups = back_up(&moot);
+        moot.ban(OWNER, moot.key(XAN));
+        moot.wait(5);
+        restore_and_visit(&mut moot, backups, 20);
+        say(&mut moot, YUL);
+        moot.wait(15);
+        assert!(moot.fold(YUL).is_banned(moot.key(XAN)), "{relays} relays");
+        known_bug("lost-key-waits-for-a-steward", !sealed_under(&moot, YUL).is_empty());
+        moot.restart_with_records(OWNER);
+        moot.wait(90);
+        assert_eq!(sealed_under(&moot, YUL), [moot.epoch()], "{relays} relays");
+    }
+}

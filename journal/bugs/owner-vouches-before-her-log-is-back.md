@@ -1,0 +1,17 @@
+# The owner vouched for a restored relay that lacked her log
+
+Found by a model that tested the operator's tools from outside.
+
+**How it showed.** Every relay was restored from before a removal from a private channel. Some 3.5 s after the owner's steward started, a member who had been away sent under the old key, and the removed member read it. Where the backup lacked a ban, the relay got its rotation alone, and members waited for good (`restored-relay-never-gets-the-ban`).
+
+**Cause.** A restored store has the start of the log, so it got only the refill of a relay that was away, which copies from other relays and never from the disk. The audit then compared the backups with each other, and found them whole.
+
+**Fix.** The owner refills a store that began as a backup before she vouches for it. Backups do not count as sources that make her disk needless.
+
+Requiring the heads of her log was rejected: a head that is a rotation is passed on by itself, without its past.
+
+**Still open.** `lost-key-waits-for-a-steward`: no disk has the pieces of the newest key, so a member who missed it waits until she and a steward are online together. No fix has been tried. The second test is expected to fail there.
+
+**Test.** `hostile::restored_relays`.
+
+**Cost.** One refill by the owner for each restored relay. A relay that lies about that is refilled three times, and then ever more rarely.
