@@ -17,6 +17,8 @@ The same befell any post that a `moot` command fetched while the app was stopped
 
 The note is written just before the push. A crash between the two, or a connection that ends with a push on its way, still loses that push. No more can be done without acknowledgements from the caller.
 
+At first a resumed conversation had its `direct` events again (`app/following-repeats-a-direct-message`).
+
 **Tests.** The stories `app/restarted-bot-misses-posts-that-name-it` and `app/command-takes-a-followers-posts`, and `store::tests::unseen::a_post_that_was_stored_and_not_pushed`.
 
 **Cost.** Each batch of new posts, at most 20 a second, waits for one more commit without a sync: about 10 ms. A follow scans its channel's index back to the first follow.

@@ -168,7 +168,7 @@ class Person:
 class Api:
     def __init__(self, socket):
         self.socket, self.replies, self.account, self.state, self.channels = socket, [], None, {}, {}
-        self.heard, self.mentions, self.unread = [], [], set()
+        self.heard, self.mentions, self.directs, self.unread = [], [], [], set()
 
     async def listen(self):
         try:
@@ -185,6 +185,8 @@ class Api:
                         self.heard += [post["text"] for post in frame["new"]]
                     case "mention":
                         self.mentions.append(frame["post"]["text"])
+                    case "direct":
+                        self.directs.append(frame["post"]["text"])
                     case "unread":
                         self.unread = {each["channel"] for each in frame["channels"]}
                     case "layout":

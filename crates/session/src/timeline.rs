@@ -223,6 +223,14 @@ pub struct Mark {
     pub first_mention: Option<Cursor>,
 }
 
+/// See [`Update::MentionToFetch`].
+#[derive(Debug, Clone, Copy)]
+pub struct AbsentMention {
+    pub channel: ChannelId,
+    pub post: MessageId,
+    pub edited_ms: u64,
+}
+
 /// What an open community tells its member.
 #[derive(Debug, Clone)]
 pub enum Update {
@@ -247,7 +255,7 @@ pub enum Update {
     /// What this home may lack of a channel has changed, as it does with each page that is fetched.
     GapsChanged(ChannelId),
     /// An edit has named the member in a post that this home lacks. Once fetched, that comes with [`Post::adds_mention`].
-    MentionToFetch { channel: ChannelId, post: Cursor },
+    MentionToFetch(AbsentMention),
     /// There is news in a channel given to `Command::WatchUnread`.
     Unread(ChannelId),
     /// The direct conversations in the view may have changed.
