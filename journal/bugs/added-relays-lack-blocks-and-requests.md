@@ -1,4 +1,4 @@
-# Added relays lack a member's blocks and requests (open)
+# Added relays lack a member's blocks and requests
 
 Found by a model that tested the clients from outside.
 
@@ -6,4 +6,8 @@ Found by a model that tested the clients from outside.
 
 **Cause.** By reading, the list of choices counts as read once a quorum of the present relays has answered, though only the first held it.
 
-**Still open.** No fix has been tried, and there is no test.
+**Fix.** The list is incomplete while the relays that have not been heard could have saved a choice under a shorter list from the member's time. A device that has given its choices to the longer list says so, as after a move, which ends that doubt for good.
+
+**Test.** `hostile::direct_moves::added_relays_lack_blocks_and_requests`.
+
+**Cost.** Each member publishes one choice after relays are added to a short list.

@@ -11,3 +11,4 @@
 **Cost.** Each member publishes one small envelope after a change.
 
 **What is left.** While the list is unknown, requests are shown. Holding them back would cut a member whose old device is lost off from everyone.
+Nobody but the member can find her list, so once its relays and her devices are all off, nothing in reach holds it. `hostile::direct_moves::a_move_carries_the_blocks…` is the expected failure, also of `dm-left-behind-by-a-move`.

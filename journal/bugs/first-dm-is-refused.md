@@ -1,4 +1,4 @@
-# A first direct message by name is refused (open)
+# A first direct message by name is refused
 
 Found by a model that tried to break the fixes made since 0fc936e.
 
@@ -6,4 +6,10 @@ Found by a model that tried to break the fixes made since 0fc936e.
 
 **Cause.** [The check of the name](dm-goes-to-a-names-former-holder.md) reads at most 1,000 posts of a channel.
 
-**Still open.** No fix has been tried, and there is no test.
+**Fix.** Before it refuses, a first `dm` reads every channel through, 16 at a time. What it fetches is stored, so a second try gets further.
+
+**Test.** `e2e::export::an_export_has_what_a_reader_is_shown…`.
+
+**Cost.** Up to 15 s more for a first message by a plain name.
+
+**Still open.** With over 256 channels, or more history than 15 s can read, it asks for the label. The check stays, since without it a private message can go to the wrong member, which is worse.

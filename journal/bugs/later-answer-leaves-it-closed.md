@@ -1,4 +1,4 @@
-# A later answer leaves a conversation closed (open)
+# A later answer leaves a conversation closed
 
 Found by a model that tried to break the fixes made since 0fc936e.
 
@@ -6,4 +6,10 @@ Found by a model that tried to break the fixes made since 0fc936e.
 
 **Cause.** By reading, `direct/choices.rs` ranks openings and closings by a count, so the device that decided more often wins.
 
-**Still open.** No fix has been tried, and there is no test.
+**Fix.** `at_ms` says only which block a choice knew of. Choices that knew of the same one are ordered by a new date, `made_ms`.
+
+**Test.** `hostile::direct_lists::later_answer_leaves_it_closed`, in both orders.
+
+**Cost.** Six bytes inside the padding.
+
+**Considered.** Ranking openings by the time in seconds, below any block's milliseconds, needs no field. But after one block it can outrun a second that it has not seen.

@@ -1,4 +1,4 @@
-# A device on 0fc936e misses conversations (open)
+# A device on 0fc936e misses conversations
 
 Found by a model that tried to break the fixes made since 0fc936e.
 
@@ -6,4 +6,8 @@ Found by a model that tried to break the fixes made since 0fc936e.
 
 **Cause.** By reading, an opening has trailing bytes that 0fc936e cannot decode.
 
-**Still open.** No fix has been tried, and there is no test.
+**Fix.** Each opening also goes out without its trailing dates. It has the same `at_ms`, so it lifts no block, and upgraded devices rank it below the full one.
+
+**Test.** `hostile::direct_lists::old_device_misses_conversations`.
+
+**Cost.** One more small envelope for each opening. A device on 0fc936e goes on listing a conversation that an upgraded one has closed: its one date cannot both rank a closing below an unseen block and say which posts it covers.

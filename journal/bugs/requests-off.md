@@ -1,4 +1,4 @@
-# A request is listed though requests are off (open)
+# A request is listed though requests are off
 
 Found by a model that tried to break the fixes made since 0fc936e.
 
@@ -6,4 +6,8 @@ Found by a model that tried to break the fixes made since 0fc936e.
 
 **Cause.** Not traced. Probably the post is read before the switch.
 
-**Still open.** No fix has been tried, and there is no test.
+**Fix.** That was it. A run remembers the first post that woke each closed conversation, and holds the request back if requests turn out to have been off by then.
+
+**Test.** `hostile::direct_lists::requests_off`.
+
+**Cost.** None. A request that an earlier run listed before the switch had reached the relays stays listed.

@@ -158,27 +158,34 @@ codec_enum!(Stance { 0 => Closed, 1 => Open, 2 => Blocked });
 pub struct Choice {
     pub peer: MemberKey,
     pub stance: Stance,
-    /// Its place among the choices about `peer`. A block takes the time, and so overrules all that was decided without knowing of it.
+    /// A block takes the time, and any other choice stays just after the last block that it knows of. So it lifts no other.
     pub at_ms: u64,
     /// When it was made. For a closing, the date of the other's last post that the device had.
     pub as_of_ms: u64,
+    /// Orders the choices that have one `at_ms`.
+    pub made_ms: u64,
 }
 
 impl Codec for Choice {
     fn encode(&self, out: &mut Vec<u8>) {
         ((self.peer, self.stance), self.at_ms).encode(out);
-        if self.as_of_ms != self.at_ms {
+        if *self != self.undated() {
             self.as_of_ms.encode(out);
+        }
+        if self.made_ms != self.at_ms {
+            self.made_ms.encode(out);
         }
     }
 
     fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let ((peer, stance), at_ms) = input.read()?;
-        let as_of_ms = (!input.rest().is_empty()).then(|| input.read()).transpose()?;
-        if as_of_ms == Some(at_ms) {
+        let mut date = || (!input.rest().is_empty()).then(|| input.read()).transpose();
+        let (as_of_ms, made_ms) = (date()?, date()?);
+        if made_ms.or(as_of_ms) == Some(at_ms) {
             return Err(DecodeError::NotCanonical("a choice"));
         }
-        Ok(Self { peer, stance, at_ms, as_of_ms: as_of_ms.unwrap_or(at_ms) })
+        let (as_of_ms, made_ms) = (as_of_ms.unwrap_or(at_ms), made_ms.unwrap_or(at_ms));
+        Ok(Self { peer, stance, at_ms, as_of_ms, made_ms })
     }
 }
 
@@ -194,10 +201,25 @@ impl Choice {
         me.secret().derive("folkmoot/1/direct-list", &[])
     }
 
+    pub fn new(peer: MemberKey, stance: Stance, at_ms: u64) -> Self {
+        Self { peer, stance, at_ms, as_of_ms: at_ms, made_ms: at_ms }
+    }
+
+    fn undated(&self) -> Self {
+        Self::new(self.peer, self.stance, self.at_ms)
+    }
+
+    /// An opening in the form that every version reads. The opening itself overrules it.
+    pub fn short_opening(&self) -> Option<Self> {
+        Some(self.undated()).filter(|short| self.stance == Stance::Open && self.overrules(short))
+    }
+
     pub fn overrules(&self, other: &Self) -> bool {
-        let hides =
-            |it: &Self| if it.stance == Stance::Blocked { !it.as_of_ms } else { it.as_of_ms };
-        (self.at_ms, self.stance, hides(self)) > (other.at_ms, other.stance, hides(other))
+        let rank = |it: &Self| match it.stance {
+            Stance::Blocked => (it.at_ms, u64::MAX, it.stance, !it.as_of_ms),
+            Stance::Open | Stance::Closed => (it.at_ms, it.made_ms, it.stance, it.as_of_ms),
+        };
+        rank(self) > rank(other)
     }
 
     pub fn seal(&self, me: &SecretKey, rng: &mut impl CryptoRng) -> Vec<u8> {
@@ -288,8 +310,7 @@ mod tests {
 
     #[test]
     fn the_latest_choice_wins_and_at_one_time_a_block() {
-        let choice =
-            |at_ms, stance| Choice { peer: PublicKey([1; 32]), stance, at_ms, as_of_ms: at_ms };
+        let choice = |at_ms, stance| Choice::new(PublicKey([1; 32]), stance, at_ms);
         assert!(choice(2, Stance::Closed).overrules(&choice(1, Stance::Blocked)));
         assert!(choice(1, Stance::Blocked).overrules(&choice(1, Stance::Open)));
         assert!(!choice(1, Stance::Open).overrules(&choice(1, Stance::Open)));

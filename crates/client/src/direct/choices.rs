@@ -17,8 +17,9 @@ use crate::chat::following::enough_in_reach;
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::{CHOICE_AGAIN, CONTROL_LIFETIME, SEARCH_AGAIN, STRAGGLER_WAIT};
+use crate::log::earlier_lists::EarlierList;
 use crate::log::fold::Fold;
-use crate::net::{Purpose, Search, SearchId, Topic};
+use crate::net::{Purpose, RelaySet, Search, SearchId, Topic, saved_acks_among};
 use crate::record::Key;
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -60,11 +61,44 @@ pub struct Choices {
     /// The last one for each peer that this run has set out to tell.
     taken_up: BTreeMap<MemberKey, Choice>,
     sealed: BTreeMap<MemberKey, Sealed>,
+    /// The Unix second up to which this run has heard all that was saved under shorter lists of relays.
+    heard_until: u64,
+}
+
+/// The shorter lists from the member's time whose relays are still listed. Fewer saved a choice then, and nobody else can copy it.
+pub fn short_lists<'a>(core: &'a Core, fold: &'a Fold) -> impl Iterator<Item = &'a EarlierList> {
+    let came_later = |list: &EarlierList| {
+        let admissions = fold.authority.admissions(Scope::Community, core.key());
+        !admissions.is_empty()
+            && admissions.iter().all(|it| fold.authority.in_past(list.replaced_by, it.id()))
+    };
+    (fold.earlier_lists.iter()).filter(move |list| {
+        list.is_short && could_save(core, list, core.net.all()) && !came_later(list)
+    })
+}
+
+fn could_save(core: &Core, list: &EarlierList, relays: RelaySet) -> bool {
+    (relays & core.net.named(&list.relays)).len() >= saved_acks_among(list.relays.len())
 }
 
 impl Choices {
     pub fn are_read(&self) -> bool {
         self.reading == Reading::Done
+    }
+
+    /// Whether relays that have not been heard may be the only ones with some choice.
+    pub fn may_be_hidden(&mut self, core: &mut Core, fold: &Fold) -> bool {
+        let known = self.heard_until.max(fold.conversations.carried_until());
+        if fold.earlier_lists.iter().all(|list| list.closed_s <= known) {
+            return false;
+        }
+        let silent = core.net.all() - core.net.hearing(Topic::Mentions);
+        if short_lists(core, fold).any(|it| it.closed_s > known && could_save(core, it, silent)) {
+            core.io.look_again();
+            return true;
+        }
+        self.heard_until = fold.earlier_lists.iter().map(|list| list.closed_s).max().unwrap_or(0);
+        false
     }
 
     pub fn are_told(&self) -> bool {
@@ -79,16 +113,18 @@ impl Choices {
         peer: MemberKey,
         stance: Stance,
     ) {
-        let after_ms = chosen(core, fold, peer).map_or(0, |before| before.at_ms.saturating_add(1));
-        let now_ms = core.io.unix_ms();
-        let (at_ms, as_of_ms) = match (stance, fold.conversations.with(peer)) {
-            (Stance::Open, Some(_)) => (after_ms, now_ms),
-            (Stance::Closed, Some(entry)) => {
-                (after_ms, entry.activity.heard_ms.max(entry.closed_ms()))
-            }
-            _ => (now_ms.max(after_ms), now_ms.max(after_ms)),
+        let (before, now_ms) = (chosen(core, fold, peer), core.io.unix_ms());
+        let after = |ms: Option<u64>| ms.map_or(now_ms, |ms| now_ms.max(ms.saturating_add(1)));
+        let at_ms =
+            before.map_or(0, |it| it.at_ms.saturating_add((it.stance == Stance::Blocked).into()));
+        let made_ms = after(before.map(|it| it.made_ms.max(it.at_ms)));
+        let as_of = |as_of_ms| Choice { peer, stance, at_ms, as_of_ms, made_ms };
+        let choice = match (stance, fold.conversations.with(peer)) {
+            (Stance::Open, Some(_)) => as_of(now_ms),
+            (Stance::Closed, Some(entry)) => as_of(entry.activity.heard_ms.max(entry.closed_ms())),
+            _ => Choice::new(peer, stance, after(before.map(|it| it.at_ms))),
         };
-        self.take_up(core, fold, table, Choice { peer, stance, at_ms, as_of_ms });
+        self.take_up(core, fold, table, choice);
     }
 
     pub fn take_up(&mut self, core: &mut Core, fold: &mut Fold, table: &mut Table, choice: Choice) {
@@ -145,12 +181,12 @@ impl Choices {
 
     pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
         if fold.is_settled() && fold.is_member() {
-            self.read(core);
+            self.read(core, fold);
             self.tell(core, fold, keys);
         }
     }
 
-    fn read(&mut self, core: &mut Core) {
+    fn read(&mut self, core: &mut Core, fold: &Fold) {
         let search = |core: &Core| Search::new(Purpose::Direct, vec![Choice::address(&core.me)]);
         if matches!(self.reading, Reading::Searching(last) if core.net.was_dropped(last)) {
             self.reading = Reading::Searching(core.net.search(search(core), &core.io));
@@ -173,8 +209,9 @@ impl Choices {
             if self.reading == Reading::Listening && hearing >= core.net.quorum() {
                 self.reading = Reading::Straggling(core.io.now + STRAGGLER_WAIT);
             }
+            let are_enough = hearing >= enough_in_reach(core) && !self.may_be_hidden(core, fold);
             let is_over = matches!(self.reading, Reading::Straggling(until)
-                if hearing >= enough_in_reach(core) || core.io.due(until));
+                if are_enough || core.io.due(until));
             if !is_over {
                 return core.io.look_again();
             }
@@ -215,6 +252,9 @@ impl Choices {
             *telling = chosen(core, fold, peer).zip(keys.newest_write_key(fold)).map(
                 |(choice, write_key)| {
                     let [lasting, prompt] = seal(core, [None, Some(&write_key)], choice);
+                    if let Some([short]) = choice.short_opening().map(|it| seal(core, [None], it)) {
+                        core.net.post(Priority::Admission, short, core.net.all(), expires);
+                    }
                     // It goes first, so a relay that has acknowledged the other has been offered this.
                     core.net.post(Priority::Admission, lasting, core.net.all(), expires);
                     (core.net.publish(Priority::Admission, prompt), expires)

@@ -64,6 +64,11 @@ impl Direct {
         for (key, value) in records {
             match key {
                 Key::Choice(_) => _ = self.table.choose(core, fold, Codec::from_bytes(value)?),
+                Key::BeforeBlock(_) => {
+                    for choice in Table::read_choices(value)? {
+                        self.table.choose(core, fold, choice);
+                    }
+                }
                 Key::Restored(url) => self.restoring.restore(url, Codec::from_bytes(value)?),
                 Key::VouchesFrom => self.vouching.from = Some(Codec::from_bytes(value)?),
                 Key::Wipes => {
@@ -199,6 +204,9 @@ impl Direct {
         let Said { channel, post_ms, is_own, .. } = said;
         // All of history was kept when the conversation was opened.
         let is_unkept = self.keeping.note_seen(said) && !said.is_history;
+        if let Some(post_ms) = post_ms.filter(|_| !is_own) {
+            self.table.note_waking(core, fold, channel, post_ms);
+        }
         self.table.update(core, fold, channel, |activity| {
             let latest = if is_own { &mut activity.written_ms } else { &mut activity.heard_ms };
             *latest = post_ms.unwrap_or(0).max(*latest);
@@ -311,13 +319,15 @@ impl Direct {
             core.io.put(Key::VouchesFrom, &came);
             came
         });
-        let carried = fold.conversations.carried.map_or(0, |choice| choice.at_ms / 1000);
-        let lacks_choices = left_until > carried && {
+        let carried = fold.conversations.carried_until();
+        let are_left_behind = left_until > carried && {
             let known = carried.max(departures.spared(&fold.authority, wiped, core.key()));
             let moves = |after| departures.lists_since(after).count();
             moves(known.max(self.own_past.salvaged_until)) > moves(came)
                 || (known + 1..=came).contains(&wiped)
         };
+        let lacks_choices =
+            are_left_behind || self.choices.are_read() && self.choices.may_be_hidden(core, fold);
         let all = &fold.conversations;
         if (all.wiped, all.left_until, all.lacks_choices) != (wiped, left_until, lacks_choices) {
             let all = edit(fold);
@@ -344,12 +354,14 @@ impl Direct {
 
     fn call_choices_carried(&mut self, core: &mut Core, fold: &mut Fold) {
         let (all, peer) = (&fold.conversations, Choice::CARRIED);
-        let at_ms = all.left_until.saturating_mul(1000);
+        let grown = choices::short_lists(core, fold).map(|list| list.closed_s).max();
+        let until = all.left_until.max(grown.unwrap_or(0));
         let spared = |of: &Departures| of.spared(&fold.authority, all.wiped, core.key());
-        if at_ms > all.carried.map_or(0, |choice| choice.at_ms)
-            && self.departures.as_ref().is_some_and(|of| spared(of) < all.left_until)
+        if until > all.carried_until()
+            && (grown.is_some()
+                || self.departures.as_ref().is_some_and(|of| spared(of) < all.left_until))
         {
-            let choice = Choice { peer, stance: Stance::Closed, at_ms, as_of_ms: at_ms };
+            let choice = Choice::new(peer, Stance::Closed, until.saturating_mul(1000));
             self.choices.take_up(core, fold, &mut self.table, choice);
         }
     }

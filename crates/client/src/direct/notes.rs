@@ -184,7 +184,8 @@ fn end_deferrals(core: &mut Core, fold: &mut Fold, table: &mut Table) {
     for (channel, peer) in Vec::from_iter(deferred.map(|entry| (entry.channel, entry.pair.peer())))
     {
         let now = core.io.unix_s();
-        match bar_to_beginning(&fold.authority, peer, now) {
+        let is_new = fold.conversations.get(channel).is_some_and(|entry| entry.choice.is_none());
+        match bar_to_beginning(&fold.authority, peer, now).filter(|_| is_new) {
             None => table.update(core, fold, channel, |activity| activity.is_deferred = false),
             Some(Refusal::TimedOut { until }) => {
                 let wait = Duration::from_secs(until.saturating_sub(now).max(1));

@@ -340,7 +340,11 @@ impl Restoring {
             let sent_ms = date.saturating_mul(1000).max(entry.activity.heard_ms);
             is_unanswered.then(|| Gift::Note { peer: entry.pair.peer(), sent_ms })
         });
-        let choices = lacking.choices.values().copied().map(Gift::Choice);
+        let choices = lacking.choices.values().flat_map(|&choice| {
+            let entry = fold.conversations.with(choice.peer);
+            let earlier = entry.into_iter().flat_map(|it| it.before_block.iter().copied());
+            [choice].into_iter().chain(choice.short_opening()).chain(earlier).map(Gift::Choice)
+        });
         choices.chain(notes).chain(lacking.envelopes.iter().copied().map(Gift::Envelope)).collect()
     }
 

@@ -1,7 +1,8 @@
 //! Every change to the table of conversations goes through here, so that the disk, the streams and the member hear of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use folkmoot_protocol::codec::{Codec, DecodeError};
 use folkmoot_protocol::direct::{Choice, Pair, Stance};
 use folkmoot_protocol::ids::{ChannelId, MemberKey};
 
@@ -17,6 +18,8 @@ use crate::{ConversationState, Event};
 pub struct Table {
     unstored: BTreeSet<ChannelId>,
     has_changed: bool,
+    /// The date of the first post by which this run has seen each closed conversation become a request.
+    woken_ms: BTreeMap<ChannelId, u64>,
 }
 
 impl Table {
@@ -97,9 +100,60 @@ impl Table {
         });
     }
 
+    /// Call it before a post of the other's is noted.
+    pub fn note_waking(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        channel: ChannelId,
+        post_ms: u64,
+    ) {
+        let Some(entry) = fold.conversations.get(channel) else { return };
+        let is_waking =
+            entry.state() == ConversationState::Closed || self.woken_ms.contains_key(&channel);
+        if is_waking && entry.choice.is_some() && post_ms > entry.closed_ms() {
+            let first_ms = self.woken_ms.entry(channel).or_insert(post_ms);
+            *first_ms = post_ms.min(*first_ms);
+            self.defer_unwanted(core, fold);
+        }
+    }
+
+    /// A post may arrive before the news that requests had been switched off.
+    fn defer_unwanted(&mut self, core: &mut Core, fold: &mut Fold) {
+        let Some(off) = fold.conversations.requests.filter(|it| it.stance == Stance::Blocked)
+        else {
+            return;
+        };
+        for (channel, first_ms) in self.woken_ms.clone() {
+            self.update(core, fold, channel, |activity| {
+                activity.is_deferred |= first_ms > off.as_of_ms
+            });
+        }
+    }
+
+    /// Each is stored with its length, since a choice ends where its input does.
+    pub fn read_choices(record: &[u8]) -> Result<Vec<Choice>, DecodeError> {
+        Vec::<Vec<u8>>::from_bytes(record)?.iter().map(|it| Choice::from_bytes(it)).collect()
+    }
+
+    /// Keeps a choice that has been overruled, if it bears on when the present block began.
+    fn note_overruled(&mut self, core: &mut Core, fold: &mut Fold, choice: Choice) {
+        let Some(entry) = fold.conversations.with(choice.peer) else { return };
+        let (channel, kept) = (entry.channel, entry.before_block_with(choice));
+        if kept != entry.before_block
+            && let Some(entry) = edit(fold).get_mut(channel)
+        {
+            let record = Vec::from_iter(kept.iter().map(Codec::to_bytes));
+            core.io.put(Key::BeforeBlock(choice.peer), &record);
+            entry.before_block = kept;
+            self.note_change(core, None);
+        }
+    }
+
     /// Returns whether it overrules what was known.
     pub fn choose(&mut self, core: &mut Core, fold: &mut Fold, choice: Choice) -> bool {
         if chosen(core, fold, choice.peer).is_some_and(|known| !choice.overrules(&known)) {
+            self.note_overruled(core, fold, choice);
             return false;
         } else if choice.peer == core.key() {
             edit(fold).requests = Some(choice);
@@ -107,8 +161,9 @@ impl Table {
             edit(fold).carried = Some(choice);
         } else if let Some(channel) = self.ensure(core, fold, choice.peer)
             && let Some(entry) = edit(fold).get_mut(channel)
+            && let Some(overruled) = entry.choice.replace(choice)
         {
-            entry.choice = Some(choice);
+            self.note_overruled(core, fold, overruled);
         }
         self.note_change(core, None);
         true
@@ -117,25 +172,33 @@ impl Table {
     /// The same for one that is new to the disk too.
     pub fn adopt(&mut self, core: &mut Core, fold: &mut Fold, choice: Choice) -> bool {
         let before = chosen(core, fold, choice.peer);
-        if !self.choose(core, fold, choice) {
+        let blocked_ms =
+            |fold: &Fold| fold.conversations.with(choice.peer)?.blocked_since(choice.peer);
+        let (hidden_ms, is_news) = (blocked_ms(fold), self.choose(core, fold, choice));
+        if let Some(from_ms) = hidden_ms.filter(|&ms| blocked_ms(fold).is_none_or(|new| new > ms)) {
+            let channel = fold.conversations.with(choice.peer).map(|entry| entry.channel);
+            core.io.emit(Event::skipped(channel, from_ms / 1000, core.io.unix_s()));
+        }
+        if !is_news {
             return false;
         }
         core.io.put(Key::Choice(choice.peer), &choice);
         if choice.peer == core.key() && before.is_some_and(|it| it.stance == Stance::Blocked) {
             self.owe_closed(core, fold);
         }
+        if choice.peer == core.key() {
+            self.defer_unwanted(core, fold);
+        }
         let Some(channel) = fold.conversations.with(choice.peer).map(|entry| entry.channel) else {
             return true;
         };
+        self.woken_ms.remove(&channel);
         if choice.as_of_ms > 0 {
             self.note_begun(core, fold, channel, choice.as_of_ms / 1000);
         }
         let was = |stance| before.filter(|before| before.stance == stance);
         if choice.stance == Stance::Open && was(Stance::Open).is_none() {
             self.update(core, fold, channel, |activity| activity.unkept_from = Some(0));
-        }
-        if let Some(block) = was(Stance::Blocked).filter(|_| choice.stance != Stance::Blocked) {
-            core.io.emit(Event::skipped(Some(channel), block.as_of_ms / 1000, core.io.unix_s()));
         }
         true
     }

@@ -86,6 +86,8 @@ pub struct Entry {
     pub address: Tag,
     pub activity: Activity,
     pub choice: Option<Choice>,
+    /// If that is a block, the blocks before it that nothing has lifted, and the last other choice.
+    pub before_block: Vec<Choice>,
     pub past: Past,
     /// The best of each member that this run has read, each with its envelope's date.
     pub vouchers: Vec<(Voucher, u64)>,
@@ -124,7 +126,18 @@ impl Entry {
     /// The Unix millisecond since which `author` is blocked here.
     pub fn blocked_since(&self, author: MemberKey) -> Option<u64> {
         let block = self.choice.filter(|choice| choice.stance == Stance::Blocked)?;
-        (block.peer == author).then_some(block.as_of_ms)
+        let earlier = self.before_block.iter().filter(|it| it.stance == Stance::Blocked);
+        (block.peer == author).then(|| earlier.fold(block.as_of_ms, |ms, it| ms.min(it.as_of_ms)))
+    }
+
+    /// What [`Self::before_block`] becomes with one more overruled choice.
+    pub fn before_block_with(&self, overruled: Choice) -> Vec<Choice> {
+        let mut all = self.before_block.clone();
+        all.extend(Some(overruled).filter(|it| !all.contains(it)));
+        let mut liftings = Vec::from_iter(all.iter().copied().chain(self.choice));
+        liftings.retain(|it| it.stance != Stance::Blocked);
+        all.retain(|it| Some(*it) != self.choice && !liftings.iter().any(|by| by.overrules(it)));
+        all
     }
 
     /// Why `me` may not send this at the Unix second `now`.
@@ -215,6 +228,11 @@ impl Conversations {
         if self.contains(channel) { Scope::Community } else { channel.scope() }
     }
 
+    /// The Unix second up to which the member's choices have been carried to the present relays.
+    pub fn carried_until(&self) -> u64 {
+        self.carried.map_or(0, |choice| choice.at_ms / 1000)
+    }
+
     pub fn takes_requests(&self) -> bool {
         self.requests.is_none_or(|choice| choice.stance != Stance::Blocked)
     }
@@ -224,9 +242,11 @@ impl Conversations {
         self.by_address.insert(address, channel);
         self.by_peer.insert(pair.peer(), channel);
         self.by_voucher_address.insert(Voucher::address(&pair), channel);
-        let (choice, past, vouchers) = Default::default();
-        self.entries
-            .insert(channel, Entry { pair, channel, address, activity, choice, past, vouchers });
+        let (choice, before_block, past, vouchers) = Default::default();
+        self.entries.insert(
+            channel,
+            Entry { pair, channel, address, activity, choice, before_block, past, vouchers },
+        );
         channel
     }
 

@@ -2,6 +2,7 @@
 
 use folkmoot_client::ConversationState::{Blocked, Closed, Open, Request};
 use folkmoot_client::{Act, Command, StaffCommand};
+use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::direct::{Choice, Stance};
 use folkmoot_protocol::wire::Received;
 
@@ -149,4 +150,81 @@ fn a_welcome_waits_for_a_key_that_the_newcomer_gets() {
     moot.wait(20);
     [OWNER, ANN, MEG].into_iter().for_each(|staff| come_back(&mut moot, staff));
     assert_eq!(got(&moot, nina), ["welcome"]);
+}
+
+#[test]
+fn later_answer_leaves_it_closed() {
+    for answers_last in [true, false] {
+        let mut moot = Moot::on(3, true);
+        let phone = moot.second_device(YUL);
+        dm(&mut moot, XAN, YUL, "hello");
+        stop(&mut moot, [phone]);
+        if !answers_last {
+            dm(&mut moot, phone, XAN, "yes");
+        }
+        decide(&mut moot, YUL, XAN, Stance::Open);
+        decide(&mut moot, YUL, XAN, Stance::Closed);
+        if answers_last {
+            dm(&mut moot, phone, XAN, "yes");
+        }
+        come_back(&mut moot, phone);
+        let last = if answers_last { Open } else { Closed };
+        assert_eq!([YUL, phone].map(|it| state(&moot, it, XAN)), [Some(last); 2]);
+    }
+}
+
+/// 0fc936e reads a choice only if nothing follows its `at_ms`.
+#[test]
+fn old_device_misses_conversations() {
+    let moot = in_conversation();
+    for relay in moot.relays.iter().flatten() {
+        let events = relay.events().map(|it| Received::parse(it).unwrap());
+        let mut choices =
+            events.filter_map(|it| Choice::open(&it.content, &moot.secret_key(YUL)).ok());
+        assert!(choices.any(|it| it.to_bytes() == ((it.peer, Stance::Open), it.at_ms).to_bytes()));
+    }
+}
+
+#[test]
+fn two_devices_block_twice() {
+    for is_lifted_between in [false, true] {
+        let mut moot = in_conversation();
+        let phone = moot.second_device(YUL);
+        moot.wait(15);
+        stop(&mut moot, [phone]);
+        decide(&mut moot, YUL, XAN, Stance::Blocked);
+        if is_lifted_between {
+            decide(&mut moot, YUL, XAN, Stance::Open);
+        }
+        let between_ms = moot.now().unix_ms;
+        moot.wait(10);
+        decide(&mut moot, phone, XAN, Stance::Blocked);
+        come_back(&mut moot, phone);
+        let tablet = moot.second_device(YUL);
+        moot.wait(600);
+        moot.restart_with_records(YUL);
+        let channel = conversation(&mut moot, YUL, XAN);
+        for device in [YUL, phone, tablet] {
+            let view = moot.members[device].client.view();
+            let is_hidden = view.rules_out(moot.key(XAN), channel, Act::Write, between_ms);
+            assert_eq!(is_hidden, !is_lifted_between, "{device}");
+        }
+    }
+}
+
+#[test]
+fn requests_off() {
+    let mut moot = in_conversation();
+    let phone = moot.second_device(YUL);
+    decide(&mut moot, YUL, XAN, Stance::Closed);
+    moot.wait(15);
+    stop(&mut moot, [YUL]);
+    moot.command(YUL, Command::TakeRequests(false));
+    moot.wait(10);
+    dm(&mut moot, XAN, YUL, "again");
+    come_back(&mut moot, YUL);
+    assert_eq!([YUL, phone].map(|it| state(&moot, it, XAN)), [Some(Closed); 2]);
+    moot.command(YUL, Command::TakeRequests(true));
+    moot.wait(40);
+    assert_eq!([YUL, phone].map(|it| state(&moot, it, XAN)), [Some(Request); 2]);
 }

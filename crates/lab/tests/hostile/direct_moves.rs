@@ -5,6 +5,7 @@ use folkmoot_protocol::direct::{Pair, Stance, Voucher};
 use folkmoot_protocol::wire::Received;
 
 use crate::direct::{decide, dm, got, history, state};
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, NEW, OLD, stop};
 
@@ -257,4 +258,35 @@ fn ended_conversation_is_incomplete_for_good() {
     moot.wait(60);
     history(&mut moot, YUL, XAN);
     assert_eq!((uncarried(&moot, YUL), copies_on(&moot, NEW.start)), (Some(false), 3));
+}
+
+#[test]
+fn added_relays_lack_blocks_and_requests() {
+    let mut moot = talked(OLD.end, true);
+    stop(&mut moot, [XAN, YUL]);
+    Move::new(&mut moot).list(OLD.start..NEW.end, 0..0);
+    moot.wait(300);
+    let first = crate::witnesses::stop(&mut moot, [0, 1]);
+    // Ann has been online since the relays were added.
+    let [laptop, anns] = [YUL, ANN].map(|member| new_device(&mut moot, member));
+    assert!(lacks_choices(&moot, laptop) && !lacks_choices(&moot, anns));
+    crate::witnesses::start(&mut moot, first);
+    moot.wait(60);
+    assert!(!lacks_choices(&moot, laptop));
+    assert_eq!(state(&moot, laptop, MEG), Some(ConversationState::Blocked));
+}
+
+#[test]
+fn a_move_carries_the_blocks_and_conversations_of_members_who_are_away() {
+    let mut moot = talked(OLD.end, true);
+    stop(&mut moot, [XAN, YUL]);
+    Move::new(&mut moot).in_full();
+    let laptop = new_device(&mut moot, YUL);
+    dm(&mut moot, MEG, YUL, "abuse");
+    let is_blocked = state(&moot, laptop, MEG) == Some(ConversationState::Blocked);
+    assert!(is_blocked || lacks_choices(&moot, laptop));
+    known_bug("block-is-left-behind-by-a-move", is_blocked);
+    visit(&mut moot, YUL);
+    assert_eq!(history(&mut moot, laptop, XAN), ["1", "2", "3"]);
+    known_bug("dm-left-behind-by-a-move", uncarried(&moot, laptop) != Some(true));
 }

@@ -71,14 +71,16 @@ impl Args {
     }
 }
 
+/// Waits to hear of the conversations that began while this device was away. Says whether it has.
+pub async fn until_known(session: &Session<'_>) -> Result<bool> {
+    let known = session.community.until_conversations_are_known();
+    Ok(session.wait(session.patience(), known).await?.transpose()? == Some(true))
+}
+
 /// The members, and the former ones with whom there is a conversation. It first waits for what the member's other devices have decided.
 async fn accounts(session: &Session<'_>) -> Result<Vec<Member>> {
-    let community = &session.community;
-    session
-        .wait(session.patience(), community.until_conversations_are_known())
-        .await?
-        .transpose()?;
-    let view = community.latest_view().await?;
+    until_known(session).await?;
+    let view = session.community.latest_view().await?;
     let mut accounts = view.members();
     accounts.extend(view.accounts(view.conversations().iter().map(|each| each.peer)));
     Ok(accounts)
@@ -96,7 +98,12 @@ pub async fn addressed_to(session: &Session<'_>, who: &str) -> Result<ChannelId>
         Err(unchecked @ Error::NameUnchecked { .. }) => {
             let peer = community.resolve_stored("member", &accounts, &[who.into()]).await?[0];
             let known = community.latest_view().await?.conversation_with(peer);
-            known.filter(|known| known.used_ms > 0).ok_or(unchecked)?.peer
+            if known.is_some_and(|known| known.used_ms > 0) {
+                peer
+            } else {
+                community.read_all_names().await?.then_some(()).ok_or(unchecked)?;
+                community.resolve_stored("member", &accounts, &[who.into()]).await?[0]
+            }
         }
         keys => keys?[0],
     };
@@ -109,9 +116,8 @@ pub async fn conversation(session: &Session<'_>, who: &str) -> Result<ChannelId>
 
 async fn list(session: &Session<'_>) -> Result<()> {
     let (community, patience) = (&session.community, session.patience());
-    let are_known = session.wait(patience, community.until_conversations_are_known()).await?;
     let has_all = |status: &Status| !status.has_backlog;
-    if are_known.transpose()? != Some(true) || session.until(patience, has_all).await?.is_none() {
+    if !until_known(session).await? || session.until(patience, has_all).await?.is_none() {
         session.doubt("the relays may have conversations and messages that this home lacks");
     }
     community.flush_messages().await?;

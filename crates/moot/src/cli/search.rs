@@ -57,6 +57,9 @@ impl Args {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         let (text, limit) = (self.words.join(" "), self.limit.unwrap_or(USUAL_LIMIT));
         let only = self.only.find(session).await?;
+        if only.is_none() {
+            super::direct::until_known(session).await?;
+        }
         let to_the_end = self.all || only.is_some();
         if let left @ 1.. = backfill(session, only, to_the_end).await?.len() {
             session.doubt(format!(
@@ -113,6 +116,11 @@ pub async fn backfill(
     {
         session.doubt(Doubt::Lost.to_string());
     }
-    left.retain(|_, gaps| !gaps.iter().all(Gap::is_final));
+    // Fetching again cannot bring what only the other member has.
+    let is_uncarried = |gap: &Gap| gap.cause == Cause::Uncarried { is_awaited: true };
+    if left.values().flat_map(|gaps| gaps.iter()).any(is_uncarried) {
+        session.doubt(format!("in a direct conversation, {}", Doubt::Uncarried));
+    }
+    left.retain(|_, gaps| !gaps.iter().all(|gap| gap.is_final() || is_uncarried(gap)));
     Ok(left.into_keys().collect())
 }

@@ -101,6 +101,9 @@ pub async fn follow_link(session: &Session<'_>, link: MessageLink) -> Result<Pos
         community == session.community.id(),
         "that link is to another community: add --community {community:.8}"
     );
+    if !session.community.latest_view().await?.channels().iter().any(|it| it.id == channel) {
+        super::direct::until_known(session).await?;
+    }
     let patience = session.patience();
     let found =
         session.community.fetch_posts(channel, vec![(post.id, post.second())], || sleep(patience));

@@ -112,3 +112,33 @@ fn a_message_never_goes_to_a_names_former_holder() {
     }
     bo.fails(["dm", "sam", "for your eyes only"], &format!("{:.8}", kim.key()));
 }
+
+#[test]
+fn their_conversation() {
+    let world = World::on(Kind::Ours, 3);
+    let [ann, bo] = world.admit(["ann", "bo"]);
+    let address = world.owner.field(["address"], "address");
+    let devices = Vec::from_iter((0..10).map(|number| bo.second_device(&format!("bo{number}"))));
+    devices.iter().for_each(|device| _ = device.ok(["recover", &address]));
+    ann.ok(["dm", "bo", "word"]);
+    bo.ok(["dms", "accept", "ann"]);
+    for device in devices {
+        assert_eq!(device.list(["search", "--all", "word"], "text"), ["word"]);
+    }
+}
+
+#[test]
+fn replaced_relays_make_search_incomplete() {
+    let mut world = World::on(Kind::Ours, 1);
+    let ([ann, _], olive) = (world.admit(["ann", "bo"]), world.owner.clone());
+    ann.ok(["dm", "bo", "word"]);
+    let new = world.spare_relay("new");
+    olive.ok(["relays", "set", new.url()]);
+    world.only([]);
+    ann.ok(["recover", &olive.field(["address"], "address")]);
+    let errors = ann.start(["search", "word"]).exits(4).errors();
+    assert!(
+        errors.contains("each of you has been online") && !errors.contains("run this again"),
+        "{errors}"
+    );
+}

@@ -6,7 +6,6 @@ use std::path::Path;
 use serde_json::{Value, json};
 
 use crate::harness::{Kind, World};
-use crate::operating::known_bug::known_bug;
 
 /// The index, and the posts of each channel in it.
 fn read(folder: &str) -> (Value, Vec<Vec<Value>>) {
@@ -30,9 +29,8 @@ fn an_export_has_what_a_reader_is_shown_with_its_files_or_says_what_it_lacks() {
     let edited = ann.field(["send", "general", "draft", "--file", &path("plans.txt")], "id");
     let [deleted, removed] =
         ["oops", "rude"].map(|text| ann.field(["send", "general", text], "id"));
-    let by_name = ann.start(["dm", "bo", "between us"]).wait().success();
-    known_bug("first-dm-is-refused", by_name);
-    ann.ok(["dm", &bo.key(), "between us"]);
+    // first-dm-is-refused
+    ann.ok(["dm", "bo", "between us"]);
     bo.ok(["dms", "accept", "ann"]);
     bo.ok(["read", "general", "--limit", "3"]);
     olive.ok(["read", "general", "--limit", "3"]);

@@ -4,10 +4,16 @@ use folkmoot_client::{Command, Conversation, Hold, Membership, Status};
 use folkmoot_protocol::direct::Stance;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 use folkmoot_protocol::message::Body;
+use folkmoot_session::history::{Doubt, Request};
+use folkmoot_session::timeline::Page;
+use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Community;
-use crate::host::timeout;
-use crate::limits::{SALVAGE_WAIT, STATUS_POLL};
+use crate::host::{Instant, sleep_until, timeout};
+use crate::limits::{
+    NAME_CHECK_CHANNELS, NAME_CHECK_PATIENCE, NAME_CHECK_POSTS, RECIPIENT_CHECK_CHANNELS,
+    SALVAGE_WAIT, STATUS_POLL,
+};
 use crate::{Error, Result};
 
 impl Community {
@@ -65,6 +71,32 @@ impl Community {
             _ = timeout(STATUS_POLL, self.0.dispatch.status_changed.notified()).await;
         }
         Ok(())
+    }
+
+    /// Reads on where [`Self::resolve`] has stopped so as not to hold up a ban, for as long again. Says whether it has all posts.
+    pub async fn read_all_names(&self) -> Result<bool> {
+        let (view, deadline) = (self.latest_view().await?, Instant::now() + NAME_CHECK_PATIENCE);
+        let mut channels = Vec::from_iter(view.channels().iter().map(|channel| channel.id));
+        channels.retain(|&channel| view.is_in(channel, view.me()));
+        if channels.len() > RECIPIENT_CHECK_CHANNELS || !self.status().await?.caught_up {
+            return Ok(false);
+        }
+        let reads = stream::iter(channels).map(|channel| self.read_through(channel, deadline));
+        reads.buffer_unordered(NAME_CHECK_CHANNELS).try_all(std::future::ready).await
+    }
+
+    async fn read_through(&self, channel: ChannelId, deadline: Instant) -> Result<bool> {
+        let (mut page, limit) = (Page::Newest, NAME_CHECK_POSTS);
+        while Instant::now() < deadline {
+            let request = Request { page, limit, enough: limit, batch: limit };
+            let read = self.history(channel, request, move |_| sleep_until(deadline)).await?;
+            let is_whole = read.doubts.iter().all(|&doubt| doubt == Doubt::Lost);
+            match read.posts.first() {
+                Some(oldest) if is_whole && read.more => page = Page::Before(oldest.cursor()),
+                _ => return Ok(is_whole && !read.more),
+            }
+        }
+        Ok(false)
     }
 
     /// Call it before a staff action that would name a post in the log, which every member can read.
