@@ -1,4 +1,4 @@
-# A deleted mention's notification keeps its words (open)
+# A deleted mention's notification keeps its words
 
 Found by a model that tested the clients from outside.
 
@@ -6,4 +6,8 @@ Found by a model that tested the clients from outside.
 
 **Cause.** By reading, `web/src/state/notifications.ts` remembers what it has shown only in memory.
 
-**Still open.** No fix has been tried, and there is no test.
+**Fix.** A notification's `data` names its post, so any later page checks the service worker's, also as it starts. One that only its page can close is closed when that page goes.
+
+**Test.** `site/installed.spec.ts`.
+
+**Cost.** None.

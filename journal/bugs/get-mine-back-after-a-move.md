@@ -1,4 +1,4 @@
-# A community that is got back after a move stays offline (open)
+# A community that is got back after a move stays offline
 
 Found by a model that tested the owner's tools from outside.
 
@@ -6,4 +6,8 @@ Found by a model that tested the owner's tools from outside.
 
 **Cause.** By reading, `adopt` skips a community that has a seat, and `Devices::restore` neither follows moves nor starts a round.
 
-**Still open.** No fix has been tried, and there is no test.
+**Fix.** It starts one.
+
+**Test.** `homes.spec.ts`.
+
+**Cost.** That round.

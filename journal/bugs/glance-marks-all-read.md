@@ -6,8 +6,8 @@
 
 **Cause.** A channel opens at its end, which was marked within 500 ms.
 
-**Fix.** While the first unread post is above the screen, the end is marked only after 10 s, on leaving from there, or if it shows a mention.
+**Fix.** While the first unread post is above the screen, the end is marked only on leaving from there, or if it shows a mention or a post of her own. A first fix also marked it after 10 s, which lost the place of anyone slower.
 
 **Test.** `unseen.spec.ts`.
 
-**Cost.** Someone who goes to the first unread post after that still loses her place on leaving.
+**Cost.** A channel stays unread while she only watches its end.

@@ -11,3 +11,5 @@ Found by a model that tried to break the fixes made since 0fc936e.
 **Test.** `hostile::direct_lists::old_device_misses_conversations`.
 
 **Cost.** One more small envelope for each opening. A device on 0fc936e goes on listing a conversation that an upgraded one has closed: its one date cannot both rank a closing below an unseen block and say which posts it covers.
+
+**Tried first.** Sealing it with fresh randomness moved every later random draw. `hostile::costs::thirty_direct_conversations…` then counted 132 requests against its 130, because in a reconnection a quarter of an hour later one relay's six streams were opened twice. Deriving the envelope from the full one leaves the draws alone. So that bound holds for its seed, and not for all.

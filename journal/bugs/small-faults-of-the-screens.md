@@ -12,4 +12,4 @@
 | `blank-channel-name` | Spaces became a dash | Leading ones are dropped | `edges.spec.ts` |
 | `restore-asks-for-a-backup` | Restoring did not count as having one | It does | None |
 | `restore-turns-on-the-lock` | The form did not say that the passphrase stays | It does | None |
-| `readmitted-see-no-note` | An open tab did not read its page again on return | It does | None |
+| `readmitted-see-no-note` | An open tab did not read its page again on return, and the undo did not say that the posts of the absence stay closed | Both do | `hostile::undoing`, for the words of the undo |

@@ -73,7 +73,7 @@ test("a video that cannot be cleaned waits for its sender's word, and can be tak
   const [ada] = await world.community("Ada");
   await pick(ada, [given("film.avi", Buffer.concat([Buffer.from("RIFF\0\0\0\0AVI "), Buffer.alloc(100)]))]);
   await ada.say("The film");
-  await expect(ada.text("Keep this tab open until the files are read: The film")).toBeVisible();
+  await expect(ada.text("Not sent, since a file was refused: The film")).toBeVisible();
   await ada.inspect("files-waiting");
   await ada.page.setViewportSize({ width: 390, height: 780 });
   await ada.inspect("files-waiting-phone");
@@ -81,8 +81,22 @@ test("a video that cannot be cleaned waits for its sender's word, and can be tak
   await expect(ada.box).toHaveValue("The film");
   await ada.box.press("Enter");
   await ada.say("Afterwards");
+  await expect(ada.post("Afterwards"), "refused-file-holds-texts").toContainText("Saved on");
   await ada.button("Send with its metadata").click();
-  await expect(ada.post(/./)).toHaveText([/film.avi.*Saved on/, /Afterwards.*Saved on/]);
+  await expect(ada.post(/./)).toHaveText([/Afterwards/, /film.avi.*Saved on/]);
+});
+
+test("closed-tab-loses-post, while its file is being read", NATIVE, async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await ada.page.route("**/*", (route) => route.request().method() === "GET" && route.continue());
+  await pick(ada, [given("minutes.txt", "nothing was decided")]);
+  await ada.say("The minutes");
+  await expect(ada.text("Keep this tab open until the files are read: The minutes")).toBeVisible();
+  ada.page.on("dialog", (dialog) => dialog.accept());
+  await ada.page.reload();
+  await expect(ada.box).toBeVisible();
+  test.fail();
+  await expect(ada.post("The minutes")).toBeVisible({ timeout: 3000 });
 });
 
 test("a forged, oversized or removed member's file does no harm", NATIVE, async ({ world }) => {

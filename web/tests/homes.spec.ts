@@ -1,6 +1,6 @@
 // `moot app` beside other programs on its home, and what backups and new devices get of it. No window is opened.
 
-import { readFileSync } from "node:fs";
+import { cpSync, readFileSync } from "node:fs";
 import type { Backup } from "../src/api/types.ts";
 import { Bot } from "./processes.ts";
 import { terminal } from "./site/site.ts";
@@ -134,4 +134,57 @@ test("late-mention-counts-as-read", NATIVE, async ({ world }) => {
   await expect.poll(() => compare().then(() => phone.unread)).toEqual([]);
   await ada.say("Two, @Bede");
   await expect.poll(() => phone.unread[0]?.mentions).toBe(1);
+});
+
+async function mentionBoth(ada: Bot, [reader, other]: [Bot, Bot]) {
+  await ada.say("Are you there, @Bede?");
+  for (const bot of [reader, other]) await expect.poll(() => bot.unread[0]?.mentions).toBe(1);
+  await reader.call("markRead", { channel: reader.channel("general"), at: reader.unread[0]?.firstMention?.at ?? 0 });
+}
+
+test("read-on-one-device", NATIVE, async ({ world }) => {
+  const [{ bot: ada }, { bot: laptop }] = [await device(world, "Ada"), await device(world, "Bede")];
+  await found(world, ada, 0);
+  await laptop.call("join", { link: await invite(ada) });
+  await expect.poll(() => laptop.community?.hold).toBeNull();
+  const phone = await restore(world, await backUp(laptop));
+  for (const bot of [laptop, phone]) {
+    const compare = () => bot.call("prefer", { key: "n", value: `${Math.random()}` });
+    await expect.poll(() => compare().then(() => ready(bot)?.otherDevices)).toBe(1);
+  }
+  await mentionBoth(ada, [laptop, phone]);
+  await expect.poll(() => phone.unread).toEqual([]);
+});
+
+test("copied-home-shares-no-read-marks", NATIVE, async ({ world }) => {
+  const [{ bot: ada }, first] = [await device(world, "Ada"), await device(world, "Bede")];
+  await found(world, ada, 0);
+  await first.bot.call("join", { link: await invite(ada) });
+  await expect.poll(() => first.bot.community?.hold).toBeNull();
+  await first.bot.call("prefer", { key: "theme", value: "dark" });
+  await first.app.kill();
+  cpSync(first.app.home, `${first.app.home}-copy`, { recursive: true });
+  const copy = await Bot.connect(await world.app(`${first.app.home}-copy`));
+  await expect.poll(() => copy.community?.hold).toBeNull();
+  expect(ready(copy)?.otherDevices, "a home that was only moved still needs a backup").toBe(0);
+  const original = await Bot.connect(await world.app(first.app.home));
+  await mentionBoth(ada, [copy, original]);
+  const compare = () => original.call("prefer", { key: "n", value: `${Math.random()}` });
+  await expect.poll(() => compare().then(() => original.unread)).toEqual([]);
+});
+
+test("get-mine-back-after-a-move", NATIVE, async ({ world }) => {
+  const [ada, from] = [await device(world, "Ada"), world.relays[1]?.url ?? ""];
+  const id = await found(world, ada.bot, 0);
+  const backup = await backUp(ada.bot);
+  await ada.moot("relays", "set", from);
+  await world.relays[0]?.kill();
+  const onlooker = await restore(world, { ...backup, communities: [] });
+  await expect.poll(() => onlooker.call("restore", { from }).catch(String)).toEqual([id]);
+  const phone = await restore(world, backup);
+  await expect.poll(() => phone.community?.hold).toBeTruthy();
+  // Its first round, which would see to the move, is over by then.
+  await new Promise((resolve) => setTimeout(resolve, 3000));
+  expect(await phone.call("restore", { from })).toEqual([id]);
+  await expect.poll(() => phone.community?.hold).toBeNull();
 });

@@ -27,6 +27,13 @@ test("a mention far above the screen stays until it is seen, and both it and the
   await expect(bede.post("Entry 100.")).toBeInViewport();
   await expect(bede.button("1 unseen mention")).toBeVisible();
   await expect(bede.button("First unread")).toBeVisible();
+  // However long she has looked at the end.
+  await bede.page.evaluate(async () => {
+    const { now } = Date;
+    Date.now = () => now() + 60_000;
+    await new Promise((resolve) => setTimeout(resolve, 1500));
+    Date.now = now;
+  });
   await bede.button("First unread").click();
   await expect(bede.post("Entry 1.")).toBeInViewport();
   await expect(bede.button("First unread")).toBeHidden();

@@ -69,6 +69,8 @@ pub const DEVICES_POLL: Duration = Duration::from_secs(2);
 pub const MARKS_ROUND_GAP: Duration = Duration::from_secs(60);
 pub const ASKED_ROUND_GAP: Duration = Duration::from_secs(5);
 pub const ALONE_ROUND_GAP: Duration = Duration::from_secs(600);
+/// The first wait before asking whether an unread mention has been read on another device. They double, up to the one above.
+pub const MENTION_ROUND_GAP: Duration = Duration::from_secs(8);
 
 /// The first wait after a round in which none of a community's relays took the record. Each is twice the last.
 pub const FAILED_ROUND_GAP: Duration = Duration::from_secs(10);

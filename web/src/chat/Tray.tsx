@@ -8,7 +8,7 @@ import { CommunityId } from "../state/community";
 import { Button, IconButton } from "../ui/Button";
 import { bytes } from "../ui/format";
 import { Spinner } from "../ui/Ring";
-import { attach, isInDraft, remove, retry, type Staged, takeBack, useUploads } from "./uploads";
+import { attach, isInDraft, isRefused, remove, retry, type Staged, takeBack, useUploads } from "./uploads";
 
 export const useStaged = (draft: string) => useUploads(useShallow(({ all }) => all.filter(isInDraft(draft))));
 
@@ -75,7 +75,10 @@ export function Outgoing({ draft }: { draft: string }) {
       <p className="intent">
         <Clock />
         <span>
-          Keep this tab open until the files are read{message.text && ": "}
+          {files.some((one) => one.message === message && isRefused(one))
+            ? "Not sent, since a file was refused"
+            : "Keep this tab open until the files are read"}
+          {message.text && ": "}
           <bdi>{message.text}</bdi>
         </span>
         <IconButton icon={X} label="Take the message back" onPress={() => takeBack(message)} />

@@ -12,8 +12,6 @@ import type { Feed } from "./feed";
 import type { Scroller } from "./Scroller";
 
 const LOOK_MS = 500;
-/** A mark at a channel's end covers all above it. For so long it waits, in case the member goes to the first unread post. */
-const GLANCE_MS = 10_000;
 const LOWEST_ID = "0".repeat(40);
 
 /** Leaving a thread marks it. A page that was read before that is stored would still count its replies as new. */
@@ -31,6 +29,7 @@ interface Props {
 export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props) {
   const ask = useAsk();
   const community = use(CommunityId);
+  const me = useSeat((seat) => seat.community.me.key);
   const unread = useSeat((seat) => seat.unread.get(channel));
   /** Set while the first unread post is above the screen, and has not been on it. */
   const [isAbove, setAbove] = useState(false);
@@ -39,7 +38,8 @@ export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props)
   useEffect(() => {
     let marked = "";
     let hasReached = false;
-    let glance: { since: number; mark(): void } | undefined;
+    // A mark at a channel's end covers all above it. It waits until the member writes or leaves, since she may yet go up.
+    let putOff: (() => void) | undefined;
     const look = () => {
       const unread = useStore.getState().seats[community]?.unread.get(channel);
       if (!document.hasFocus()) return unread && !feed.thread && onNewAfter(unread.readAt);
@@ -67,9 +67,9 @@ export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props)
         !hasReached &&
         first &&
         first.at > (newAfter ?? Infinity) &&
-        !seen.some(({ mentionsMe }) => mentionsMe);
-      glance = isGlance ? { since: glance?.since ?? Date.now(), mark } : undefined;
-      if (!glance || Date.now() - glance.since > GLANCE_MS) mark();
+        !seen.some(({ mentionsMe, author }) => mentionsMe || author.key === me);
+      putOff = isGlance ? mark : undefined;
+      if (!isGlance) mark();
     };
     // What the device had is on screen only until the relays' page pushes it off.
     const isSettled = () => !(feed.pinned && feed.store.getState().loading);
@@ -82,9 +82,9 @@ export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props)
     return () => {
       clearInterval(timer);
       listening.abort();
-      if (feed.pinned) glance?.mark();
+      if (feed.pinned) putOff?.();
     };
-  }, [ask, community, channel, feed, scroller, newAfter, onNewAfter]);
+  }, [ask, community, me, channel, feed, scroller, newAfter, onNewAfter]);
 
   return (
     <div className="jump unseen-posts">

@@ -64,6 +64,7 @@ function take(which: (one: Staged) => boolean): Staged[] {
 const unlist = (message: Outgoing) => useUploads.setState({ messages: messages().filter((one) => one !== message) });
 const recordOf = ({ packed }: Staged) => packed?.record ?? [];
 const isUnplaced = ({ state }: Staged) => state.is !== "ready";
+export const isRefused = ({ state, packed }: Staged) => state.is === "failed" && !packed;
 
 function hand(message: Outgoing) {
   unlist(message);
@@ -81,6 +82,8 @@ function hand(message: Outgoing) {
 function advance() {
   const held = new Set<string>();
   for (const message of messages()) {
+    // It waits for its sender's word, and later ones must not wait with it where a closed tab would lose them.
+    if (all().some((one) => one.message === message && isRefused(one))) continue;
     if (all().some((one) => one.message === message && !one.packed)) held.add(message.draft);
     if (!held.has(message.draft)) hand(message);
   }

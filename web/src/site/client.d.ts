@@ -1,10 +1,11 @@
 // What crates/browser exports. It is declared here so that checking types needs no WebAssembly build.
 declare module "folkmoot-browser" {
   export default function init(): Promise<unknown>;
-  export function open(): Promise<App>;
+  export function open(inherited?: string): Promise<App>;
   export function convertKey(text: string, passphrase: string): string | undefined;
 
   export interface App {
+    key(): Promise<string>;
     accept(line: BroadcastChannel): Caller;
     upload(community: string, about: string, file: Blob, stop: Promise<unknown>): Promise<string>;
     download(community: string, about: string, stop: Promise<unknown>): Promise<[type: string, file: Blob]>;

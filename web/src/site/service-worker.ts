@@ -56,5 +56,7 @@ self.onfetch = (event) => {
 };
 self.onnotificationclick = (event) => {
   event.notification.close();
-  event.waitUntil(show(event.notification.data));
+  // One that an earlier version has shown has only the route.
+  const { data } = event.notification;
+  event.waitUntil(show(data.route ?? data));
 };

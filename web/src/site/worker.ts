@@ -16,6 +16,8 @@ import {
 import { cleared, refusal, watchHome } from "./presence";
 
 const HOME_LOCK = "home";
+/** The channel on which workers that wait for the home ask for its key, so that taking over needs no passphrase. */
+const HEIRS = "heirs";
 /** The name under which this script works on one passphrase, and does nothing else. */
 const ASIDE = "passphrase";
 
@@ -80,13 +82,22 @@ function serveTabs(app: App, greeting: Greeting) {
 }
 
 async function run() {
-  const id = crypto.randomUUID();
+  const [id, heirs] = [crypto.randomUUID(), new BroadcastChannel(HEIRS)];
+  let inherited: string | undefined;
+  heirs.onmessage = ({ data }: MessageEvent<string | null>) => {
+    inherited = data ?? inherited;
+  };
+  heirs.postMessage(null);
   await init();
   cause = "storage";
   await hold(id);
   await hold(HOME_LOCK);
-  const app = await open();
+  const app = await open(inherited);
   cause = "crash";
+  app.key().then((key) => {
+    heirs.onmessage = ({ data }) => data ?? heirs.postMessage(key);
+    heirs.postMessage(key);
+  });
   watchHome();
   serveTabs(app, { worker: id, version: location.href });
 }

@@ -170,3 +170,30 @@ test("a phone is linked to a laptop, and is used by touch alone", async ({ site 
   await phone.button("Communities and channels").tap();
   await phone.inspect("site-touch-drawer");
 });
+
+test("deleted-mention-stays-notified", async ({ site, browser }) => {
+  const [ada, link] = await site.community();
+  const profile = await browser.newContext();
+  // A headless browser shows none, so the one that would be open is kept where a reload spares it.
+  await profile.addInitScript(() => {
+    Object.assign(window, { Notification: { permission: "granted" } });
+    const close = () => localStorage.removeItem("notified");
+    Object.assign(globalThis.ServiceWorkerRegistration?.prototype ?? {}, {
+      showNotification: async (_: string, options: object) => localStorage.setItem("notified", JSON.stringify(options)),
+      getNotifications: async () => (localStorage.notified ? [{ ...JSON.parse(localStorage.notified), close }] : []),
+    });
+    document.hasFocus = () => false;
+  });
+  const bede = await site.tab(profile, link);
+  await bede.join("Bede");
+  await bede.page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+  const notified = () => bede.page.evaluate(() => localStorage.notified ?? "");
+  const [channel, mentions] = [ada.bot.channel("general"), (await ada.bot.call("select", {})).map(({ key }) => key)];
+  const post = await ada.bot.call("send", { channel, text: "My number is 555 0100", mentions });
+  await expect.poll(notified).toContain("555 0100");
+  await bede.page.reload();
+  await expect(bede.post("555 0100")).toBeVisible();
+  expect(await notified()).toContain("555 0100");
+  await ada.bot.call("delete", { channel, post });
+  await expect.poll(notified).toBe("");
+});

@@ -104,3 +104,24 @@ test("closing-a-tab-moves-the-reader", async ({ site }) => {
   await expect(two.post("Afterwards")).toBeAttached();
   await expect(two.post("Entry 0.")).toBeInViewport();
 });
+
+test("closing-a-tab-locks-the-other", async ({ site }) => {
+  const [[ada, link], passphrase] = [await site.community(), "ebb and flow and ebb"];
+  const one = await site.visitor(link);
+  await one.join("Bede");
+  await one.button("Your settings").click();
+  await one.button("Set a passphrase").click();
+  for (const label of ["Passphrase", "Passphrase again"])
+    await one.page.getByLabel(label, { exact: true }).fill(passphrase);
+  await one.submit("Set passphrase");
+  const two = await site.tab(one.page.context());
+  await expect(two.box).toBeVisible();
+  const waiting = () => two.page.evaluate(async () => (await navigator.locks.query()).pending?.map(({ name }) => name));
+  await expect.poll(waiting).toContain("home");
+  await one.page.close();
+  await ada.bot.say("Afterwards");
+  await expect(two.post("Afterwards")).toBeVisible();
+  // The key goes with the last tab.
+  await two.page.reload();
+  await expect(two.button("Unlock")).toBeVisible();
+});

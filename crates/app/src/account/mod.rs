@@ -38,6 +38,7 @@ pub struct Account {
     /// The passphrase that the app was started with, until there is an identity to put under it.
     first_passphrase: Mutex<Option<String>>,
     home: OnceLock<(Home, Arc<Devices>)>,
+    has_entered: tokio::sync::Notify,
     linking: Linking,
     is_closed: AtomicBool,
     seats: Mutex<Vec<Arc<Seat>>>,
@@ -60,6 +61,7 @@ impl Account {
             locked: matches!(home, Err(Error::Locked)),
             first_passphrase: Mutex::new(passphrase),
             home: OnceLock::new(),
+            has_entered: tokio::sync::Notify::new(),
             linking: Linking::default(),
             is_closed: AtomicBool::new(false),
             seats: Mutex::default(),
@@ -89,7 +91,31 @@ impl Account {
         _ = self.home.set((home, devices.clone()));
         crate::spawn(keep_in_step(Arc::downgrade(self), devices));
         crate::spawn(watch_home(Arc::downgrade(self)));
+        self.has_entered.notify_waiters();
         Ok(())
+    }
+
+    /// Waits until the account is open. It is for [`Self::inherit`], and no call of the API gives it.
+    pub async fn key_for_heir(&self) -> String {
+        loop {
+            let entered = self.has_entered.notified();
+            match self.home() {
+                Ok(home) => return home.identity().nsec(),
+                Err(_) => entered.await,
+            }
+        }
+    }
+
+    /// Unlocks the home with the key of the program that last had it open. It stays locked if that is not its key.
+    pub async fn inherit(self: &Arc<Self>, key: &str) {
+        let enter = async {
+            self.enter(Home::resume(&self.folder, Identity::import(key, None)?)?, None).await
+        };
+        if self.locked
+            && let Err(error) = enter.await
+        {
+            tracing::warn!("the home stays locked: {error}");
+        }
     }
 
     fn entered(&self) -> Result<&(Home, Arc<Devices>)> {

@@ -43,6 +43,7 @@ struct Wishes {
     is_asked: bool,
     /// The communities in which something has been read.
     read: BTreeSet<CommunityId>,
+    has_read_a_mention: bool,
 }
 
 pub struct Devices {
@@ -72,10 +73,13 @@ impl Devices {
             tracing::warn!("cannot read what is known of other devices: {error}");
             None
         });
-        let notes = Mutex::new(stored.clone().unwrap_or_else(|| Notes::new(home.name())));
+        let mut notes = stored.clone().unwrap_or_else(|| Notes::new(home.name()));
+        if let Some(mark) = home.folder_mark() {
+            notes.note_folder(mark, now_ms());
+        }
         Self {
             home,
-            notes,
+            notes: Mutex::new(notes),
             stored: stored.into(),
             wishes: Mutex::default(),
             wished: Notify::new(),
@@ -147,8 +151,11 @@ impl Devices {
     }
 
     pub fn note_mentions(&self, community: CommunityId, shown: Vec<(u64, String)>) {
+        let has_any = !shown.is_empty();
         if lock(&self.notes).note_mentions(community, shown, now_ms()) {
-            lock(&self.wishes).read.insert(community);
+            let mut wishes = lock(&self.wishes);
+            wishes.read.insert(community);
+            wishes.has_read_a_mention |= has_any;
         }
     }
 

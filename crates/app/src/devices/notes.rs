@@ -33,6 +33,12 @@ struct Mentions {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Notes {
     pub device: String,
+    /// The mark of the folder in which `device` was chosen.
+    #[serde(default)]
+    folder: Option<String>,
+    /// The ids that this home had in other folders, each with the day on which it was first opened after that.
+    #[serde(default)]
+    originals: BTreeMap<String, u64>,
     /// The home's name when it was last compared with the record's. `moot name` changes it without telling the app.
     pub name: String,
     /// The name, the settings, the communities and the devices.
@@ -47,8 +53,23 @@ pub struct Notes {
 
 impl Notes {
     pub fn new(name: String) -> Self {
-        let (account, marks, held, listed) = Default::default();
-        Self { device: new_device(), name, account, marks, held, listed }
+        let (folder, originals, account, marks, held, listed) = Default::default();
+        Self { device: new_device(), folder, originals, name, account, marks, held, listed }
+    }
+
+    /// A copy of a home is a device of its own, or each would overwrite and ignore the other's marks.
+    pub fn note_folder(&mut self, mark: String, now_ms: u64) {
+        if self.folder.replace(mark.clone()).is_some_and(|known| known != mark) {
+            self.originals
+                .insert(std::mem::replace(&mut self.device, new_device()), now_ms / DAY_MS);
+        }
+    }
+
+    /// Whether this home has lately been copied or moved. Which it was shows only once the original is used on a later day.
+    pub fn may_have_a_twin(&self, now_ms: u64) -> bool {
+        self.originals
+            .values()
+            .any(|day| day.saturating_add(DEVICE_FORGOTTEN_DAYS) > now_ms / DAY_MS)
     }
 
     /// Returns whether the member has changed it since.
@@ -80,7 +101,10 @@ impl Notes {
 
     pub fn other_devices(&self, now_ms: u64) -> usize {
         let is_recent = |day: u64| day.saturating_add(DEVICE_FORGOTTEN_DAYS) > now_ms / DAY_MS;
-        self.account.under(DEVICE).filter(|&(id, day)| id != self.device && is_recent(day)).count()
+        let is_other = |id: &str, day| {
+            id != self.device && self.originals.get(id).is_none_or(|&left| day > left)
+        };
+        self.account.under(DEVICE).filter(|&(id, day)| is_other(id, day) && is_recent(day)).count()
     }
 
     /// Whether some device has seen the member leave since `joined_ms`.

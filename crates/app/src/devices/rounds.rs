@@ -18,7 +18,8 @@ use futures_util::stream::FuturesUnordered;
 
 use super::{ACCOUNT, Devices, Wishes, notes};
 use crate::limits::{
-    ALONE_ROUND_GAP, ASKED_ROUND_GAP, DEVICES_POLL, FAILED_ROUND_GAP, MARKS_ROUND_GAP, RELIST_AFTER,
+    ALONE_ROUND_GAP, ASKED_ROUND_GAP, DEVICES_POLL, FAILED_ROUND_GAP, MARKS_ROUND_GAP,
+    MENTION_ROUND_GAP, RELIST_AFTER,
 };
 use crate::seat::Seat;
 use crate::{Account, lock, now_ms};
@@ -35,12 +36,16 @@ struct Rounds {
     retry: Option<Duration>,
     /// The entries of the list that a community which is out of reach has been pointed to.
     followed: BTreeSet<(Vec<String>, Option<EventId>)>,
+    /// The unread mentions, and when their number last rose. The member may read them on another device.
+    mentions: usize,
+    mentioned: Instant,
 }
 
 /// Runs for as long as the account is open.
 pub async fn keep_in_step(account: Weak<Account>, devices: Arc<Devices>) {
     let (last, visited, followed) = (Instant::now(), BTreeSet::new(), BTreeSet::new());
-    let mut rounds = Rounds { devices, last, visited, retry: None, followed };
+    let mut rounds =
+        Rounds { devices, last, visited, retry: None, followed, mentions: 0, mentioned: last };
     let mut reported = None;
     while let Some(account) = account.upgrade().filter(|account| !account.is_closed()) {
         let trouble = rounds.step(&account).await.err().map(|error| format!("{error:#}"));
@@ -60,6 +65,10 @@ impl Rounds {
         let tour = self.devices.look_around(account).await;
         // A round can take long, and a tab is closed without notice.
         let stored = self.devices.store().await;
+        let mentions = account.seats().iter().map(|seat| seat.unread_mentions()).sum();
+        if std::mem::replace(&mut self.mentions, mentions) < mentions {
+            self.mentioned = Instant::now();
+        }
         let Some(tour) = self.due(tour) else { return stored };
         self.round(account, tour).await?;
         self.devices.store().await
@@ -68,10 +77,16 @@ impl Rounds {
     /// The part of `tour` that is due now. A member with one device is spared nearly every round.
     fn due(&self, mut tour: Tour) -> Option<Tour> {
         let since = self.last.elapsed();
-        let is_alone =
-            self.devices.others() == 0 && !self.devices.has_granted.load(Ordering::Relaxed);
+        let is_alone = self.devices.others() == 0
+            && !self.devices.has_granted.load(Ordering::Relaxed)
+            && !lock(&self.devices.notes).may_have_a_twin(now_ms());
+        let unread_for = self.mentioned.elapsed();
+        let may_be_read = !is_alone
+            && self.mentions > 0
+            && since.min(unread_for) >= (unread_for / 2).clamp(MENTION_ROUND_GAP, ALONE_ROUND_GAP);
         let mut wishes = lock(&self.devices.wishes);
         let is_all_due = wishes.is_changed
+            || may_be_read
             || tour.keys().any(|url| !self.visited.contains(url))
             || self.retry.is_some_and(|pause| since >= pause)
             || wishes.is_asked && since >= if is_alone { ALONE_ROUND_GAP } else { ASKED_ROUND_GAP };
@@ -79,7 +94,9 @@ impl Rounds {
             *wishes = Wishes::default();
             return Some(tour);
         }
-        (!is_alone && !wishes.read.is_empty() && since >= MARKS_ROUND_GAP).then(|| {
+        let gap = if wishes.has_read_a_mention { ASKED_ROUND_GAP } else { MARKS_ROUND_GAP };
+        (!is_alone && !wishes.read.is_empty() && since >= gap).then(|| {
+            wishes.has_read_a_mention = false;
             let read = std::mem::take(&mut wishes.read);
             tour.retain(|_, communities| communities.iter().any(|id| read.contains(id)));
             tour
@@ -242,6 +259,8 @@ impl Devices {
             "no community of this key is listed there. Try another relay, or paste an invite"
         );
         let ids = listed.iter().map(|address| address.community).collect();
+        // One that is open already may have moved, which a round sees to.
+        self.wish(|wishes| wishes.is_changed = true);
         account.adopt(None, listed).await?;
         self.apply(account).await?;
         Ok(ids)

@@ -392,6 +392,7 @@ fn a_crowd_of_requests_is_cut_to_a_hundred_and_pushes_out_no_conversation() {
         (got(&moot, YUL), state(&moot, YUL, 139)),
         (vec!["1", "2"], Some(ConversationState::Request))
     );
+    known_bug("dm-under-mentions", state(&moot, YUL, 20) == Some(ConversationState::Request));
 }
 
 #[test]

@@ -712,3 +712,23 @@ fn a_demotion_that_is_set_aside_takes_no_roles() {
     });
     assert!(view(&moot, OWNER).holds(meg, role));
 }
+
+#[test]
+fn upgrade_mishandles_queued_private_channels() {
+    let mut moot = Moot::on(3, true);
+    let view = moot.members[OWNER].client.view();
+    let made =
+        folkmoot_session::staff::create_channel(&view, "den", true, &mut moot.rng, |_| Vec::new());
+    let relays = crate::witnesses::stop(&mut moot, [0, 1, 2]);
+    moot.wait(60);
+    made.unwrap().1.into_iter().for_each(|it| moot.command(OWNER, Command::Staff(it)));
+    moot.wait(60);
+    // 0.1.0 queued them in the other order.
+    let records = moot.members[OWNER].records.iter_mut();
+    let mut queued = records.filter(|(key, _)| folkmoot_client::is_work(key));
+    std::mem::swap(queued.next().unwrap().1, queued.next().unwrap().1);
+    crate::witnesses::start(&mut moot, relays);
+    moot.restart_with_records(OWNER);
+    moot.wait(30);
+    assert!(moot.members[OWNER].client.view().channels().iter().any(|it| it.name == "den"));
+}

@@ -37,7 +37,9 @@ fn undoing_a_ban_lists_what_its_target_lacks_until_she_has_it_back() {
     commands.into_iter().chain([add.clone()]).for_each(|command| _ = moot.order(OWNER, command));
     moot.ban(ANN, meg);
     let needs = |what| [format!("{} still needs: {what}.", names::describe(&view, meg))];
-    let everything = needs("an invite to come back, the role moderator, a place in #den");
+    let everything = needs(
+        "an invite to come back (what is posted until then stays closed to them), the role moderator, a place in #den",
+    );
 
     let undo = plan(&moot, ANN);
     assert_eq!(undo.remains, everything);

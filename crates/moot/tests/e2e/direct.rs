@@ -142,3 +142,20 @@ fn replaced_relays_make_search_incomplete() {
         "{errors}"
     );
 }
+
+#[test]
+fn renamed_on_one_device() {
+    let world = World::on(Kind::Ours, 1);
+    let [laptop] = world.admit(["ana"]);
+    let desktop = laptop.second_device("desktop");
+    desktop.ok(["recover", &world.owner.field(["address"], "address")]);
+    laptop.ok(["name", "Annika"]);
+    laptop.say("one");
+    desktop.read();
+    // A device that is behind must not bring back a name that she has given up.
+    laptop.ok(["name", "Anon"]);
+    desktop.say("two");
+    laptop.read();
+    laptop.say("three");
+    assert_eq!(world.owner.list(["read", "general"], "name"), ["Annika", "Annika", "Anon"]);
+}

@@ -44,6 +44,11 @@ impl Home {
         notes.map(Some).map_err(|_| Error::Damaged(Damage::Record))
     }
 
+    /// Something that a copy of the home does not share, where the system has such a thing.
+    pub fn folder_mark(&self) -> Option<String> {
+        crate::store::folder_mark(self.dir())
+    }
+
     pub fn set_device_notes(&self, notes: &[u8]) -> Result<()> {
         let sealed = self.devices_secret().seal(notes, NOTES.as_bytes(), &mut rand::rng());
         let path = self.dir().join(NOTES);

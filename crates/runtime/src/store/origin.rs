@@ -54,6 +54,13 @@ fn birthmark(path: &Path) -> io::Result<String> {
     Ok(format!("{} {} {}{}", file.ino(), file.ctime(), file.ctime_nsec(), rest.unwrap_or_default()))
 }
 
+/// The folder's time of birth, or else its inode.
+pub(crate) fn folder_mark(path: &Path) -> Option<String> {
+    let folder = fs::metadata(path).ok()?;
+    let born = folder.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Some(born.map_or(folder.ino().into(), |born| born.as_nanos()).to_string())
+}
+
 fn compare(noted: &str, found: &str) -> Provenance {
     let [noted, found] = [noted, found].map(|mark| Vec::from_iter(mark.split(' ')));
     match (&noted[..], &found[..]) {

@@ -59,8 +59,9 @@ pub(super) fn remains(
     let invites = view.invites();
     let describe = |Member { key, name, .. }| {
         let ban = bans[&key];
-        let invite =
-            was_put_out(view, Scope::Community, key, ban).then(|| "an invite to come back".into());
+        let invite = was_put_out(view, Scope::Community, key, ban).then(|| {
+            "an invite to come back (what is posted until then stays closed to them)".into()
+        });
         let role = lost_role(view, &roles, key, ban).map(|role| format!("the role {role}"));
         let lost = member_roles.iter().filter(|role| was_put_out(view, role.scope(), key, ban));
         let role = role.into_iter().chain(lost.map(|&role| words::role(view, role)));

@@ -42,6 +42,7 @@ impl StaffQueue {
         errands: &mut Vec<Errand>,
     ) {
         self.let_remedy_overtake_rotation(core, fold, keys);
+        self.join_before_naming(core, fold, keys);
         while self.leave_out_spared(core, fold) {}
         let is_removal = |job: &&Job| removals::can_share(fold, &job.order.command);
         let count = self.jobs.iter().take_while(is_removal).count();
@@ -112,6 +113,17 @@ impl StaffQueue {
             && let Some(remedy) = self.jobs.iter().rposition(is_remedy)
         {
             self.jobs.make_contiguous()[..=remedy].sort_by_key(may_wait);
+        }
+    }
+
+    /// 0.1.0 queued a private channel's name ahead of its maker's place in it, which sealing the name needs.
+    fn join_before_naming(&mut self, core: &Core, fold: &Fold, keys: &Keys) {
+        if let Some(StaffCommand::AddToChannel { channel, members }) =
+            self.jobs.get(1).map(|job| &job.order.command)
+            && *members == [core.key()]
+            && self.jobs[0].awaited_keys(fold, keys).any(|scope| scope == channel.scope())
+        {
+            self.jobs.swap(0, 1);
         }
     }
 

@@ -29,3 +29,7 @@ impl Origin {
 pub(super) fn provenance(_: &Connection, _: &Path) -> Result<Provenance> {
     Ok(Provenance::Original)
 }
+
+pub(crate) fn folder_mark(_: &Path) -> Option<String> {
+    None
+}
