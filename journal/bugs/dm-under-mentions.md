@@ -4,10 +4,12 @@
 
 **Cause.** Notes share their address with mentions, of which a returner fetches the newest 500.
 
-**Fix.** When some are passed over, the client looks through 10,000 for notes, and holds the mentions' mark until it has.
+**Fix.** When some are passed over, the client looks through them for notes, 10,000 at a time, and holds the mentions' mark until it has.
 
-**Tests.** `hostile::mentions::dm_under_mentions`.
+**Tests.** `hostile::mentions::dm_under_mentions` and `dm_under_more_mentions_than_one_page_has`.
 
-**Cost.** That download, at most every ten minutes.
+**Cost.** That download, at most every ten minutes. `dms` and `dm` wait for it, within their timeout.
 
-**What is left.** A note under more than that. An address of their own could be flooded as well, and earlier programs would not read it.
+**What is left.** A crowd of accounts can push a request out of the 100 that are kept. Any bound can be filled, and keeping the oldest would let the crowd shut out every later one. The expected failure is `hostile::direct::a_crowd_of_requests…`.
+
+**Considered.** An address of the notes' own could be flooded as well, and earlier programs would not read it.

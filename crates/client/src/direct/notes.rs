@@ -109,14 +109,14 @@ impl Notes {
             };
             if found.answered.len() < core.net.quorum() {
                 self.buried.append(places);
+            } else if found.next.is_some() && found.continuing.len() > core.net.most_liars() {
+                *search = dig_page(core, places, found.next);
+                return;
             }
             self.digging = None;
         }
-        if let Some(&since) = self.buried.values().min()
-            && core.io.due(self.next_dig)
-        {
-            let search = Search::new(Purpose::Direct, self.buried.keys().copied().collect());
-            let search = core.net.search(search.since(since).sample(BURIED_NOTES_READ), &core.io);
+        if !self.buried.is_empty() && core.io.due(self.next_dig) {
+            let search = dig_page(core, &self.buried, None);
             self.digging = Some((search, std::mem::take(&mut self.buried)));
             self.next_dig = core.io.now + BURIED_NOTES_APART;
         }
@@ -142,6 +142,12 @@ impl Notes {
             end_deferrals(core, fold, table);
         }
     }
+}
+
+fn dig_page(core: &mut Core, places: &BTreeMap<Tag, u64>, until: Option<u64>) -> SearchId {
+    let since = places.values().copied().min().unwrap_or(0);
+    let search = Search::new(Purpose::Direct, places.keys().copied().collect());
+    core.net.search(search.since(since).until(until).page(BURIED_NOTES_READ as usize), &core.io)
 }
 
 /// Whether an account is a member, or has been one until the Unix second `date`.

@@ -118,3 +118,18 @@ fn dm_under_mentions() {
     moot.wait(30);
     assert!(moot.shown(YUL).contains(&"a request"));
 }
+
+#[test]
+fn dm_under_more_mentions_than_one_page_has() {
+    let mut moot = Moot::on(3, true);
+    crate::moves::stop(&mut moot, [YUL]);
+    crate::direct::dm(&mut moot, MEG, YUL, "a request");
+    crate::moves::stop(&mut moot, OWNER..=XAN);
+    for _ in 0..110 {
+        moot.wait(1);
+        (0..100).for_each(|_| mention_yul(&mut moot, "another"));
+    }
+    moot.restart_with_records(YUL);
+    moot.wait(60);
+    assert!(moot.shown(YUL).contains(&"a request"));
+}
