@@ -148,10 +148,9 @@ test("read-on-one-device", NATIVE, async ({ world }) => {
   await laptop.call("join", { link: await invite(ada) });
   await expect.poll(() => laptop.community?.hold).toBeNull();
   const phone = await restore(world, await backUp(laptop));
-  for (const bot of [laptop, phone]) {
-    const compare = () => bot.call("prefer", { key: "n", value: `${Math.random()}` });
-    await expect.poll(() => compare().then(() => ready(bot)?.otherDevices)).toBe(1);
-  }
+  const others = (bot: Bot) =>
+    bot.call("prefer", { key: "n", value: `${Math.random()}` }).then(() => ready(bot)?.otherDevices);
+  await expect.poll(() => Promise.all([laptop, phone].map(others))).toEqual([1, 1]);
   await mentionBoth(ada, [laptop, phone]);
   await expect.poll(() => phone.unread).toEqual([]);
 });
