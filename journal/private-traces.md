@@ -37,7 +37,8 @@ A comparison now remembers what it has given each relay. Over six pages, that to
 
 ## What is left
 
-- A former member can read traces until the owner next signs anything.
+- A former member can read traces until the owner next signs anything. Her steward signs a merge after others' private rotations, if there is a stock relay, so that is while it is offline.
+  No key can do better: a reader must have it when all that staff have signed since her last event is deleted, and what he has then, the former member has too. `a_former_members_keys_open_no_later_trace` is expected to fail in that case.
 - A member's first message under a key of the community follows their attestation of that key. Whoever has had an invite and reads everything on a relay can match the two by their times.
   To hide that, every member would have to attest to every rotation.
 

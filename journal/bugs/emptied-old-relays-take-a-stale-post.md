@@ -17,6 +17,9 @@ So that an absent owner does not stop a community whose relays are replaced one 
 
 **Cost.** After most relays lose their data together, nobody else can send or sign until the owner's app or steward has been online. That includes a community on one relay.
 
-**What is left.** A device of the owner's that is itself behind goes on from what it knows. No relay can tell it better.
+**What is left.** A device of the owner's that is itself behind goes on from what it knows. No relay can tell it better (`stale-owner-vouches`).
+Take two runs in which that device is offline and then every relay is wiped. In one an account was locked out meanwhile, and in the other nothing happened. The device and the relays hold the same bytes in both.
+In the second it must go on, or the community is dead for good, so it does in the first. A rotation of its own would include the banned account, and to wait for other staff is to wait for ever where they have gone.
+Only asking the owner could help, and only if she made the ban herself.
 
 **Tests.** `hostile::lost_stores`, and the seeded `hostile::stale_keys`. That found a stall in this fix: once an admin had given wiped stock relays part of the log, the owner copied from those and never sent its start. She sends the log from her disk whenever witnesses are too few.

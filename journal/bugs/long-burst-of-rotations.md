@@ -18,3 +18,18 @@ and lists may bring four times their bytes. A signer whose list brings more is n
 **What it left open.** [A hostile burst of large rotations holds sends on a slow line](large-burst-holds-sends.md).
 
 **Not covered, by reading.** A list ends after 4,096 envelopes or 4 MB. An honest signer is left out too if a member had over three quarters of a burst from packs. A relay that limits its answers to fewer than 64 events shows no burst by itself.
+
+## A hostile burst hid a lockout (`long-burst-hides-a-rotation`, partly open)
+
+**How it showed.** A moderator rotated after a ban, and a second later signed 200 void rotations of 30 KB. Nothing was pushed to a member, who sent under the key that the banned account held.
+
+**Cause.** Her sync stopped at its bound on bytes, after four of them, which is too few for a burst. We had blamed the 4 MB bound above, and then the search for buried bans. Fixes for those left the test failing.
+
+**Fix.** For an hour after a rotator has been left out of the lists, or has put junk or an oversized envelope among the rotations, a sender who holds a kick or a ban that no rotation has followed waits. Any rotation ends that, and so does her demotion.
+
+**Test.** `hostile::stock_tricks::a_long_burst_hides_no_lock_out`.
+
+**Cost.** On stock relays, staff who flood that address make each ban hold sends until its rotation.
+
+**What is left.** A rotation that follows no removal known to the sender can still be hidden by its own signer (`a_long_burst_hides_no_rotation`, expected to fail). To wait then too would let any moderator stop all chat until her demotion,
+which `a_burst_that_never_ends` forbids.

@@ -1,4 +1,4 @@
-# A steward on a slow line left the banned reading for minutes (partly open)
+# A steward on a slow line left the banned reading for minutes
 
 **Found by.** A model that played a change of shift in the lab.
 
@@ -12,4 +12,16 @@
 
 **Cost.** Whoever trickles a forest can delay a rotation by 30 s in place of 4.
 
-**What is left.** The limit is 60 s. In a trace she still lacked some cohorts 44 s after connecting, dealt 142 KB where 45 KB would have done, and took 20 s to send that. Planning needs the whole forest, though only the banned accounts' paths change. Fetching those first and keeping the rest unseen would trust cohorts that she has not checked, and has not been tried.
+## The rest: searches that took turns
+
+The limit is 60 s. A trace of her line showed it less than half used, with over a hundred searches for pieces waiting. Each piece that came named a few more, and those got a search of their own. A relay with feeds
+takes one request of each priority, so each search cost two round trips in its turn. After 30 s she gave up, dealt 183 KB where 45 KB would have done, and took 24 s to send that.
+
+**Fix.** While two searches are under way and pieces keep coming, new names are gathered into the next (`keys/pieces.rs`). Her line is then full until she has the forest, 20 s after she has read the log.
+The lockout took 87 s before, and 47, 46 and 48 s on three seeds, in a debug build on a busy machine.
+
+**A wrong guess.** We took the forest's size for the cause, and meant to fetch only the banned accounts' paths.
+
+**Test.** `hostile::precomputed_cohorts::at_a_shift_change_a_steward_on_a_slow_line_keeps_it_busy` counts 6 searches, and 65 without the fix.
+
+**Cost.** A third search can wait for half a second and two round trips behind two that bring nothing.

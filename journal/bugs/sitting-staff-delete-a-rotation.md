@@ -33,4 +33,14 @@ That costs one search for each such page, and nothing while no chat is lacking. 
 | Compare them as a subject of their own | It doubles every audit in slow talk, though nothing is lacking |
 | Let the copier leave traces of its own | It cannot, for the one rotation that matters: the one that it has not heard of |
 
-**Not covered.** An attestation has room for 45,000 bytes of events, so one padded grant does not fit beside its rotation. `hostile::traces::padded_grants_are_lost` shows it, and is expected to fail.
+## Padded grants (`padded-grants-are-lost`)
+
+An attestation has room for 45,000 bytes of events, so a padded grant did not fit beside its rotation. Its signer deleted it, and a reader took the rotation for a stranger's.
+
+**Fix.** Nothing is sent under a key whose grants do not fit (`log/padding.rs`). Stewards replace it, and whoever holds such a term makes no keys. Honest grants come to a hundredth of that.
+
+**An attempt that failed.** The sender gave the stock relays a copy of the grant in an envelope of her own. But readers do not search for the grants of strangers, or any member could keep them searching.
+
+**Tests.** `hostile::traces::padded_grants_lose_no_message` and `a_steward_replaces_a_key_under_a_padded_grant`.
+
+**Cost.** Such staff can hold sends until another steward is online, as they can by rotating to keys that nobody has.

@@ -9,3 +9,6 @@
 **Fix.** None. Waiting for seven denials would close it, but any moderator could then hold all messages while two relays are down, and `obstruction::a_seniors_steward_rotates_past_a_withheld_parent` requires a rotation in that very case. It takes six faulty relays of eight. With three wiped relays in place of the liars, the steward signs nothing.
 
 **Test.** `hostile::orphans::a_steward_rotates_past_a_ban_only_among_liars`. Its second case is expected to fail.
+
+**Why a narrower key does not help.** The steward could give its key only to those in the unplaced rotation's cohorts. But the liars deny those pieces as they deny the ban, and the two other relays hold the rotation alone.
+That is byte for byte the made-up rotation of the other test, whose pieces do not exist. There the key must go to everyone, and here it must not. The first relay with the ban to return ends it, since the ban is then pending.

@@ -22,9 +22,13 @@ So his warning has become "a key that you are entitled to has not arrived". That
 
 **Not tried.** The dealer could also seal that secret to the channel's staff, which needs a new kind of request.
 
-## Still open: the community's key
+## The community's key (`void-community-key-is-not-passed-on`)
 
 With the fix, seed 11005 on an overloaded machine read the private channel whole. But a member who joined after the recovery had every read of the public channels marked incomplete.
-The thief's side had made void rotations of the community, and the next two were by staff whom he had banned, not by the heir. So probably nobody who held those keys linked to them. That is from the record, and was not confirmed by a test.
+The thief's side had made void rotations of the community, and the next two were by staff whom he had banned, not by the heir. So nobody who held those keys linked to them.
 
-**Not tried.** A steward who holds one of the `stranded_epochs` of the community could take that as a reason to rotate.
+**Fix.** A steward who holds a void key of the community that the present key's maker was left out of rotates, once for each ended term. It then delivers that key like any other. If only plain members hold it, the warning stays, and is true.
+
+**Test.** `hostile::successions::a_void_community_key_is_passed_on`.
+
+**Cost.** That rotation.

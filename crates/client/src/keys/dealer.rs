@@ -278,7 +278,7 @@ fn is_left_without_key(core: &Core, fold: &Fold, epochs: &Epochs, scope: Scope) 
     })
 }
 
-/// Whether a key of ours would link the channel to earlier epochs that its present one does not lead to.
+/// Whether a key of ours would link a scope to earlier epochs that its present one does not lead to.
 pub fn can_mend_links(core: &Core, fold: &Fold, keys: &Keys, scope: Scope) -> bool {
     let authority = &fold.authority;
     authority.epoch(scope).is_some_and(|current| {
@@ -291,7 +291,9 @@ pub fn can_mend_links(core: &Core, fold: &Fold, keys: &Keys, scope: Scope) -> bo
             stranded.any(|void| keys.keyring.text_key(void).is_some())
         };
         keys.keyring.secret(current).is_some()
-            && (may_deal_again(authority, scope, core.key()) && has_earlier()
+            && (scope != Scope::Community
+                && may_deal_again(authority, scope, core.key())
+                && has_earlier()
                 || may_link_stranded(authority, scope, core.key()) && has_stranded())
     })
 }

@@ -60,6 +60,8 @@ pub struct PieceStore {
     /// How often the stock relay that was asked first has failed us. Each time, the next one takes its place.
     misses: usize,
     last_used: Option<Duration>,
+    /// When a fetch last began, or brought a piece.
+    progress: Duration,
     /// Goes up whenever a piece arrives or a search for one ends.
     pub version: u64,
 }
@@ -67,7 +69,8 @@ pub struct PieceStore {
 impl PieceStore {
     pub fn new() -> Self {
         let (cache, needs) = (PieceCache::new(PIECE_BYTES), BTreeMap::new());
-        Self { cache, needs, fetches: Vec::new(), misses: 0, last_used: None, version: 0 }
+        let (fetches, progress) = Default::default();
+        Self { cache, needs, fetches, misses: 0, last_used: None, progress, version: 0 }
     }
 
     pub fn insert(&mut self, core: &mut Core, pusher: MemberKey, piece: Piece) {
@@ -77,6 +80,7 @@ impl PieceStore {
         core.io.agenda.set_for(Part::Pieces, core.io.now + PIECES_LINGER);
         self.version += 1;
         if needed {
+            self.progress = core.io.now;
             core.io.raise(Change::Keys);
         }
     }
@@ -141,6 +145,13 @@ impl PieceStore {
         if self.needs.is_empty() || core.net.open().is_empty() {
             return;
         }
+        // Searches take turns on a relay with feeds, and each takes two round trips however little it brings. Every piece of a
+        // forest names a few more, so those are gathered for as long as the line has work.
+        let is_full = self.fetches.len()
+            >= PIECE_FETCHES_AT_ONCE + (core.net.open() - core.net.with_feeds()).len();
+        if is_full && !core.io.due(self.progress + PIECE_FIRST_WAIT + 2 * core.net.round_trip()) {
+            return;
+        }
         let (mut first, mut again) = (Vec::new(), Vec::new());
         self.needs.retain(|_, need| {
             need.renewed || need.searching || core.io.now < need.due + PIECES_LINGER
@@ -166,6 +177,7 @@ impl PieceStore {
             // Most pieces are by sitting staff, whom no junk can bury.
             let search = if retry { search } else { search.by(core.net.staff().to_vec()) };
             let search = core.net.search(search.at(Priority::Rotation).on(relays), &core.io);
+            self.progress = core.io.now;
             self.fetches.push(Fetch {
                 search,
                 names,

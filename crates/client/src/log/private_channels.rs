@@ -8,6 +8,7 @@ use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::{Keyring, SignedHeader};
 
 use super::newcomers::has_any_left_out;
+use super::padding::is_unattestable;
 use super::rules;
 use crate::limits::MANY_NEWCOMERS;
 use crate::{RelayList, Setting, View};
@@ -110,6 +111,7 @@ pub fn needs_key(authority: &Authority, scope: Scope) -> bool {
     authority.sendable(scope).is_err()
         || is_open_to_the_removed(authority, scope)
         || has_wrong_holders(authority, scope)
+        || is_unattestable(authority, scope)
 }
 
 /// Whether the present key went to an account that was never rightly let in, or is kept from a member of a private channel. Nobody may
@@ -173,15 +175,17 @@ fn has_dealt_lately(authority: &Authority, scope: Scope, dealer: MemberKey) -> b
 /// enough for all that fell with one term, and former staff can sign any number more.
 pub fn stranded_epochs(authority: &Authority, scope: Scope) -> Vec<EventId> {
     let current = authority.epoch(scope).and_then(|epoch| authority.event(epoch));
-    let void = authority.rotations(scope).filter(|each| !each.verdict.counts());
+    let void = authority.void_rotations(scope);
     let fallen = Vec::from_iter(void.filter_map(|each| {
         let (id, ending) = (each.event.id(), rules::ended_term(authority, each.event)?.1.id());
         (!authority.in_past(ending, id)).then_some((id, ending))
     }));
     let Some(current) = current.filter(|_| !fallen.is_empty()) else { return Vec::new() };
-    let dealt = authority
-        .rotations(scope)
-        .filter(|each| each.verdict.counts() && each.event.action().dealer().is_some());
+    // The community's keys are all dealt by stewards.
+    let dealt = authority.rotations(scope).filter(|each| {
+        each.verdict.counts()
+            && (scope == Scope::Community || each.event.action().dealer().is_some())
+    });
     let links = dealt.filter_map(|each| Some(SignedHeader::of(each.event).ok()?.header.links));
     let linked = BTreeSet::from_iter(links.flatten().map(|link| link.epoch));
     let mended = fallen.iter().filter(|(id, _)| linked.contains(id));

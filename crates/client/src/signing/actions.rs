@@ -18,7 +18,7 @@ use crate::keys::request_keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::private_channels::{sealed_in, sealing_epoch, to_rotate};
-use crate::log::{roles, rules, urls};
+use crate::log::{padding, roles, rules, urls};
 use crate::signing::{seal_text, steps};
 use crate::{InviteTerms, Refusal, RelayList, Setting, StaffCommand, View};
 
@@ -174,6 +174,9 @@ fn check_alone(
             permitted(Permissions::UNBAN).or_else(|_| permitted(Permissions::GRANT))?;
             targets.iter().try_for_each(pardonable)
         }
+        StaffCommand::Rotate(_) if padding::has_padded_grant(authority, me) => invalid(
+            "the appointments behind your role are too long for members to use a key of yours. Ask the owner to appoint you",
+        ),
         StaffCommand::Rotate(Scope::Community) => permitted(Permissions::ROTATE),
         StaffCommand::Rotate(scope) if !authority.is_member(*scope, me) => {
             Err(Refusal::NotInChannel)

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
+use std::time::Duration;
 
 use folkmoot_client::{Command, StaffCommand};
 use folkmoot_protocol::control::{Action, Admission};
@@ -253,6 +254,47 @@ fn at_a_shift_change_a_steward_on_a_slow_line_waits_for_the_cohorts_and_builds_n
     assert_ne!(moot.fold(YUL).epoch(Scope::Community), Some(before));
     let more = pieces(&moot).len() - dealt;
     assert!(more < 10, "{more}");
+}
+
+/// Rotations have scattered the cohorts over many small pieces, which reach her one by one.
+#[test]
+fn at_a_shift_change_a_steward_on_a_slow_line_keeps_it_busy_until_she_has_the_cohorts() {
+    let mut moot = Moot::on(3, true);
+    (0..4).for_each(|_| admit(&mut moot, 400));
+    stop(&mut moot, [MEG, XAN]);
+    moot.wait(120);
+    let cast = Vec::from_iter((OWNER..=YUL).map(|member| moot.key(member)));
+    let fold = moot.fold(OWNER);
+    let mut crowd = fold.members(Scope::Community).filter(|key| !cast.contains(key));
+    for _ in 0..8 {
+        let targets = Vec::from_iter(crowd.by_ref().take(40));
+        moot.order(OWNER, StaffCommand::Ban { targets, purge: false, reason: String::new() });
+        admit(&mut moot, 40);
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    }
+    moot.wait(60);
+    stop(&mut moot, [OWNER]);
+    let before = moot.epoch();
+    moot.ban(ANN, moot.key(XAN));
+    let meg = &mut moot.members[MEG];
+    (meg.is_steward, meg.line, meg.lag) = (true, Some(100_000), Duration::from_millis(20));
+    moot.restart_with_records(MEG);
+    let lists = Rc::new(RefCell::new(BTreeSet::new()));
+    let (noted, control) = (lists.clone(), &moot.address.control);
+    let addresses =
+        BTreeSet::from_iter(pieces(&moot).into_keys().map(|name| control.piece_address(name)));
+    moot.tamper = Box::new(move |p| {
+        if (p.member, p.relay) == (MEG, 0)
+            && addresses.iter().any(|&address| p.cause.reads(address))
+        {
+            noted.borrow_mut().insert(p.cause.number());
+        }
+        vec![p.frame]
+    });
+    moot.wait(45);
+    assert_ne!(moot.fold(YUL).epoch(Scope::Community), Some(before));
+    let searches = lists.borrow().len();
+    assert!(searches <= 12, "{searches} searches took turns");
 }
 
 /// Each time that the steward has dealt the keys of one rotation, another of `banned` is banned before they are saved.

@@ -716,3 +716,33 @@ fn a_long_burst_hides_no_rotation() {
     let (used, newest) = keys_used_after_rotations_of(30_000);
     known_bug("long-burst-hides-a-rotation", used.iter().all(|&epoch| epoch == newest));
 }
+
+#[test]
+fn a_long_burst_hides_no_lock_out() {
+    for (count, bytes) in [(200, 30_000), (4_500, 100)] {
+        let mut moot = Moot::on(3, false);
+        moot.wait(100);
+        only_run(&mut moot, &[ANN, MEG, YUL]);
+        moot.restart_with_records(YUL);
+        moot.wait(1);
+        moot.ban(ANN, moot.key(XAN));
+        moot.tamper =
+            Box::new(|p| if p.member == YUL && p.live { Vec::new() } else { vec![p.frame] });
+        moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+        only_run(&mut moot, &[YUL]);
+        moot.wait(1);
+        for _ in 0..count {
+            let scope = ChannelId::random(true, &mut moot.rng).scope();
+            moot.forge(MEG, moot.draft(MEG, Action::Rotate { scope, keys: vec![0; bytes].into() }));
+        }
+        let old = moot.epoch();
+        moot.wait(11);
+        say(&mut moot, YUL);
+        moot.wait(30);
+        assert!(!sealed_under(&moot, YUL).contains(&old), "{count}");
+        moot.restart_with_records(ANN);
+        moot.order(ANN, StaffCommand::Demote(moot.key(MEG)));
+        moot.wait(30);
+        assert!(matches!(sealed_under(&moot, YUL)[..], [used] if used != old), "{count}");
+    }
+}

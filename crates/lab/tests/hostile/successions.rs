@@ -7,7 +7,7 @@ use folkmoot_client::{
     Theft, is_recovery_secret,
 };
 use folkmoot_protocol::control::{Action, Draft, Field, Permissions, Rank};
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::recovery::Paper;
 use folkmoot_protocol::wire::{Place, Received};
@@ -504,6 +504,80 @@ fn a_channel_key_that_was_dealt_during_the_theft_is_linked_to_for_the_staff_whom
         let before = rotations(&moot);
         moot.wait(600);
         assert_eq!(rotations(&moot), before);
+    }
+}
+
+fn reads_whole(moot: &mut Moot, reader: usize, channel: ChannelId) -> bool {
+    moot.wait(15);
+    moot.members[reader].events.clear();
+    moot.command(reader, Command::History { channel, until: None, count: 10 });
+    moot.wait(40);
+    match first_result(moot, reader) {
+        Ok(Outcome::History { lacks_key, unknown_address, .. }) => !lacks_key && !unknown_address,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_void_channel_key_is_passed_on_to_a_newcomer() {
+    let mut moot = vault(true, true);
+    remove(&mut moot, ANN, MEG);
+    moot.wait(15);
+    let last_good = last_entry(&moot);
+    moot.ban(OWNER, moot.key(ANN));
+    yul_says(&mut moot, "during");
+    moot.wait(120);
+    stop(&mut moot, [YUL]);
+    let heir = outsider(&mut moot);
+    take_over(&mut moot, heir, last_good);
+    let Outcome::Invite(invite) = moot.order(heir, StaffCommand::Invite(Default::default())) else {
+        panic!()
+    };
+    let nina = moot.arrive(&invite);
+    moot.wait(30);
+    moot.order(ANN, StaffCommand::AddToChannel { channel: VAULT, members: vec![moot.key(nina)] });
+    let is_whole = reads_whole(&mut moot, nina, VAULT);
+    crate::known_bug::known_bug("void-channel-key-is-not-passed-on", is_whole);
+}
+
+#[test]
+fn a_void_community_key_is_passed_on_to_a_newcomer() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let (last_good, general) = (last_entry(&moot), moot.general());
+        moot.ban(OWNER, moot.key(ANN));
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        say(&mut moot, YUL, "during");
+        moot.set(MEG, Field::Lockdown, Setting::Number(0));
+        moot.wait(120);
+        stop(&mut moot, [OWNER, MEG, YUL]);
+        crate::old_decisions::set_steward(&mut moot, ANN, true);
+        // The heir goes before he has rotated, so Ann does.
+        let (heir, theft) = (moot.key(XAN), last_good.map(theft_after));
+        moot.command(XAN, Command::Succeed(Succession { paper: paper(&moot), heir, theft }.into()));
+        moot.members[XAN].lag = std::time::Duration::from_secs(2);
+        assert!((0..2_000).any(|_| {
+            moot.tick();
+            moot.fold(ANN).owner() == Some(heir)
+        }));
+        stop(&mut moot, [XAN]);
+        moot.wait(30);
+        let fold = moot.fold(ANN);
+        let epoch = fold.event(fold.epoch(Scope::Community).unwrap()).unwrap();
+        assert_eq!(epoch.signer(), moot.key(ANN));
+
+        crate::old_decisions::set_steward(&mut moot, MEG, true);
+        moot.wait(60);
+        let rotations = moot.fold(ANN).rotation_count(Scope::Community);
+        let Outcome::Invite(invite) = moot.order(ANN, StaffCommand::Invite(Default::default()))
+        else {
+            panic!()
+        };
+        let nina = moot.arrive(&invite);
+        assert!(reads_whole(&mut moot, nina, general), "{feeds}");
+        assert_eq!(moot.shown(nina), ["during"]);
+        moot.wait(120);
+        assert_eq!(moot.fold(ANN).rotation_count(Scope::Community), rotations);
     }
 }
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Outcome, Setting, StaffCommand};
 use folkmoot_protocol::attestation::Attestation;
-use folkmoot_protocol::control::{Action, Field, Permissions, Rank, Unverified};
+use folkmoot_protocol::control::{Action, Draft, Field, Permissions, Rank, Unverified};
 use folkmoot_protocol::ids::{ChannelId, Scope};
+use folkmoot_protocol::keys::{Forest, Repairs, ScopeRoster};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{ControlKey, Payload, Place, Received};
@@ -620,6 +621,26 @@ fn a_former_members_keys_open_no_trace_once_the_owner_has_cited_a_later_epoch() 
 }
 
 #[test]
+fn a_former_members_keys_open_no_later_trace() {
+    let opens_a_trace = |is_the_owner_online: bool| {
+        let (mut moot, _, old_key) = with_xan_in_the_vault();
+        if is_the_owner_online {
+            moot.restart_with_records(OWNER);
+        }
+        crate::private_channels::remove(&mut moot, ANN, YUL);
+        moot.wait(30);
+        let entries = moot.fold(ANN).events().len();
+        say_in_the_vault(&mut moot);
+        moot.wait(60);
+        assert_eq!(moot.fold(ANN).events().len(), entries);
+        assert_eq!(crate::hidden_pasts::sealed_under(&moot, XAN).len(), 1);
+        traces_under(&moot, &old_key) > 0
+    };
+    assert!(!opens_a_trace(true));
+    crate::known_bug::known_bug("private-traces", !opens_a_trace(false));
+}
+
+#[test]
 fn a_strangers_junk_neither_hides_a_private_trace_nor_marks_a_page() {
     for is_deleted in [false, true] {
         let (mut moot, since, key) = with_xan_in_the_vault();
@@ -715,25 +736,60 @@ fn a_refill_does_not_copy_the_same_traces_with_every_page() {
     assert!((1..=2).contains(&offers.get()), "{offers:?} in six pages");
 }
 
+/// Ann makes Xan a moderator by a grant of so many more bytes. He rotates, whether or not his own client would.
+fn rotate_under_a_padded_grant(moot: &mut Moot, padding: usize) {
+    let (to, rank, permissions) = (moot.key(XAN), Rank::MODERATOR, Permissions::MODERATOR);
+    let request_key = vec![0; padding].into();
+    let grant = Action::Grant { to, rank, permissions, role: None, request_key };
+    let grant = moot.forge(ANN, moot.draft(ANN, grant));
+    moot.wait(5);
+    let (fold, scope, key) = (moot.fold(XAN), Scope::Community, moot.secret_key(XAN));
+    let inheritance = moot.members[XAN].client.view().keyring().inheritance(&fold, scope, true);
+    let (roster, repairs) = (ScopeRoster(&fold, scope), Repairs::default());
+    let new =
+        Forest::default().rotate(&roster, &key, &repairs, &inheritance, &mut moot.rng).unwrap();
+    for (route, piece) in &new.pieces {
+        moot.publish(XAN, |publisher, rng| publisher.piece(piece, Some((scope, *route)), rng));
+    }
+    let draft = moot.draft(XAN, Action::Rotate { scope, keys: new.keys() });
+    let rotation = moot.forge(XAN, Draft { under: Some(grant), parents: vec![grant], ..draft });
+    moot.wait(2);
+    assert!(moot.fold(MEG).event_rank(rotation).is_some());
+}
+
 #[test]
-fn padded_grants_are_lost() {
-    let is_marked = |padding| {
+fn padded_grants_lose_no_message() {
+    for padding in [0, 40_000, 44_600] {
         let mut moot = Moot::on(5, false);
         moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
         let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
         stop(&mut moot, [OWNER, YUL]);
-        let (to, rank, permissions) = (moot.key(XAN), Rank::MODERATOR, Permissions::MODERATOR);
-        let request_key = vec![0; padding].into();
-        let grant = Action::Grant { to, rank, permissions, role: None, request_key };
-        moot.forge(ANN, moot.draft(ANN, grant));
-        moot.wait(5);
-        moot.order(XAN, StaffCommand::Rotate(Scope::Community));
+        rotate_under_a_padded_grant(&mut moot, padding);
         say(&mut moot, MEG, "said");
+        let is_sent = moot.shown(XAN) == ["said"];
+        assert_eq!(is_sent, padding < 44_600);
         stop(&mut moot, ANN..=XAN);
         moot.forge(OWNER, demotion);
         [ANN, XAN].into_iter().for_each(|member| delete_by(&mut moot, member));
-        read_afresh(&mut moot) != (vec![], false)
-    };
-    assert!(is_marked(0));
-    crate::known_bug::known_bug("padded-grants-are-lost", is_marked(44_600));
+        if is_sent {
+            assert_ne!(read_afresh(&mut moot), (vec![], false));
+        } else {
+            [OWNER, MEG].into_iter().for_each(|member| moot.restart_with_records(member));
+            moot.wait(30);
+            assert_eq!(read_afresh(&mut moot).0, ["said"]);
+        }
+    }
+}
+
+#[test]
+fn a_steward_replaces_a_key_under_a_padded_grant_and_its_holder_makes_no_more() {
+    let mut moot = Moot::on(3, false);
+    crate::old_decisions::set_steward(&mut moot, XAN, true);
+    rotate_under_a_padded_grant(&mut moot, 44_600);
+    say(&mut moot, MEG, "said");
+    assert_eq!(moot.shown(YUL), ["said"]);
+    stop(&mut moot, [OWNER]);
+    moot.ban(MEG, moot.key(YUL));
+    moot.wait(60);
+    assert_eq!(moot.fold(MEG).rotation_count(Scope::Community), 3);
 }

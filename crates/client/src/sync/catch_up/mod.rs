@@ -320,6 +320,8 @@ impl CatchUp {
         self.judge_orphans(core, fold);
         self.first_answers.drive(core);
         self.dig.drive(core, fold, keys, fold.is_settled() && self.first_answers.is_complete());
+        let hiders = self.dig.may_hide_a_lock_out(core, fold);
+        self.unjudged.extend(hiders.into_iter().map(|signer| (signer, Scope::Community)));
         if !self.first_answers.is_complete() || self.gives_way {
             self.whole_at = None;
         } else if self.held_up_by.is_empty() && (!gap || self.fruitless > 0) && core.is_fresh() {

@@ -35,6 +35,8 @@ struct Signer {
     credit: usize,
     /// After a list has brought more than that, they are not listed until then. That hides only their own rotations.
     left_out_until: Duration,
+    /// Until then we remember that they have put something among the rotations that no honest client would.
+    junk_until: Duration,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -63,6 +65,29 @@ impl RotationBursts {
         self.signers.values().any(is_open)
     }
 
+    /// The staff who have published more rotations than we will list, or junk among them.
+    pub fn unread(&self, core: &Core) -> impl Iterator<Item = MemberKey> {
+        let is_unread =
+            |signer: &Signer| signer.left_out_until.max(signer.junk_until) > core.io.now;
+        self.signers.iter().filter(move |(_, signer)| is_unread(signer)).map(|(&key, _)| key)
+    }
+
+    /// A sync with a relay without feeds takes only so many envelopes and bytes of one moment, and then goes no further back.
+    fn note_junk(&mut self, core: &mut Core, fold: &Fold, incoming: &Incoming, is_rotation: bool) {
+        let envelope = &incoming.event;
+        if envelope.addresses.contains(&core.net.rotations_address())
+            && (!is_rotation || envelope.size() > BURST_ENVELOPE_BYTES)
+            && !(core.net.open() - core.net.with_feeds()).is_empty()
+            && rules::is_staff(&fold.authority, envelope.pubkey)
+            && envelope.pubkey != core.owner(fold)
+            && envelope.authenticate().is_ok()
+        {
+            self.signers.entry(envelope.pubkey).or_default().junk_until =
+                core.io.now + BURST_LEFT_OUT;
+            core.io.raise(Change::Progress(Part::Sync));
+        }
+    }
+
     pub fn note(
         &mut self,
         core: &mut Core,
@@ -72,6 +97,12 @@ impl RotationBursts {
     ) {
         let is_rotation = matches!(payload, Some(DecodedPayload::Event(event))
             if matches!(event.action(), Action::Rotate { .. }));
+        // Stewards copy successions, which can be large.
+        if !matches!(payload, Some(DecodedPayload::Event(event))
+            if matches!(event.action(), Action::Succeed { .. }) && fold.authority.recovery_key().or(fold.authority.founder()) == Some(event.signer()))
+        {
+            self.note_junk(core, fold, incoming, is_rotation);
+        }
         if !is_rotation && self.signers.is_empty() {
             return;
         }
@@ -106,10 +137,11 @@ impl RotationBursts {
     /// `has_answers` says that the relays in reach have been read since we last connected.
     pub fn drive(&mut self, core: &mut Core, fold: &Fold, has_answers: bool) {
         for (&key, signer) in &mut self.signers {
+            core.io.due(signer.junk_until);
             // Whoever is about to be removed may have filled that address.
             let may_list = has_answers && !core.net.is_line_kept();
             let is_wanted =
-                signer.left_out_until <= core.io.now && rules::is_staff(&fold.authority, key);
+                core.io.due(signer.left_out_until) && rules::is_staff(&fold.authority, key);
             if let Some(list) = signer.list.take_if(|_| !may_list || !is_wanted) {
                 core.net.cancel(list.search);
                 signer.add(list.burst);

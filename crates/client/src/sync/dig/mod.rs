@@ -17,8 +17,8 @@ mod spans;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use folkmoot_protocol::control::{Action, Unverified};
-use folkmoot_protocol::ids::{EventId, MemberKey};
+use folkmoot_protocol::control::{Action, Permissions, Unverified};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
 use self::backlog::Backlog;
 use self::bursts::RotationBursts;
@@ -115,6 +115,16 @@ impl Dig {
         self.stage == Stage::Listing
             || self.bursts.is_searching()
             || self.last_moment.is_searching()
+    }
+
+    /// The staff under whose burst or junk the rotation may lie that follows a kick or a ban which we hold.
+    pub fn may_hide_a_lock_out(&self, core: &Core, fold: &Fold) -> Vec<MemberKey> {
+        let is_any_pending = || {
+            let pending = fold.authority.pending_removals(Scope::Community);
+            pending.iter().any(|removal| removal.event.action().is_removal())
+        };
+        let may_rotate = |&key: &MemberKey| rules::may(&fold.authority, key, Permissions::ROTATE);
+        self.bursts.unread(core).filter(may_rotate).filter(|_| is_any_pending()).collect()
     }
 
     pub fn note(

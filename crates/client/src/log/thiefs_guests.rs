@@ -1,0 +1,155 @@
+//! Who got in, or got a role, only because a thief had opened the way. Honest stewards answer those too, and their admissions stand.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, ControlEvent, Edit, Field, Value};
+use folkmoot_protocol::ids::{InviteId, MemberKey, RoleId, Scope};
+
+use super::rules;
+use crate::StaffCommand;
+
+/// The members who are in only by an invite that a thief made or opened, or past a lockdown that he lifted.
+pub fn members(authority: &Authority) -> BTreeSet<MemberKey> {
+    let is_fallen_pardon = |event: &&ControlEvent| {
+        let pardoned = match event.action() {
+            Action::Unban { targets } => &targets[..],
+            Action::Grant { to, .. } => std::slice::from_ref(to),
+            _ => &[],
+        };
+        pardoned.iter().any(|&key| authority.is_banned(key))
+            && authority.event_rank(event.id()).is_none()
+    };
+    let pardons = Vec::from_iter(authority.events().map(AsRef::as_ref).filter(is_fallen_pardon));
+    let is_his_doing = |admission: &ControlEvent| match *admission.action() {
+        Action::Admit { scope: Scope::Community, invite: Some(invite), .. } => {
+            Before { authority, admission }.has_opened_invite(invite, &pardons)
+        }
+        _ => false,
+    };
+    in_only_by(authority, is_his_doing).remove(&Scope::Community).unwrap_or_default()
+}
+
+/// Those who hold a role only by having got it while a thief had opened it.
+pub fn picks(authority: &Authority) -> BTreeMap<Scope, BTreeSet<MemberKey>> {
+    in_only_by(authority, |admission| match admission.action() {
+        Action::Admit { scope, .. } => {
+            scope.role().is_some_and(|role| Before { authority, admission }.has_opened_role(role))
+        }
+        _ => false,
+    })
+}
+
+pub fn take_back(
+    picks: BTreeMap<Scope, BTreeSet<MemberKey>>,
+) -> impl Iterator<Item = StaffCommand> {
+    picks.into_iter().map(|(scope, holders)| StaffCommand::Kick {
+        scope,
+        targets: Vec::from_iter(holders),
+        reason: "got it while a stolen key had opened it".into(),
+    })
+}
+
+/// For each scope, the members all of whose present admissions pass `test`. The owner is never one.
+fn in_only_by(
+    authority: &Authority,
+    test: impl Fn(&ControlEvent) -> bool,
+) -> BTreeMap<Scope, BTreeSet<MemberKey>> {
+    let passing = Vec::from_iter(authority.events().filter(|event| test(event)));
+    let ids = BTreeSet::from_iter(passing.iter().map(|event| event.id()));
+    let mut found = BTreeMap::<_, BTreeSet<_>>::new();
+    for (scope, members) in passing.iter().filter_map(|event| event.action().admitted()) {
+        for member in members {
+            if authority.is_member(scope, member)
+                && authority.owner() != Some(member)
+                && rules::present_admissions(authority, scope, member)
+                    .all(|it| ids.contains(&it.id()))
+            {
+                found.entry(scope).or_default().insert(member);
+            }
+        }
+    }
+    found
+}
+
+/// The past of an admission.
+struct Before<'a> {
+    authority: &'a Authority,
+    admission: &'a ControlEvent,
+}
+
+impl Before<'_> {
+    fn has_opened_invite(&self, invite: InviteId, pardons: &[&ControlEvent]) -> bool {
+        let (expiry, most_uses) = (Field::InviteExpiry(invite), Field::InviteMaxUses(invite));
+        let approval = Field::InviteNeedsApproval(invite);
+        let is_his = |field| self.thiefs_edits(field).next().is_some();
+        let would_bar = |field| match (field, self.honest_value(field)) {
+            (Field::InviteExpiry(_), None) | (_, Some(Value::Flag(true))) => true,
+            (Field::InviteExpiry(_), Some(&Value::Number(at @ 1..))) => at <= self.admission.at(),
+            (Field::InviteMaxUses(_), Some(&Value::Number(most @ 1..))) => {
+                self.authority.invite_uses(invite) > most
+            }
+            (Field::Lockdown, Some(Value::Number(1..))) => true,
+            _ => false,
+        };
+        [expiry, most_uses, approval, Field::InviteRevoked(invite), Field::Lockdown]
+            .into_iter()
+            .any(|field| is_his(field) && would_bar(field))
+            || (is_his(approval) || pardons.iter().any(|pardon| self.is_thiefs(pardon)))
+                && self.was_held_by_the_banned(invite)
+    }
+
+    fn has_opened_role(&self, role: RoleId) -> bool {
+        let field = Field::RoleOpen(role);
+        let opening = Edit { field, value: Value::Flag(true) };
+        let opens = |event: &ControlEvent| matches!(event.action(), Action::Edit { edits } if edits.contains(&opening));
+        self.thiefs_edits(field).any(opens) && self.honest_value(field) != Some(&opening.value)
+    }
+
+    /// What [`super::invites::is_held_by_the_banned`] would have said without him.
+    fn was_held_by_the_banned(&self, invite: InviteId) -> bool {
+        let authority = self.authority;
+        let mut edits = authority.edits(Field::InviteNeedsApproval(invite), None).map(|(_, id)| id);
+        let reopened = edits.find(|&edit| authority.in_past(edit, self.admission.id()));
+        let made = authority.first_edit(Field::InviteExpiry(invite)).map(|edit| edit.id());
+        let Some(opened) = reopened.or(made) else { return false };
+        let once_members = authority
+            .banned()
+            .filter(|&key| !authority.admissions(Scope::Community, key).is_empty());
+        matches!(self.honest_value(Field::InviteMaxUses(invite)), Some(Value::Number(1..)))
+            && once_members.flat_map(|key| authority.unlifted_bans(key)).any(|ban| {
+                authority.in_past(ban.id(), self.admission.id())
+                    && !authority.in_past(ban.id(), opened)
+            })
+    }
+
+    /// What a field was by the edits that still count.
+    fn honest_value(&self, field: Field) -> Option<&Value> {
+        let mut edits = self.authority.edits(field, None);
+        edits
+            .find(|&(_, edit)| self.authority.in_past(edit, self.admission.id()))
+            .map(|(value, _)| value)
+    }
+
+    /// The thief's edits of a field that nobody had yet replaced.
+    fn thiefs_edits(&self, field: Field) -> impl Iterator<Item = &ControlEvent> {
+        let authority = self.authority;
+        let is_replaced = move |edit: &ControlEvent| {
+            authority.all_edits(field).any(|later| {
+                authority.in_past(edit.id(), later.id())
+                    && authority.in_past(later.id(), self.admission.id())
+            })
+        };
+        authority.all_edits(field).filter(move |edit| self.is_thiefs(edit) && !is_replaced(edit))
+    }
+
+    /// Whether an event fell with a thief, and still counted for the admission's signer.
+    fn is_thiefs(&self, event: &ControlEvent) -> bool {
+        let (authority, admission) = (self.authority, self.admission.id());
+        authority.in_past(event.id(), admission)
+            && rules::ended_term(authority, event).is_some_and(|(_, ending)| {
+                matches!(ending.action(), Action::Succeed { bans, .. } if !bans.is_empty())
+                    && !authority.in_past(ending.id(), admission)
+            })
+    }
+}
