@@ -12,8 +12,8 @@ use folkmoot_protocol::request::RequestKey;
 use crate::core::Core;
 use crate::log::fold::Fold;
 use crate::log::payload::DecodedPayload;
-use crate::log::succession::{OwnerKeys, is_overruled, next_number, sign, thiefs_guests};
-use crate::log::{roles, rules};
+use crate::log::succession::{OwnerKeys, is_overruled, next_number, sign};
+use crate::log::{roles, rules, thiefs_guests};
 use crate::record::Key;
 use crate::signing::Pen;
 use crate::wake::Change;
@@ -160,11 +160,13 @@ impl Client {
             && self.ownership.must_seek_guests(&self.core, &self.fold)
         {
             self.ownership.has_sought_guests = true;
-            let targets = Vec::from_iter(thiefs_guests(&self.fold.authority));
+            let targets = Vec::from_iter(thiefs_guests::members(&self.fold.authority));
             if !targets.is_empty() {
-                let reason = "came by an invite that was made with a stolen key".into();
+                let reason = "came by an invite that a stolen key had made or opened".into();
                 self.queue(StaffCommand::Ban { targets, purge: false, reason });
             }
+            let picks = thiefs_guests::picks(&self.fold.authority);
+            thiefs_guests::take_back(picks).for_each(|kick| self.queue(kick));
         }
     }
 

@@ -725,7 +725,11 @@ banned: Array<Person>,
 /**
  * Those whose ban, kick or demotion is undone.
  */
-restored: Array<Person>, };
+restored: Array<Person>, 
+/**
+ * Those who lose a role that the stolen key had opened.
+ */
+stripped: Array<Person>, };
 
 export type Lockout = { 
 /**

@@ -178,6 +178,9 @@ function FalloutDialog({ theft, plan }: { theft: { recoveryKey: string; stolenAf
         This undoes {count(plan.undone, "action")}, and bans the stolen key
         {guests > 0 && ` and ${count(guests, "account")} that came by its later invites`}.
       </p>
+      {plan.stripped.length > 0 && (
+        <p>Roles that the stolen key had opened are taken from {count(plan.stripped.length, "account")}.</p>
+      )}
       {plan.restored.length > 0 && <p>These will no longer be banned, kicked or demoted. Tick any to ban them now.</p>}
       {plan.restored.slice(0, CHOICES).map((person) => (
         <Checkbox

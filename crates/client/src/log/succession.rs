@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{Action, ControlEvent, Draft, Edit, Field, Value};
+use folkmoot_protocol::control::{Action, ControlEvent, Draft, Field};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::limits::{MAX_BATCH, MAX_RELAYS};
 use folkmoot_protocol::recovery::Paper;
 
-use super::rules;
+use super::{rules, thiefs_guests};
 use crate::{Refusal, RelayList, Setting, StaffCommand, Succession, Theft, View};
 
 /// What undoing a theft does, as far as this client has seen the thief's work.
@@ -22,11 +22,13 @@ pub struct Fallout {
     pub banned: Vec<MemberKey>,
     /// Those who get back their membership, their rank, a role or a private channel.
     pub restored: Vec<MemberKey>,
+    /// Those who lose a role that they got while the thief had opened it.
+    pub stripped: Vec<MemberKey>,
     /// The relays that only undone lists name, the newest first. Members may have written there, so they become former ones.
     pub thiefs_relays: Vec<String>,
     /// Those of `banned` whom the succession names, in the order of their keys.
     pub(crate) named: Vec<MemberKey>,
-    /// What the heir does afterwards: she bans the others, repeats her own kicks and demotions that fall, and lists those relays.
+    /// What the heir does afterwards: she bans the others, takes those roles, repeats her own kicks and demotions that fall, and lists those relays.
     pub(crate) follow_up: Vec<StaffCommand>,
 }
 
@@ -132,7 +134,8 @@ impl Theft {
 
         let mut seen = BTreeSet::from([heir]);
         let suspects = [stolen].into_iter().chain(self.bans.iter().copied());
-        let suspects = suspects.chain(own_bans(before, &after, heir)).chain(thiefs_guests(&after));
+        let suspects =
+            suspects.chain(own_bans(before, &after, heir)).chain(thiefs_guests::members(&after));
         let banned = Vec::from_iter(suspects.filter(|&key| seen.insert(key)));
         // The succession has seen nothing since the last good entry. To end a term by it would void all that was done in it since.
         let is_sitting =
@@ -159,7 +162,11 @@ impl Theft {
             let list = RelayList { former: [&list.former[..], &thiefs_relays].concat(), ..list };
             StaffCommand::Edit(vec![(Field::Relays, Setting::Text(list.to_text()))])
         });
-        let follow_up = Vec::from_iter(ban.into_iter().chain(repeated).chain(listing));
+        let picks = thiefs_guests::picks(&after);
+        let stripped = Vec::from_iter(BTreeSet::from_iter(picks.values().flatten().copied()));
+        let follow_up = Vec::from_iter(
+            ban.into_iter().chain(thiefs_guests::take_back(picks)).chain(repeated).chain(listing),
+        );
         for command in &follow_up {
             match command {
                 StaffCommand::Demote(target) => _ = seen.insert(*target),
@@ -187,7 +194,7 @@ impl Theft {
             .chain(back_in_a_channel.flatten())
             .filter(|&key| seen.insert(key))
             .collect();
-        Ok(Fallout { undone, banned, restored, thiefs_relays, named, follow_up })
+        Ok(Fallout { undone, banned, restored, stripped, thiefs_relays, named, follow_up })
     }
 }
 
@@ -264,41 +271,4 @@ pub(crate) fn sign(
 ) -> Result<Arc<ControlEvent>, Refusal> {
     let draft = Draft { community: Some(authority.community()), under: None, parents, at, action };
     draft.sign(recovery).map(Arc::new).map_err(invalid)
-}
-
-/// The members who came only by invites that a thief made or opened. Honest stewards answer those too, and their admissions stand.
-pub(crate) fn thiefs_guests(authority: &Authority) -> BTreeSet<MemberKey> {
-    let recovery_from = |edit| {
-        let (_, ending) = rules::ended_term(authority, edit)?;
-        matches!(ending.action(), Action::Succeed { bans, .. } if !bans.is_empty())
-            .then(|| ending.id())
-    };
-    let fell_with_a_thief = |made| recovery_from(made).is_some();
-    // It is closed now, and he had opened it.
-    let was_opened = |field, admission| {
-        rules::flag(authority, field)
-            && authority.all_edits(field).any(|edit| {
-                let opening = Edit { field, value: Value::Flag(false) };
-                matches!(edit.action(), Action::Edit { edits } if edits.contains(&opening))
-                    && authority.in_past(edit.id(), admission)
-                    && recovery_from(edit).is_some_and(|it| !authority.in_past(it, admission))
-            })
-    };
-    let is_by_his_invite = |event: &&Arc<ControlEvent>| {
-        let Action::Admit { invite: Some(invite), .. } = *event.action() else { return false };
-        let field = Field::InviteExpiry(invite);
-        authority.edition(field).is_none() && authority.all_edits(field).any(fell_with_a_thief)
-            || was_opened(Field::InviteNeedsApproval(invite), event.id())
-            || was_opened(Field::InviteRevoked(invite), event.id())
-    };
-    let admitted =
-        authority.events().filter(is_by_his_invite).flat_map(|event| match event.action() {
-            Action::Admit { members, .. } => &members[..],
-            _ => &[],
-        });
-    let is_guest = |&member: &MemberKey| {
-        authority.is_member(Scope::Community, member)
-            && authority.admissions(Scope::Community, member).iter().all(is_by_his_invite)
-    };
-    admitted.map(|each| each.member).filter(is_guest).collect()
 }

@@ -161,15 +161,24 @@ impl Known {
     ) -> BTreeMap<MemberKey, EventId> {
         let decides = |event: &ControlEvent| {
             !reconsidered(event, core.key(), command).is_empty()
-                && is_by_peer(core, fold, event)
                 && !may_answer_a_pick(&fold.authority, event)
         };
         let mut spared = BTreeMap::new();
         for event in self.later(&fold.authority, decides) {
             let kept = reconsidered(event, core.key(), command).into_iter().filter(|&target| {
-                // A removal is a decision to keep someone only once staff have let them back in.
-                !matches!(event.action(), Action::Kick { .. } | Action::Ban { .. })
-                    || fold.authority.is_member(Scope::Community, target)
+                let is_back = fold.authority.is_member(Scope::Community, target);
+                let is_approved_by_a_peer = || {
+                    rules::present_admissions(&fold.authority, Scope::Community, target)
+                        .any(|admission| is_by_peer(core, fold, admission))
+                };
+                // A removal is a decision to keep someone only once staff have let them back in. After a kick, no steward does unasked.
+                match event.action() {
+                    Action::Kick { .. } => {
+                        is_back && (is_by_peer(core, fold, event) || is_approved_by_a_peer())
+                    }
+                    Action::Ban { .. } => is_back && is_by_peer(core, fold, event),
+                    _ => is_by_peer(core, fold, event),
+                }
             });
             spared.extend(kept.map(|target| (target, event.id())));
         }
@@ -311,8 +320,10 @@ pub fn overtakes(event: &ControlEvent, me: MemberKey, command: &StaffCommand) ->
 fn decides_on(action: &Action, scope: Scope, accounts: &[MemberKey]) -> bool {
     let any_of = |targets: &[MemberKey]| targets.iter().any(|target| accounts.contains(target));
     match action {
-        Action::Grant { to: target, .. } | Action::Demote { target } => {
-            scope == Scope::Community && accounts.contains(target)
+        Action::Grant { to, .. } => scope == Scope::Community && accounts.contains(to),
+        // It would have taken a closed role too.
+        Action::Demote { target } => {
+            (scope == Scope::Community || scope.role().is_some()) && accounts.contains(target)
         }
         Action::Admit { scope: admitted_to, members, .. } => {
             *admitted_to == scope && members.iter().any(|each| accounts.contains(&each.member))

@@ -5,7 +5,7 @@ use folkmoot_protocol::control::Field;
 use folkmoot_protocol::invite::Invite;
 use folkmoot_session::{audit, staff};
 
-use crate::member_roles::view;
+use crate::member_roles::{channel, give, role, view};
 use crate::moot::*;
 use crate::moves::{VAULT, stop};
 use crate::old_decisions::set_steward;
@@ -39,6 +39,125 @@ fn a_take_bans_whom_the_thief_let_past_approval() {
     moot.wait(10);
     make_yul_the_owner(&mut moot, YUL, Some(theft));
     assert!(moot.fold(ANN).is_banned(moot.key(guest)));
+}
+
+/// `before` is played ahead of the theft, and `by_the_thief` after it. Meg's steward then admits a guest by an invite of hers.
+fn is_the_guest_banned(
+    terms: InviteTerms,
+    before: impl FnOnce(&mut Moot, &Invite),
+    by_the_thief: impl FnOnce(&mut Moot, &Invite),
+) -> bool {
+    let mut moot = Moot::on(3, true);
+    let Outcome::Invite(invite) = moot.order(MEG, StaffCommand::Invite(terms)) else { panic!() };
+    before(&mut moot, &invite);
+    moot.wait(10);
+    set_steward(&mut moot, OWNER, false);
+    set_steward(&mut moot, MEG, true);
+    let theft = theft_from_now(&moot);
+    by_the_thief(&mut moot, &invite);
+    moot.wait(2);
+    let guest = moot.arrive(&invite);
+    moot.wait(10);
+    assert!(view(&moot, ANN).member(moot.key(guest)).is_some());
+    make_yul_the_owner(&mut moot, YUL, Some(theft));
+    moot.fold(ANN).is_banned(moot.key(guest))
+}
+
+fn lockdown(moot: &mut Moot, is_on: bool) {
+    moot.set(OWNER, Field::Lockdown, Setting::Number(if is_on { moot.unix_s() } else { 0 }));
+}
+
+fn ban_xan(moot: &mut Moot, _: &Invite) {
+    moot.ban(OWNER, moot.key(XAN));
+}
+
+fn reopen(moot: &mut Moot, invite: &Invite) {
+    moot.order(OWNER, staff::reopen([invite.id()]));
+}
+
+#[test]
+fn a_take_keeps_no_guest_by_an_invite_that_a_ban_closed() {
+    assert!(is_the_guest_banned(InviteTerms::default(), ban_xan, reopen));
+    let pardon = |moot: &mut Moot, _: &Invite| {
+        _ = moot.order(OWNER, StaffCommand::Unban(vec![moot.key(XAN)]))
+    };
+    assert!(is_the_guest_banned(InviteTerms::default(), ban_xan, pardon));
+}
+
+#[test]
+fn a_take_keeps_nobody_whom_the_thief_let_past_a_lockdown() {
+    assert!(is_the_guest_banned(
+        InviteTerms::default(),
+        |it, _| lockdown(it, true),
+        |it, _| lockdown(it, false)
+    ));
+}
+
+#[test]
+fn a_take_keeps_nobody_whom_the_thief_let_past_an_invites_limits() {
+    let brief = InviteTerms { valid_for_s: Some(5), ..InviteTerms::default() };
+    assert!(is_the_guest_banned(
+        brief,
+        |_, _| {},
+        |moot, invite| { moot.set(OWNER, Field::InviteExpiry(invite.id()), Setting::Number(0)) }
+    ));
+    let single = InviteTerms { max_uses: Some(1), ..InviteTerms::default() };
+    assert!(is_the_guest_banned(
+        single,
+        |moot, invite| _ = moot.arrive(invite),
+        |moot, invite| { moot.set(OWNER, Field::InviteMaxUses(invite.id()), Setting::Number(9)) }
+    ));
+}
+
+#[test]
+fn a_take_bans_nobody_who_would_have_got_in_without_the_thief() {
+    assert!(!is_the_guest_banned(
+        InviteTerms::default(),
+        |_, _| {},
+        |moot, invite| {
+            lockdown(moot, true);
+            lockdown(moot, false);
+            ban_xan(moot, invite);
+            reopen(moot, invite);
+            moot.set(OWNER, Field::InviteMaxUses(invite.id()), Setting::Number(900));
+        }
+    ));
+}
+
+#[test]
+fn a_take_keeps_no_guest_who_was_once_a_member() {
+    let mut moot = Moot::on(3, true);
+    moot.command(XAN, Command::Leave);
+    moot.wait(30);
+    set_steward(&mut moot, OWNER, false);
+    set_steward(&mut moot, MEG, true);
+    let (theft, invite) = (theft_from_now(&moot), moot.invite());
+    moot.command(XAN, Command::Join(Box::new(invite)));
+    moot.wait(10);
+    make_yul_the_owner(&mut moot, YUL, Some(theft));
+    assert!(moot.fold(ANN).is_banned(moot.key(XAN)));
+}
+
+#[test]
+fn a_take_keeps_no_role_that_the_thief_opened() {
+    let mut moot = Moot::on(3, true);
+    let council = role(&mut moot, "Council", false);
+    let chamber = channel(&mut moot, "chamber", council);
+    set_steward(&mut moot, OWNER, false);
+    set_steward(&mut moot, ANN, true);
+    let theft = theft_from_now(&moot);
+    moot.set(OWNER, Field::RoleOpen(council), Setting::Flag(true));
+    moot.command(XAN, Command::PickRole { role: council, on: true });
+    moot.wait(15);
+    moot.set(OWNER, Field::RoleOpen(council), Setting::Flag(false));
+    give(&mut moot, ANN, council, &[MEG]);
+    assert!(view(&moot, ANN).holds(moot.key(XAN), council));
+    let fallout = view(&moot, YUL).fallout(&paper(&moot).unwrap(), &theft).unwrap();
+    assert_eq!(fallout.stripped, [moot.key(XAN)]);
+    make_yul_the_owner(&mut moot, YUL, Some(theft));
+    let epoch = moot.fold(ANN).epoch(chamber.scope()).unwrap();
+    let has_key = |member| view(&moot, member).keyring().secret(epoch).is_some();
+    assert_eq!([MEG, XAN].map(has_key), [true, false]);
 }
 
 #[test]

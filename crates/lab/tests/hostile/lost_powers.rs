@@ -184,3 +184,64 @@ fn a_queued_revocation_misses_no_later_invite() {
         assert_eq!([first, later.id()].map(is_revoked), [was_a_member, true]);
     }
 }
+
+/// Ann gives `command` offline, and comes back once `meanwhile` has been played.
+fn queue_as_ann(moot: &mut Moot, command: StaffCommand, meanwhile: impl FnOnce(&mut Moot)) {
+    moot.part(ANN, 0..3);
+    moot.command(ANN, Command::Staff(command));
+    moot.wait(12);
+    meanwhile(moot);
+    moot.part(ANN, []);
+    moot.restart_with_records(ANN);
+    moot.wait(20);
+}
+
+#[test]
+fn a_queued_role_does_not_outlive_a_demotion() {
+    let (mut moot, council, _) = with_a_council();
+    let (meg, xan) = (moot.key(MEG), moot.key(XAN));
+    queue_as_ann(
+        &mut moot,
+        StaffCommand::GiveRole { role: council, members: vec![meg, xan] },
+        |moot| {
+            moot.order(OWNER, StaffCommand::Dismiss(meg));
+        },
+    );
+    assert_eq!([meg, xan].map(|key| view(&moot, YUL).holds(key, council)), [false, true]);
+}
+
+#[test]
+fn a_queued_kick_overrules_no_seniors_approval() {
+    for approver in [OWNER, MEG] {
+        let mut moot = Moot::on(3, true);
+        let (xan, invite) = (moot.key(XAN), moot.invite());
+        let kick = StaffCommand::Kick {
+            scope: Scope::Community,
+            targets: vec![xan],
+            reason: String::new(),
+        };
+        queue_as_ann(&mut moot, kick.clone(), |moot| {
+            moot.order(MEG, kick);
+            moot.wait(5);
+            moot.command(XAN, Command::Join(Box::new(invite)));
+            moot.wait(5);
+            moot.order(approver, StaffCommand::Approve(vec![xan]));
+        });
+        assert_eq!(moot.fold(YUL).is_member(Scope::Community, xan), approver == OWNER);
+    }
+}
+
+#[test]
+fn a_grant_behind_a_queued_one_needs_replace() {
+    let mut moot = Moot::on(3, true);
+    let (xan, yul) = (moot.key(XAN), moot.key(YUL));
+    moot.part(OWNER, 0..3);
+    moot.command(OWNER, Command::Staff(grant(xan, Rank::ADMIN)));
+    let queued = moot.members[OWNER].client.queued_work();
+    let is_allowed = |(to, rank)| {
+        staff::ensure_keeps_queued_role(&view(&moot, OWNER), &queued, &grant(to, rank)).is_ok()
+    };
+    let grants = [(xan, Rank::MODERATOR), (xan, Rank::ADMIN), (yul, Rank::MODERATOR)];
+    assert_eq!(grants.map(is_allowed), [false, true, true]);
+    assert_eq!([xan, yul].map(|key| staff::has_queued_role(&queued, key)), [true, false]);
+}

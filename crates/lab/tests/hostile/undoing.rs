@@ -325,3 +325,42 @@ fn a_junior_cannot_pass_a_seniors_ban_off_as_undone() {
     undo_all(&mut moot, MEG);
     assert!(moot.fold(OWNER).is_banned(xan));
 }
+
+#[test]
+fn an_undo_hides_nobody_who_came_past_a_lockdown() {
+    let mut moot = Moot::on(3, true);
+    let invite = moot.invite();
+    moot.set(OWNER, Field::Lockdown, Setting::Number(moot.unix_s()));
+    moot.set(MEG, Field::Lockdown, Setting::Number(0));
+    moot.wait(2);
+    let guest = moot.arrive(&invite);
+    moot.wait(10);
+    let guest = names::describe(&view(&moot, OWNER), moot.key(guest));
+    assert!(plan(&moot, MEG).remains.iter().any(|line| line.contains(&guest)));
+}
+
+#[test]
+fn an_undo_reopens_no_invite_past_its_own_ban() {
+    let mut moot = Moot::on(3, true);
+    let [xan, yul] = [XAN, YUL].map(|member| moot.key(member));
+    [xan, yul].into_iter().for_each(|key| _ = moot.ban(MEG, key));
+    moot.order(ANN, StaffCommand::Unban(vec![xan]));
+    moot.order(ANN, StaffCommand::Ban { targets: vec![yul], purge: true, reason: String::new() });
+    let invite = moot.invite().id();
+    undo_all(&mut moot, ANN);
+    assert!(view(&moot, OWNER).invites().iter().any(|it| it.id == invite && it.needs_approval));
+}
+
+#[test]
+fn an_undo_takes_the_opened_role_that_a_demotion_missed() {
+    let mut moot = Moot::on(3, true);
+    let council = role(&mut moot, "Council", false);
+    give(&mut moot, OWNER, council, &[ANN, MEG, YUL]);
+    moot.set(ANN, Field::RoleOpen(council), Setting::Flag(true));
+    moot.order(OWNER, StaffCommand::Dismiss(moot.key(ANN)));
+    let opening = moot.fold(OWNER).edition(Field::RoleOpen(council)).unwrap().1;
+    let undo = audit::undo_entry(&view(&moot, OWNER), opening).unwrap();
+    carry_out(&mut moot, undo);
+    let holds = |member| view(&moot, OWNER).holds(moot.key(member), council);
+    assert_eq!([ANN, MEG, YUL].map(holds), [false, true, true]);
+}

@@ -113,8 +113,7 @@ async fn succeed(session: &Session<'_>, succession: Succession, dry_run: bool) -
     let fallout = succession.paper.as_ref().zip(succession.theft.as_ref());
     let fallout = fallout.map(|(paper, theft)| before.fallout(paper, theft)).transpose()?;
     let fallout = fallout.unwrap_or_default();
-    let mut json =
-        json!({ "undone": fallout.undone, "banned": fallout.banned, "restored": fallout.restored });
+    let mut json = json!({ "undone": fallout.undone, "banned": fallout.banned, "restored": fallout.restored, "stripped": fallout.stripped });
     if dry_run {
         return session
             .answer(json, format!("Nothing was changed.{}", describe(&before, &fallout)));
@@ -181,7 +180,7 @@ async fn copy_back(session: &Session<'_>, relays: &[String]) -> Result<()> {
     Ok(())
 }
 
-fn describe(view: &View, Fallout { undone, banned, restored, .. }: &Fallout) -> String {
+fn describe(view: &View, Fallout { undone, banned, restored, stripped, .. }: &Fallout) -> String {
     let mut text = String::new();
     if !undone.is_empty() {
         text += &format!(
@@ -189,7 +188,11 @@ fn describe(view: &View, Fallout { undone, banned, restored, .. }: &Fallout) -> 
             count(undone.len(), "action")
         );
     }
-    for (heading, keys) in [("Banned", banned), ("No longer banned, kicked or demoted", restored)] {
+    for (heading, keys) in [
+        ("Banned", banned),
+        ("No longer banned, kicked or demoted", restored),
+        ("Without a role that the stolen key had opened", stripped),
+    ] {
         if !keys.is_empty() {
             text += &format!("\n{heading}:");
             text.extend(keys.iter().map(|&key| format!("\n  {}", names::describe(view, key))));

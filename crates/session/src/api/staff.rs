@@ -144,6 +144,8 @@ pub struct RecoveryPlan {
     pub banned: Vec<Person>,
     /// Those whose ban, kick or demotion is undone.
     pub restored: Vec<Person>,
+    /// Those who lose a role that the stolen key had opened.
+    pub stripped: Vec<Person>,
 }
 
 #[derive(Debug, Serialize, TS)]

@@ -18,7 +18,8 @@ pub(super) fn since_last_removal(log: &Authority, scope: Scope, key: MemberKey) 
 
 /// Those who got a role while it was open by the `undone` entries alone, and from whom we may take it.
 ///
-/// A steward's answer to a pick looks just like a gift, so that is everyone who got it then.
+/// A steward's answer to a pick looks just like a gift, so that is everyone who got it then. With them go those who were demoted
+/// then, since a demotion takes only closed roles.
 pub(super) fn came_while_opened_by(
     view: &View,
     undone: &BTreeSet<EventId>,
@@ -50,10 +51,15 @@ pub(super) fn came_while_opened_by(
             let is_open = before.clone().next().is_some_and(|(_, opens)| *opens);
             is_open && before.find(|(id, _)| !undone.contains(id)).is_none_or(|(_, opens)| !opens)
         };
+        let was_demoted_then = |key| {
+            log.terms(key).is_empty()
+                && log.term_endings(key).flatten().any(|id| was_opened_for(&id))
+        };
         keys.retain(|&key| {
             view.holds(key, role)
                 && view.may_take(role, key)
-                && since_last_removal(log, role.scope(), key).iter().all(was_opened_for)
+                && (was_demoted_then(key)
+                    || since_last_removal(log, role.scope(), key).iter().all(was_opened_for))
         });
         !keys.is_empty()
     });

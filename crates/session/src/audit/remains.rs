@@ -84,6 +84,7 @@ pub(super) fn remains(
         ("Still banned, by an entry that this does not undo", still_banned),
         ("Let in by them, and still in", admitted),
         ("Came by an invite that they made or opened, and still in", guests(view, undone)),
+        ("Came past a lockdown that they lifted, and still in", past_a_lockdown(view, undone)),
         ("Appointed by them, and did things that need an undo of their own", puppets(view, undone)),
         ("Said by them to have left, and still out", let_go),
     ] {
@@ -116,6 +117,33 @@ fn guests(view: &View, undone: &[&ControlEvent]) -> Vec<MemberKey> {
             .is_some_and(|&(opening, by)| by != event.signer() && log.in_past(opening, event.id())),
         _ => false,
     });
+    still_in_by(view, admissions.map(AsRef::as_ref))
+}
+
+/// The members whom any steward has admitted since `undone` lifted a lockdown that they had not set.
+fn past_a_lockdown(view: &View, undone: &[&ControlEvent]) -> Vec<MemberKey> {
+    let log = view.authority();
+    let is_undone = |id| undone.iter().any(|event| event.id() == id);
+    let switches = Vec::from_iter(log.edits(Field::Lockdown, None));
+    let (theirs, others): (Vec<_>, Vec<_>) = switches.iter().partition(|(_, id)| is_undone(*id));
+    let admissions = log.events().filter(|_| !theirs.is_empty()).filter(|event| {
+        let is_on = |all: &[&(&Value, EventId)]| {
+            let last = all.iter().find(|(_, id)| log.in_past(*id, event.id()));
+            matches!(last, Some((Value::Number(1..), _)))
+        };
+        matches!(event.action(), Action::Admit { invite: Some(_), .. })
+            && is_on(&others)
+            && !is_on(&Vec::from_iter(&switches))
+            && !is_undone(event.id())
+    });
+    still_in_by(view, admissions.map(AsRef::as_ref))
+}
+
+fn still_in_by<'a>(
+    view: &View,
+    admissions: impl Iterator<Item = &'a ControlEvent>,
+) -> Vec<MemberKey> {
+    let log = view.authority();
     let admitted = admissions
         .flat_map(|event| targets(event.action()).into_iter().map(|key| (event.id(), key)));
     let stays = |(id, key): &(EventId, MemberKey)| {

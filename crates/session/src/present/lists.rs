@@ -143,9 +143,9 @@ pub fn entries(now: &Describer, entries: Vec<audit::Entry>) -> Vec<api::AuditEnt
 }
 
 pub fn recovery_plan(now: &Describer, fallout: folkmoot_client::Fallout) -> api::RecoveryPlan {
-    let [banned, restored] = [fallout.banned, fallout.restored]
+    let [banned, restored, stripped] = [fallout.banned, fallout.restored, fallout.stripped]
         .map(|keys| keys.into_iter().map(|key| now.person(key)).collect());
-    api::RecoveryPlan { undone: fallout.undone.len(), banned, restored }
+    api::RecoveryPlan { undone: fallout.undone.len(), banned, restored, stripped }
 }
 
 pub fn undo_plan(now: &Describer, undo: audit::Undo) -> api::UndoPlan {

@@ -1,6 +1,6 @@
 //! Making, giving and deleting staff roles. A member has one at a time.
 
-use folkmoot_client::{Refusal, Role, Setting, StaffCommand, View};
+use folkmoot_client::{QueuedWork, Refusal, Role, Setting, StaffCommand, View};
 use folkmoot_protocol::authority::Term;
 use folkmoot_protocol::control::{Field, Permissions, Rank};
 use folkmoot_protocol::crypto;
@@ -70,13 +70,8 @@ pub(crate) fn grant_again(
 pub fn grant(view: &View, to: MemberKey, role: &Role, replace: bool) -> Result<StaffCommand> {
     let (log, &Role { rank, permissions, .. }) = (view.authority(), role);
     let named = Some(role.id).filter(|id| !is_preset(*id));
-    let is_lost = |held: &&Term| {
-        let is_same = held.role == named && (named.is_some() || held.rank == rank);
-        let is_promotion = rank > held.rank
-            && permissions.contains(held.permissions)
-            && !held.permissions.is_empty();
-        !is_same && !is_promotion
-    };
+    let is_lost =
+        |held: &&Term| Office::of(held).is_lost_to(Office { rank, permissions, role: named });
     let terms = log.terms(to);
     // A term that the highest covers was given up when that one came.
     let mut held = terms.iter().filter(|&term| *term == terms[0] || !covers(&terms[0], term));
@@ -88,6 +83,62 @@ pub fn grant(view: &View, to: MemberKey, role: &Role, replace: bool) -> Result<S
             role: title(&roles(view), lost.rank, lost.role),
         }),
         None => Ok(StaffCommand::Grant { to, rank, permissions, role: named }),
+    }
+}
+
+/// Fails as [`grant`] would, if the grants that are queued ahead of `command` had been signed.
+pub fn ensure_keeps_queued_role(
+    view: &View,
+    queued: &[QueuedWork],
+    command: &StaffCommand,
+) -> Result<()> {
+    let &StaffCommand::Grant { to, rank, permissions, role } = command else { return Ok(()) };
+    match Office::queued(queued, to)
+        .filter(|post| post.is_lost_to(Office { rank, permissions, role }))
+    {
+        Some(lost) => Err(Error::WouldLoseRole {
+            member: names::describe(view, to),
+            role: title(&roles(view), lost.rank, lost.role),
+        }),
+        None => Ok(()),
+    }
+}
+
+pub fn has_queued_role(queued: &[QueuedWork], member: MemberKey) -> bool {
+    Office::queued(queued, member).is_some()
+}
+
+/// What a grant gives.
+#[derive(Clone, Copy)]
+struct Office {
+    rank: Rank,
+    permissions: Permissions,
+    role: Option<RoleId>,
+}
+
+impl Office {
+    fn of(&Term { rank, permissions, role, .. }: &Term) -> Self {
+        Self { rank, permissions, role }
+    }
+
+    /// What the queued work will leave a member with, if it appoints them.
+    fn queued(queued: &[QueuedWork], member: MemberKey) -> Option<Self> {
+        let mut waiting = queued.iter().rev().filter(|work| work.set_aside.is_none());
+        waiting.find_map(|work| match work.command {
+            StaffCommand::Grant { to, rank, permissions, role } if to == member => {
+                Some(Some(Self { rank, permissions, role }))
+            }
+            StaffCommand::Demote(key) | StaffCommand::Dismiss(key) if key == member => Some(None),
+            _ => None,
+        })?
+    }
+
+    fn is_lost_to(self, new: Self) -> bool {
+        let is_same = self.role == new.role && (new.role.is_some() || self.rank == new.rank);
+        let is_promotion = new.rank > self.rank
+            && new.permissions.contains(self.permissions)
+            && !self.permissions.is_empty();
+        !is_same && !is_promotion
     }
 }
 

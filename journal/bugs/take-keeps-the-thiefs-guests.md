@@ -1,0 +1,23 @@
+# Taking a community back left some of the thief's guests in
+
+**Found by** a model that tested staff work from outside, on real processes.
+
+**How it showed.** An honest steward had answered each of these, and the account read on after `owner take`.
+
+| Story | What the thief did |
+| --- | --- |
+| `take-keeps-a-guest-by-an-invite-that-a-ban-closed` | Reopened an invite that a ban had closed |
+| `take-keeps-whom-the-thief-let-past-a-lockdown` | Lifted a lockdown |
+| `take-keeps-a-guest-who-was-once-a-member` | Made an invite for someone who had left |
+| `take-keeps-a-role-that-the-thief-opened` | Opened a closed role for a moment |
+
+We found three more of the kind: he put off an invite's expiry, raised its limit, or lifted the ban that had closed it.
+
+**Cause.** The search for guests knew only of two flags, and judged them as they are now. It also wanted every admission that an account had ever had to be the thief's.
+
+**Fix.** `log/thiefs_guests.rs` asks of every setting that can bar someone: had the thief changed it in the admission's past, and would the edits that still count have barred her? Only admissions since her last removal matter.
+Roles are taken back, and the dry run lists their holders as `stripped`.
+
+**Tests.** Those of `hostile::heirs` that begin `a_take_keeps`, and `a_take_bans_nobody`.
+
+**Cost.** An approval or a gift by hand looks like a steward's answer, so it falls too. So does everyone who came while a limit was raised, if the invite ended above its old one.
