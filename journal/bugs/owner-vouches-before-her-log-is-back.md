@@ -2,7 +2,7 @@
 
 Found by a model that tested the operator's tools from outside.
 
-**How it showed.** Every relay was restored from before a removal from a private channel. Some 3.5 s after the owner's steward started, a member who had been away sent under the old key, and the removed member read it. Where the backup lacked a ban, the relay got its rotation alone, and members waited for good (`restored-relay-never-gets-the-ban`).
+**How it showed.** Every relay was restored from before a removal from a private channel. Some 3.5 s after the owner's steward started, a member who had been away sent under the old key, and the removed member read it. Where the backup lacked a ban, the relay got its rotation alone, and members waited for good (`restored-relay-never-gets-the-ban`). If no audit ran, she asked for her heads once, too early, and never vouched (`owner-online-never-vouches`).
 
 **Cause.** A restored store has the start of the log, so it got only the refill of a relay that was away, which copies from other relays and never from the disk. The audit then compared the backups with each other, and found them whole.
 

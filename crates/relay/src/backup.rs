@@ -35,12 +35,18 @@ pub fn serve(shared: &Shared, stop: &Receiver<()>) {
     let path = shared.config.data.join(PIPE);
     std::thread::scope(|scope| {
         while pause(stop, LOOK_EVERY).is_ok() {
-            if path.symlink_metadata().is_ok_and(|about| about.file_type().is_fifo()) {
-                // This fails if nobody is reading it any more.
+            if let Ok(about) = path.symlink_metadata()
+                && about.file_type().is_fifo()
+            {
+                // This fails if nobody is reading it yet, or any more.
                 let pipe = File::options()
                     .write(true)
                     .custom_flags(OFlags::NONBLOCK.bits() as i32)
                     .open(&path);
+                let age = about.modified().ok().and_then(|made| made.elapsed().ok());
+                if pipe.is_err() && age.is_some_and(|age| age < PATIENCE / 2) {
+                    continue;
+                }
                 let pipe = fs::remove_file(&path).and(pipe).map_err(Error::from);
                 // A reader may stop reading for as long as it likes.
                 scope.spawn(move || {

@@ -446,3 +446,20 @@ fn a_real_ban_still_closes_an_invite_once_the_steward_who_admitted_and_banned_is
     moot.wait(30);
     assert_eq!(membership(&moot, disguise), Membership::Joining(Joining::AwaitingApproval));
 }
+
+#[test]
+fn a_last_place_that_two_vanished_rivals_have_claimed_can_still_be_given() {
+    let is_given = |ticks| {
+        let vanish = |moot: &mut Moot| crate::moves::stop(moot, [ANN, MEG]);
+        let (mut moot, applicants, admitted) = let_in_by_rivals(ticks, vanish);
+        admitted == 1
+            || applicants.into_iter().any(|applicant| {
+                let key = moot.key(applicant);
+                moot.command(OWNER, Command::Staff(StaffCommand::Approve(vec![key])));
+                moot.wait(60);
+                moot.fold(OWNER).is_member(Scope::Community, key)
+            })
+    };
+    assert!(is_given(300));
+    known_bug("invites-last-place", (0..60).step_by(6).all(is_given));
+}

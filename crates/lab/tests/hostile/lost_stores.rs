@@ -200,3 +200,21 @@ fn an_owners_stale_device_vouches_for_no_old_key_after_a_wipe() {
     let (used, old) = keys_used(3);
     known_bug("stale-owner-vouches", !used.contains(&old));
 }
+
+#[test]
+fn relays_that_were_replaced_in_turn_with_no_staff_online_need_no_owner() {
+    let mut moot = Moot::on(3, true);
+    stop_everyone(&mut moot);
+    moot.restart_with_records(XAN);
+    for relay in 0..3 {
+        wipe(&mut moot, [relay]);
+        moot.wait(120);
+    }
+    moot.restart_with_records(YUL);
+    say(&mut moot, YUL);
+    moot.wait(60);
+    known_bug("replaced-relays-wait-for-the-owner", !sealed_under(&moot, YUL).is_empty());
+    moot.restart_with_records(OWNER);
+    moot.wait(120);
+    assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+}

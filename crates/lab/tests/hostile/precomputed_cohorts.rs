@@ -349,3 +349,21 @@ fn many_keys_that_are_slow_to_be_saved_outlive_no_lone_ban() {
     let dealt = pieces(&moot).len();
     assert!((60..=65 + 2).contains(&dealt), "{dealt}: a forest has 65, and mending it takes two");
 }
+
+#[test]
+fn removing_the_steward_who_made_the_cohorts_does_not_rebuild_them_all() {
+    let mut moot = Moot::new();
+    stop(&mut moot, [OWNER]);
+    moot.members[MEG].is_steward = true;
+    moot.restart_with_records(MEG);
+    (0..4).for_each(|_| admit(&mut moot, 400));
+    moot.wait(120);
+    moot.order(MEG, folkmoot_client::StaffCommand::Rotate(Scope::Community));
+    moot.restart_with_records(OWNER);
+    moot.wait(60);
+    let dealt = pieces(&moot).len();
+    moot.ban(OWNER, moot.key(MEG));
+    moot.wait(60);
+    assert!(moot.members[MEG].client.view().keyring().secret(moot.epoch()).is_none());
+    known_bug("removing-the-forests-maker", pieces(&moot).len() - dealt < dealt / 2);
+}

@@ -93,3 +93,31 @@ fn nothing_is_sealed_on_relays_that_an_unplaced_list_has_dropped() {
     assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
     assert_eq!(moot.shown(YUL), ["secret"]);
 }
+
+/// As in seed 13028 of the check under load.
+#[test]
+fn a_rotation_that_crosses_a_partition_without_its_past_does_not_hold_the_small_side() {
+    let sends = |crosses: bool| {
+        let mut moot = Moot::on(8, true);
+        moot.set(OWNER, Field::SendQuorum, Setting::Number(3));
+        moves::stop(&mut moot, ANN..YUL);
+        moot.part(YUL, 3..8);
+        let rotate = || StaffCommand::Rotate(folkmoot_protocol::ids::Scope::Community);
+        moot.discarding = (0..3).collect();
+        moot.order(OWNER, rotate());
+        moot.discarding.retain(|_| !crosses);
+        let first = moot.epoch();
+        moot.command(OWNER, Command::Staff(rotate()));
+        while moot.epoch() == first {
+            moot.tick();
+        }
+        (0..10).for_each(|_| moot.tick());
+        moves::stop(&mut moot, [OWNER]);
+        moot.wait(15);
+        say(&mut moot, YUL);
+        moot.wait(15);
+        !sealed_under(&moot, YUL).is_empty()
+    };
+    assert!(sends(false));
+    crate::known_bug::known_bug("rotation-crosses-a-partition", sends(true));
+}

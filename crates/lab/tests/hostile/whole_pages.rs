@@ -658,7 +658,7 @@ fn a_page_is_whole_though_the_reader_follows_a_new_list_of_relays_meanwhile() {
 }
 
 /// How many seconds six pages take beside a late relay. While they say that they wait only for it, the app waits for up to 19 s.
-fn six_pages_at_a_late_relay(feeds: bool) -> u64 {
+fn pages_at_a_late_relay(pages: usize, feeds: bool) -> u64 {
     let mut moot = Moot::on(8, feeds);
     moot.command(YUL, Command::Unfollow(moot.general()));
     for number in 0..120 {
@@ -667,13 +667,13 @@ fn six_pages_at_a_late_relay(feeds: bool) -> u64 {
     }
     moot.relay_lag = [(0, Duration::from_secs(4))].into();
     moot.members[YUL].events.clear();
-    for until in 0..6 {
+    for until in 0..pages as u64 {
         let until = Some(moot.unix_s() - until);
         moot.command(YUL, Command::History { channel: moot.general(), until, count: 50 });
     }
     let is_finished = |event: &&Event| matches!(event, Event::Finished { .. });
     let mut seconds = 0;
-    while moot.members[YUL].events.iter().filter(is_finished).count() < 6 {
+    while moot.members[YUL].events.iter().filter(is_finished).count() < pages {
         // On stock relays a page also waits for traces.
         assert!(
             seconds == 0 || !feeds || moot.members[YUL].client.status().page_awaits_late_relays
@@ -688,14 +688,19 @@ fn six_pages_at_a_late_relay(feeds: bool) -> u64 {
 /// As in seeds 6073 and 7057 of the check under load.
 #[test]
 fn pages_that_take_turns_at_a_late_relay_say_that_they_wait_only_for_it() {
-    let seconds = six_pages_at_a_late_relay(true);
+    let seconds = pages_at_a_late_relay(6, true);
     assert!(seconds < 19, "{seconds} s");
 }
 
 #[test]
 fn pages_that_take_turns_at_a_late_stock_relay_end_in_time() {
-    let seconds = six_pages_at_a_late_relay(false);
+    let seconds = pages_at_a_late_relay(6, false);
     assert!(seconds < 19, "{seconds} s");
+}
+
+#[test]
+fn so_do_three_times_as_many() {
+    known_bug("late-pages-after-lies", pages_at_a_late_relay(18, false) < 19);
 }
 
 /// As in seeds 7041 and 7045.

@@ -304,3 +304,19 @@ fn a_former_store_is_not_trusted_again() {
     let is_saved = ana.start(["send", "general", "after the ban"]).wait().success();
     known_bug::known_bug("former-store-is-trusted-again", !is_saved);
 }
+
+#[test]
+fn a_process_that_is_suspended_in_a_write_holds_up_no_other() {
+    let world = World::on(Kind::Ours, 1);
+    let [ana] = world.admit(["ana"]);
+    ana.say("new");
+    let communities = std::fs::read_dir(world.owner.home.join("communities")).unwrap();
+    let archive =
+        communities.map(|it| it.unwrap().path().join("messages.db")).find(|it| it.exists());
+    let suspended = rusqlite::Connection::open(archive.unwrap()).unwrap();
+    suspended.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let reads = world.owner.start(["read", "general"]).wait().success();
+    known_bug::known_bug("suspended-process", reads);
+    drop(suspended);
+    assert_eq!(world.owner.read(), ["new"]);
+}

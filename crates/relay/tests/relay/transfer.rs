@@ -182,3 +182,13 @@ fn a_paused_export_does_not_block_backups() {
         assert_eq!(folkmoot_relay::backup(data, &backups.path().join("one")).unwrap().stored, 100);
     });
 }
+
+#[test]
+fn a_running_relay_waits_for_an_export_that_is_slow_to_open_its_pipe() {
+    let data = tempfile::tempdir().unwrap();
+    let _relay = folkmoot_relay::Relay::start(folkmoot_relay::Config::new(data.path())).unwrap();
+    let pipe = data.path().join("export.pipe");
+    nix::unistd::mkfifo(&pipe, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(600));
+    assert_eq!(std::fs::read(pipe).unwrap(), b"\n");
+}

@@ -130,6 +130,11 @@ impl Scan<'_> {
     }
 }
 
+/// A text can begin with the letters that mark a format. But each such format has small numbers in its header.
+fn is_text(start: &[u8]) -> bool {
+    start.iter().all(|byte| !byte.is_ascii_control() || byte.is_ascii_whitespace())
+}
+
 /// Whether a file in none of the formats that we clean, which begins so, is one that a camera or an editor of photos makes.
 fn may_have_metadata(start: &[u8]) -> bool {
     use FileFormat::*;
@@ -196,6 +201,7 @@ impl Cleaned {
         let (window, edits, needed) = Default::default();
         let mut scan = Scan { spool: &spool, window, edits, needed, work: 0, failure: None };
         let understood = match &scan.array::<12>(0).unwrap_or_default() {
+            _ if scan.from(0, spool.size().min(WINDOW_BYTES)).is_some_and(is_text) => Some(()),
             [0xff, 0xd8, 0xff, ..] => pictures::jpeg(&mut scan),
             [0x89, b'P', b'N', b'G', ..] => pictures::png(&mut scan),
             [b'R', b'I', b'F', b'F', .., b'W', b'E', b'B', b'P'] => pictures::webp(&mut scan),

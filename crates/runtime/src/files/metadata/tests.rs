@@ -211,6 +211,9 @@ fn any_other_file_is_left_exactly_as_it_is() {
         vec![],
         SECRET.repeat(200_000),
         b"the wide world".to_vec(),
+        b"AMV contest, the rules\n".to_vec(),
+        b"MOVING DAY\r\n\tPack the caf\xc3\xa9".to_vec(),
+        b"GIF89a is from 1989".to_vec(),
         b"BMW drivers, please move your cars".to_vec(),
         video(b"M4A "),
         b"\x30\x26\xb2\x75\x8e\x66\xcf\x11\xa6\xd9\x00\xaa\x00\x62\xce\x6c sound".to_vec(),
@@ -284,7 +287,7 @@ fn a_video_loses_its_gps_track_and_its_makers_boxes() {
 fn a_picture_or_video_that_is_not_understood_is_refused() {
     let starts: [&[u8]; 6] = [
         b"OggS\0\x02 \x01vorbis OggS\0\x02 \x80theora",
-        b"FUJIFILMCCD-RAW 0201",
+        b"FUJIFILMCCD-RAW 0201FF383501X-T4\0\0",
         b"II+\0\x08\0\0\0",
         b"RIFF\0\0\0\0AVI LIST",
         b"\0\0\0\x0cJXL \r\n\x87\n",
