@@ -958,3 +958,12 @@ That fix and two others made bdc7afd7. On it, the first twelve seeds from 13100 
 | 13146 | `move_completes` | Slow | As 13092 |
 
 Seeds 10135, 10136 and 12004, which had broken earlier, held on both builds.
+
+## From seed 13300, with searches, exports and pins
+
+At 9124ba18, three at a time beside compilers. Ten of seeds 13300 to 13311 held, and five were too busy to judge some deadlines. All 760 cases of the new checks held.
+
+| Seed | Broke | What happened |
+| --- | --- | --- |
+| 13309 | `prompt_read` | All eight relays, one of them stock, were wiped and refilled. With two down, reads said that three had not answered |
+| 13311 | `no_hang` | Pages of one app took 21 and 22 s, against 20, in a run that was too busy for 30 s. Not traced |
