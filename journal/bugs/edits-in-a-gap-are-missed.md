@@ -11,3 +11,8 @@ Found by a model that [reviewed the code](../reviewing-the-last-changes.md).
 **Tests.** `e2e::gaps::a_post_whose_deletion_may_have_been_left` and `hostile::threads::edits_in_a_conversation`.
 
 **Cost.** After a rescue, older pins and search results stay unchecked for good. A conversation that awaits a voucher adds a round trip to a search.
+
+## Still open: a peer can vouch falsely
+
+Either party can say that both halves of a conversation have been carried over, which turns a firm gap into a warning. A signature by the half's author would stop that. But a device that has the whole conversation must be able to vouch for a peer
+who never returns, or the conversation [stays incomplete for good](dm-left-behind-by-a-move.md), and a new device cannot tell that voucher from a false one. `hostile::threads::a_peers_false_voucher` shows it.

@@ -26,5 +26,5 @@ doubts the page only if it finds one, or if too few relays answer. A false attes
 - Whoever has had an invite can see when a member first sent under such an epoch, also in a private channel.
 - A page that would be in doubt takes one more search.
 
-**What is left.** The rotator can [attest falsely](false-attestation-marks-pages.md), like any member. A follower still reports one gap for such a rotation. Above 1,000 members, an envelope that names it marks the page on which it lies, since there an envelope may be the only sign of a real message.
+**What is left.** The rotator can [attest falsely](false-attestation-marks-pages.md), like any member. Above 1,000 members, an envelope that names it marks the page on which it lies, since there an envelope may be the only sign of a real message.
 Former staff can mark pages [with junk](former-staff-junk-marks-pages.md).

@@ -18,3 +18,4 @@ So "in reach" means that a relay answers within 8 s. A message is missing only i
 
 **The second fix.** That argument is only about how long a reader waits. The page now names the relays that it left out, in the app too, and keeps them as a [gap](../stored-gaps.md), which is fetched from them in the background.
 `hostile::filled_gaps::a_page_names_the_relays` shows it. A single `moot read` still ends before then, with a warning and exit code 0.
+`hostile::filled_gaps::a_page_that_leaves_two_slow_relays` is the test of that, and is expected to fail.

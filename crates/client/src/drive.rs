@@ -147,7 +147,10 @@ impl Client {
                 }
             }
             Part::Unread => self.unread.drive(core, &self.fold, &self.keys, &self.epochs),
-            Part::Calls => self.calls.drive(core, &self.fold, &self.keys),
+            Part::Calls => {
+                self.calls.drive(core, &self.fold, &self.keys);
+                self.mention_gap.drive(core, &self.fold, &self.following);
+            }
             Part::Marks => self.drive_marks(),
             Part::Amendments => {
                 if self.amendments.is_wanted() {

@@ -233,3 +233,14 @@ pub fn silent_former(core: &Core, found: &Found, has_next: bool) -> RelaySet {
     let unfinished = if has_next { RelaySet::default() } else { found.former_continuing };
     core.net.former() - (found.former_answered - unfinished)
 }
+
+/// The epochs that nobody has attested to, if the relays that have not said so are too few to have saved an attestation.
+pub fn surely_unused(
+    core: &Core,
+    fold: &Fold,
+    answer: crate::keys::attestations::Answer,
+) -> std::collections::BTreeSet<folkmoot_protocol::ids::EventId> {
+    let silent = core.net.count().saturating_sub(answer.found.answered.len());
+    let silent = with_silent(core, fold, &answer.found, false, silent);
+    if silent < core.saved_acks() { answer.unused } else { Default::default() }
+}

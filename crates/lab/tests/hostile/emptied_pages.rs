@@ -8,6 +8,7 @@ use folkmoot_protocol::message::Body;
 
 use crate::filled_gaps::stored_causes;
 use crate::flooder::read_history;
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::traffic::BOTH_KINDS;
 use crate::witnesses::{Stopped, start, stop, stop_everyone, wipe};
@@ -203,6 +204,54 @@ fn a_channel_that_was_silent_while_every_relay_was_replaced_is_not_called_lost()
         moot.command(YUL, Command::History { channel, until: None, count: 50 });
         moot.wait(20);
         let is_whole = stored_causes(&moot, YUL).is_empty();
-        crate::known_bug::known_bug("silent-channel-is-called-lost", is_whole);
+        known_bug("silent-channel-is-called-lost", is_whole);
+    }
+}
+
+#[test]
+fn relays_that_were_all_wiped_and_refilled_answer_for_two_that_go_down() {
+    let mut faults = Vec::new();
+    for (feeds, reader) in
+        BOTH_KINDS.into_iter().flat_map(|it| [OWNER, MEG, YUL].map(|who| (it, who)))
+    {
+        let mut moot = Moot::on(8, feeds);
+        moot.post(XAN, "before", moot.now().unix_ms);
+        moot.wait(60);
+        wipe(&mut moot, 0..8);
+        for _ in 0..5 {
+            moot.wait(10);
+            moot.post(XAN, "after", moot.now().unix_ms);
+        }
+        stop(&mut moot, [0, 1]);
+        moot.wait(5);
+        moot.members[reader].events.clear();
+        moot.command(reader, Command::History { channel: moot.general(), until: None, count: 50 });
+        moot.wait(20);
+        let gaps = crate::filled_gaps::stored_gaps(&moot, reader);
+        if gaps.iter().any(|gap| matches!(gap.cause, Cause::Unread { could_save: true, .. })) {
+            faults.push((feeds, reader));
+        }
+    }
+    assert_eq!(faults, []);
+}
+
+/// The wiped relay has been given the log again, and not the post.
+#[test]
+fn a_relay_that_was_refilled_in_part_does_not_answer_for_an_absent_one() {
+    for feeds in BOTH_KINDS {
+        let (mut moot, _) = with_a_post(feeds);
+        let address = crate::traffic::general_address(&mut moot).to_string();
+        let kept = moot.relays[1].as_ref().unwrap().events().filter(|it| !it.contains(&address));
+        let kept = Vec::from_iter(kept.map(|json| format!("[\"EVENT\",{json}]")));
+        wipe(&mut moot, [1]);
+        kept.iter().for_each(|frame| moot.publish_to(1, frame));
+        stop(&mut moot, [0]);
+        moot.restart_with_records(YUL);
+        read_history(&mut moot);
+        assert!(moot.shown(YUL).is_empty());
+        match feeds {
+            true => assert!(has_firm_gap(&moot)),
+            false => known_bug("emptied-relays-answer-is-final", has_firm_gap(&moot)),
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Cause, Command, Event, Gap, Gaps};
+use folkmoot_client::{Cause, Command, Event, Gap, Gaps, Outcome};
 
 use crate::flooder::read_history;
 use crate::moot::*;
@@ -133,5 +133,30 @@ fn a_post_that_was_on_its_way_during_a_first_follow_and_its_page_comes() {
         moot.post(XAN, "slow", sent_ms);
         moot.wait(30);
         assert_eq!(moot.shown(YUL), ["rare", "slow"], "feeds: {feeds}");
+    }
+}
+
+#[test]
+fn a_rotation_that_nobody_opens_gives_a_follower_no_gap_and_locks_no_later_page() {
+    use crate::attestations::{ALL_KINDS, attest, with_a_made_up_rotation};
+    for (kind, is_used) in ALL_KINDS.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
+        let (mut moot, draft) = with_a_made_up_rotation(3, true, kind);
+        if is_used {
+            attest(&mut moot, XAN, draft);
+        }
+        moot.wait(2_000);
+        let has_gap = moot.members[YUL].events.iter().any(|it| matches!(it, Event::Gap { .. }));
+        let mark_ms = moot.members[YUL].client.followed_until_ms();
+        assert!(mark_ms > Some(moot.now().unix_ms - 100_000), "{kind:?}");
+        moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+        moot.wait(20);
+        let is_locked = moot.members[YUL].events.iter().any(|event| {
+            matches!(
+                event,
+                Event::Finished { result: Ok(Outcome::History { locked: 1.., .. }), .. }
+            )
+        });
+        assert_eq!(has_gap, is_used, "{kind:?}");
+        assert!(is_used || !is_locked, "{kind:?}");
     }
 }

@@ -1,5 +1,7 @@
 //! Mentions from while a client was not running are fetched when it starts, or reported as missing.
 
+use std::collections::BTreeSet;
+
 use folkmoot_client::{Command, Event, Hidden};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::limits::MAX_MENTIONS;
@@ -132,4 +134,25 @@ fn dm_under_more_mentions_than_one_page_has() {
     moot.restart_with_records(YUL);
     moot.wait(60);
     assert!(moot.shown(YUL).contains(&"a request"));
+}
+
+#[test]
+fn a_gap_in_the_mentions_is_filled_in_the_same_run_or_a_later_one() {
+    for (feeds, restarts) in [(true, false), (true, true), (false, true)] {
+        let mut moot = Moot::on(3, feeds);
+        for number in 0..900 {
+            moot.tick();
+            mention_yul(&mut moot, &number.to_string());
+        }
+        moot.wait(600);
+        moot.restart_with_records(YUL);
+        moot.wait(70);
+        let mut shown = BTreeSet::from_iter(moot.shown(YUL).into_iter().map(String::from));
+        if restarts {
+            moot.restart_with_records(YUL);
+        }
+        moot.wait(600);
+        shown.extend(moot.shown(YUL).into_iter().map(String::from));
+        assert_eq!(shown.len(), 900, "feeds: {feeds}, restarts: {restarts}");
+    }
 }

@@ -3,9 +3,11 @@
 use std::ops::RangeInclusive;
 
 use folkmoot_client::{Cause, Command, Event, Outcome, StaffCommand};
-use folkmoot_protocol::control::Action;
+use folkmoot_protocol::control::{Action, Field};
+use folkmoot_protocol::direct::{Pair, Voucher};
 use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
 use folkmoot_protocol::message::{Body, KeyRef, Sealing, epoch_ref};
+use folkmoot_protocol::wire::{Envelope, KIND, Tag};
 
 use crate::attestations::{ALL_KINDS, MadeUp, attest, with_a_made_up_rotation};
 use crate::moot::*;
@@ -257,4 +259,59 @@ fn edits_in_a_conversation_that_has_not_been_carried_over_are_not_called_known()
     moot.restart_with_records(XAN);
     moot.wait(60);
     assert_eq!(left_of(&mut moot, &[channel]), [[]]);
+}
+
+/// A device that has the whole conversation rightly vouches for both, and Yul's new one cannot tell that Xan's has not.
+#[test]
+fn a_peers_false_voucher_hides_nothing_that_the_member_wrote() {
+    let mut moot = Moot::on(3, true);
+    crate::direct::dm(&mut moot, XAN, YUL, "lend me ten");
+    crate::direct::dm(&mut moot, YUL, XAN, "you owe me ten");
+    stop(&mut moot, [XAN, YUL]);
+    crate::moves::Move::new(&mut moot).in_full();
+    moot.restart(YUL);
+    moot.wait(20);
+    let channel = crate::direct::conversation(&mut moot, YUL, XAN);
+    assert_eq!(left_of(&mut moot, &[channel]), [[Cause::Uncarried { is_awaited: true }]]);
+
+    let pair = Pair::new(&moot.secret_key(XAN), moot.key(YUL), moot.address.community).unwrap();
+    let (fold, write_key) = (moot.fold(OWNER), moot.seal(OWNER, "", 0).2.write_key);
+    for (_, change) in fold.edits(Field::Relays, None) {
+        for author in [XAN, YUL].map(|member| moot.key(member)) {
+            let sealed = Voucher { author, change, from: 0 }.seal(&pair, &mut moot.rng);
+            let (key, date, at) =
+                (Voucher::publisher(&pair), moot.unix_s(), [Voucher::address(&pair)]);
+            moot.publish(XAN, |_, _| {
+                Envelope::under(Some(&write_key), &key, KIND, date, &at, &sealed)
+            });
+        }
+    }
+    let is_reported = !left_of(&mut moot, &[channel])[0].is_empty();
+    crate::known_bug::known_bug("peer-vouches-falsely", is_reported);
+}
+
+#[test]
+fn an_earlier_versions_reaction_comes_with_its_post() {
+    let mut moot = Moot::on(3, true);
+    let (channel, [to, other]) = (moot.general(), roots(&mut moot));
+    moot.command(YUL, Command::Unfollow(channel));
+    let react = |to, emoji: &str| Body::React { to, emoji: emoji.into(), on: true };
+    for body in [react(to, "👍"), react(other, "👎")] {
+        moot.command(XAN, Command::Send { channel, body });
+    }
+    moot.wait(5);
+    let (_, sealed, at) = moot.seal_body(MEG, react(to, "🎉"), moot.now().unix_ms);
+    let (key, date) = (moot.secret_key(MEG), moot.unix_s());
+    let address = [Tag::channel(&at.address_secret, channel)];
+    moot.publish(MEG, |_, _| {
+        Envelope::under(Some(&at.write_key), &key, KIND, date, &address, &sealed)
+    });
+    moot.wait(5);
+    ask(&mut moot, Command::FindReactions { channel, posts: vec![to], since: 1, until: None });
+    let has = |body: Body| {
+        let mut events = moot.members[YUL].events.iter();
+        events.any(|event| matches!(event, Event::Message(it) if it.message.content.body == body))
+    };
+    assert!(has(react(to, "👍")) && !has(react(other, "👎")));
+    crate::known_bug::known_bug("gaps-in-reactions-and-mentions", has(react(to, "🎉")));
 }

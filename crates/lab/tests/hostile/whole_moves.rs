@@ -610,7 +610,12 @@ fn marks_from_before_a_ban_count_only_if_the_banned_was_outside_the_channel() {
         moot.wait(10);
         moot.ban(OWNER, moot.key(if is_inside { XAN } else { outsider }));
         moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
-        assert_eq!(read_afresh(&mut moot, VAULT).1, 2 + usize::from(is_inside));
+        let (read, unanswered) = read_afresh(&mut moot, VAULT);
+        assert_eq!(unanswered, 2 + usize::from(is_inside));
+        if is_inside {
+            assert!(read.contains("on two"));
+            crate::known_bug::known_bug("added-relays-mark-whole-pages", unanswered < SAVED_ACKS);
+        }
     }
 }
 

@@ -132,3 +132,20 @@ fn what_was_read_while_the_relays_ran_on_temporary_folders_is_read_again() {
     until("the relay is trusted", || bo.start(["members"]).wait().success());
     assert_eq!(bo.list(["search", "kraken", "--all"], "text"), ["a kraken"]);
 }
+
+#[test]
+fn an_old_post_has_the_reactions_from_the_time_after_it() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, [ann, bo, cy]) = (&world.owner, world.admit(["ann", "bo", "cy"]));
+    let [rules, next] = ["rules", "next"].map(|text| olive.say(text));
+    olive.ok(["pin", &rules]);
+    let [rules, next] = [rules, next].map(|id| olive.field(["link", &id], "link"));
+    (0..3).for_each(|_| let_a_second_pass());
+    olive.ok(["react", &rules, "👍"]);
+    let reads: [&[&str]; 3] =
+        [&["pins", "general"], &["thread", &rules], &["read", "general", "--before", &next]];
+    for (reader, read) in [ann, bo, cy].iter().zip(reads) {
+        let posts = reader.json(read.iter().copied());
+        assert_eq!(posts[0]["reactions"][0]["emoji"], "👍", "{read:?}");
+    }
+}

@@ -90,6 +90,13 @@ pub(super) fn is_news(
         .any(|list| !(list.copied(core, covered) - list.copied(core, marked)).is_empty())
 }
 
+/// The listed relays from which `relay` has been refilled since it lost its data, by marks that are read as `covered`.
+pub(super) fn refilled_from(core: &Core, relay: RelayId, covered: &Covered) -> RelaySet {
+    let Some(lost_s) = core.net.lost_before(relay) else { return RelaySet::default() };
+    let sources = covered.iter().filter(|&(_, &until)| until + MARK_CLOCKS_S >= lost_s);
+    sources.map(|(&source, _)| source).collect::<RelaySet>() & core.net.all()
+}
+
 /// Whether these listed relays were enough to save a message of `scope` that no other is known to have been given.
 fn may_hide(core: &Core, fold: &Fold, known: &CopyMarks, scope: Scope, silent: RelaySet) -> bool {
     let shown = known.0.get(&scope);
@@ -117,10 +124,7 @@ fn may_hide_beside(
 ) -> bool {
     let is_refilled = |&relay: &RelayId| {
         let covered = known.0.get(&scope).and_then(|shown| shown.covered.get(&relay));
-        silent.iter().all(|source| {
-            let until = covered.and_then(|covered| covered.get(&source));
-            until.is_some_and(|until| Some(until + MARK_CLOCKS_S) >= core.net.lost_before(relay))
-        })
+        covered.is_some_and(|covered| (silent - refilled_from(core, relay, covered)).is_empty())
     };
     let lacking = renewed - renewed.iter().filter(is_refilled).collect();
     !silent.is_empty() && !lacking.is_empty() && (silent | lacking).len() >= core.saved_acks()

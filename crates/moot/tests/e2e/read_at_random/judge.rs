@@ -209,6 +209,10 @@ impl Judge<'_> {
                 // No date can be trusted to be from before a lockdown, so what plain members have done waits for its end.
                 Some(_) if self.said.is_locked_down => continue,
                 Some(given) if given["text"] != post.text => "lacks an edit",
+                Some(_) if !answer.is_whole() => continue,
+                Some(given) if post.has_reaction == list(&given["reactions"]).is_empty() => {
+                    "has the wrong reactions"
+                }
                 Some(_) => continue,
             };
             return Err(format!("{:?} {fault}", post.text));

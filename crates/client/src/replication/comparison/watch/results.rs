@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use folkmoot_feeds::Priority;
+use folkmoot_protocol::ids::Scope;
 use tracing::debug;
 
 use super::{Bookmarked, Context, Link, Reason, Role, Running, Watch};
@@ -12,7 +13,7 @@ use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::net::{RelayId, RelaySet};
 use crate::replication::comparison::marks::{Marks, as_read};
-use crate::replication::comparison::{Copied, Ticket, added};
+use crate::replication::comparison::{Copied, Subject, Ticket, added};
 
 impl Watch {
     fn move_bookmark(&mut self, Context { core, comparisons, bookmarks, .. }: &mut Context<'_>) {
@@ -108,10 +109,18 @@ impl Watch {
                     target.is_ahead = true;
                 }
             }
-            // Readers need to be shown that the relays of a short list have been copied, even if nothing was lacking.
+            // Readers need to be shown that the relays of a short list have been copied, or a wiped relay refilled,
+            // even if nothing was lacking. The community's members are too many to each say so.
             let is_news = || {
                 let covered = as_read(&target.covered, core.io.unix_s());
+                let [now, before] =
+                    [&covered, &target.marked].map(|it| added::refilled_from(core, relay, it));
+                let tells_of_refills = match self.subject {
+                    Subject::Chat(scope) => scope != Scope::Community || self.role != Role::Member,
+                    _ => false,
+                };
                 added::is_news(core, fold, self.subject, &covered, &target.marked)
+                    || tells_of_refills && !(now - before).is_empty()
             };
             if target.is_ahead
                 && (is_worth_marks || is_news())
