@@ -10,4 +10,4 @@
 
 **Test.** `hostile::lost_powers::a_queued_revocation_misses_no_later_invite`.
 
-**Cost.** Such a ban shares no event with other queued bans, even if it has nothing to revoke.
+**Cost.** None. At first each such ban took an event of its own, as a model that tried to break the fix found (`revoking-bans-do-not-batch`). `bans_that_revoke_invites_share_their_events` guards that.

@@ -3,12 +3,13 @@
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
 
-use crate::StaffCommand::{self, Ban, Kick, Unban};
+use crate::StaffCommand::{self, Ban, Kick, Revoking, Unban};
 use crate::log::fold::Fold;
 use crate::signing::actions::ended_terms;
 
 /// A removal of staff goes alone and at once, because it holds everyone's sends until its rotation.
 pub fn can_share(fold: &Fold, command: &StaffCommand) -> bool {
+    let command = if let Revoking { removal, .. } = command { removal } else { command };
     matches!(command, Ban { .. } | Kick { scope: Scope::Community, .. })
         && ended_terms(fold, command).is_empty()
 }
@@ -22,6 +23,7 @@ pub fn fits(shared: &StaffCommand, next: &StaffCommand) -> bool {
         (Kick { scope, targets, reason }, Kick { scope: from, targets: more, reason: why }) => {
             (scope, reason) == (from, why) && targets.len() + more.len() <= MAX_BATCH
         }
+        (Revoking { removal, .. }, Revoking { removal: more, .. }) => fits(removal, more),
         (Unban(targets), Unban(more)) => targets.len() + more.len() <= MAX_BATCH,
         _ => false,
     }
@@ -29,7 +31,12 @@ pub fn fits(shared: &StaffCommand, next: &StaffCommand) -> bool {
 
 /// Adds the targets of a removal that [`fits`].
 pub fn add(shared: &mut StaffCommand, next: &StaffCommand) {
-    if let Ban { targets, .. } | Kick { targets, .. } | Unban(targets) = shared
+    if let Revoking { removal, edits } = shared
+        && let Revoking { removal: more, edits: also } = next
+    {
+        add(removal, more);
+        edits.extend_from_slice(also);
+    } else if let Ban { targets, .. } | Kick { targets, .. } | Unban(targets) = shared
         && let Ban { targets: more, .. } | Kick { targets: more, .. } | Unban(more) = next
     {
         targets.extend(more);
@@ -40,7 +47,7 @@ pub fn add(shared: &mut StaffCommand, next: &StaffCommand) {
 pub fn only(command: &StaffCommand, keep: impl Fn(&MemberKey) -> bool) -> Option<StaffCommand> {
     let mut part = command.clone();
     let removal = match &mut part {
-        StaffCommand::Revoking { removal, .. } => &mut **removal,
+        Revoking { removal, .. } => &mut **removal,
         removal => removal,
     };
     let (Ban { targets, .. } | Kick { targets, .. }) = removal else { return None };
@@ -51,7 +58,7 @@ pub fn only(command: &StaffCommand, keep: impl Fn(&MemberKey) -> bool) -> Option
 /// Those of a kick or a ban.
 pub fn targets(command: &StaffCommand) -> Option<&[MemberKey]> {
     match command {
-        StaffCommand::Revoking { removal, .. } => targets(removal),
+        Revoking { removal, .. } => targets(removal),
         Ban { targets, .. } | Kick { targets, .. } => Some(targets),
         _ => None,
     }

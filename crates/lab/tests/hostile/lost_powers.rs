@@ -245,3 +245,17 @@ fn a_grant_behind_a_queued_one_needs_replace() {
     assert_eq!(grants.map(is_allowed), [false, true, true]);
     assert_eq!([xan, yul].map(|key| staff::has_queued_role(&queued, key)), [true, false]);
 }
+
+#[test]
+fn bans_that_revoke_invites_share_their_events() {
+    let mut moot = Moot::on(3, true);
+    stop(&mut moot, [OWNER]);
+    let before = moot.fold(YUL).events().len();
+    for target in (10..40).chain([XAN]) {
+        moot.command(MEG, Command::Staff(staff::revoking(ban(moot.key(target)), &[])));
+    }
+    moot.wait(5);
+    assert_eq!(moot.fold(YUL).banned_count(), 31);
+    assert!(view(&moot, YUL).invites()[0].revoked);
+    assert!(moot.fold(YUL).events().len() <= before + 3);
+}

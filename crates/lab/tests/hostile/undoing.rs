@@ -77,9 +77,9 @@ fn one_entry_is_undone_alone_and_says_who_is_still_banned_by_another() {
     );
     let undo = audit::undo_entry(&view, of_yul).unwrap();
     assert!(undo.remains[0].starts_with("Still banned"), "{undo:?}");
-    assert!(matches!(&undo.commands[..], [StaffCommand::Ban { targets, .. }] if *targets == [yul]));
+    let before = moot.fold(OWNER).fingerprint();
     carry_out(&mut moot, undo);
-    assert!(moot.fold(OWNER).is_banned(xan) && moot.fold(OWNER).is_banned(yul));
+    assert_eq!(moot.fold(OWNER).fingerprint(), before);
 }
 
 #[test]
@@ -318,7 +318,11 @@ fn a_ban_that_an_undo_has_put_back_can_still_be_undone() {
 fn a_junior_cannot_pass_a_seniors_ban_off_as_undone() {
     let mut moot = Moot::on(3, true);
     let xan = moot.key(XAN);
-    moot.ban(OWNER, xan);
+    let owners = moot.ban(OWNER, xan);
+    moot.order(ANN, StaffCommand::Unban(vec![folkmoot_protocol::ids::PublicKey(owners.0)]));
+    moot.ban(MEG, xan);
+    undo_all(&mut moot, MEG);
+    assert!(moot.fold(OWNER).is_banned(xan));
     let reason = format!("undoing {:.8}, which leaves {:.8}", moot.key(OWNER), moot.ban(ANN, xan));
     moot.order(MEG, StaffCommand::Ban { targets: vec![xan], purge: false, reason });
     undo_all(&mut moot, ANN);
@@ -363,4 +367,16 @@ fn an_undo_takes_the_opened_role_that_a_demotion_missed() {
     carry_out(&mut moot, undo);
     let holds = |member| view(&moot, OWNER).holds(moot.key(member), council);
     assert_eq!([ANN, MEG, YUL].map(holds), [false, true, true]);
+}
+
+#[test]
+fn an_undo_does_not_take_anothers_ban_over() {
+    let mut moot = Moot::on(3, true);
+    let xan = moot.key(XAN);
+    [MEG, ANN].into_iter().for_each(|by| _ = moot.ban(by, xan));
+    undo_all(&mut moot, MEG);
+    let own = audit::undo(&view(&moot, ANN), moot.key(ANN), 0, Late::Offered);
+    assert_eq!(own.commands, [StaffCommand::Unban(vec![xan])]);
+    moot.order(ANN, StaffCommand::Unban(vec![xan]));
+    assert!(!moot.fold(YUL).is_banned(xan));
 }

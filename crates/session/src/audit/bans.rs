@@ -1,13 +1,14 @@
 //! Whose decisions keep an account banned.
 //!
-//! An unban lifts every earlier ban, so one of two cannot be lifted alone. An undo then signs a *stand-in*: a ban whose reason names
-//! the bans that are left. It takes the place of all before it, and is no decision of its own.
+//! An unban lifts every earlier ban of an account, so one of two cannot be lifted alone. An undo *withdraws* it instead, by an unban
+//! that names the ban's own id, and so changes nothing in the fold. Where an undo has to ban someone itself, that is a *stand-in*: its
+//! reason names the bans that it stands for. It takes the place of all before it, and is no decision of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use folkmoot_client::{StaffCommand, View};
 use folkmoot_protocol::control::{Action, ControlEvent};
-use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::ids::{EventId, MemberKey, PublicKey, Scope};
 
 use super::counts;
 
@@ -41,7 +42,28 @@ pub(super) fn grounds<'a>(
         });
         grounds.extend(named.into_iter().filter(|named| !undone.contains(&named.id())));
     }
+    grounds.retain(|ban| !is_withdrawn(view, ban.id(), undone));
     grounds
+}
+
+pub(super) fn withdraw(bans: &[EventId]) -> StaffCommand {
+    StaffCommand::Unban(bans.iter().map(|ban| PublicKey(ban.0)).collect())
+}
+
+/// The bans that an unban of `targets` withdraws, if that is all that it does.
+pub(super) fn withdrawn_by(view: &View, targets: &[MemberKey]) -> Option<Vec<EventId>> {
+    let ban =
+        |key: &MemberKey| view.authority().event(EventId(key.0)).filter(|it| it.action().is_ban());
+    targets.iter().map(|key| Some(ban(key)?.id())).collect()
+}
+
+fn is_withdrawn(view: &View, ban: EventId, undone: &BTreeSet<EventId>) -> bool {
+    let log = view.authority();
+    log.events().any(|event| {
+        matches!(event.action(), Action::Unban { targets } if targets.binary_search(&PublicKey(ban.0)).is_ok())
+            && !undone.contains(&event.id())
+            && log.event_rank(event.id()) >= log.event_rank(ban)
+    })
 }
 
 /// Those of `bans` that `ban` stands in for.

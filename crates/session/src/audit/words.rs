@@ -3,8 +3,9 @@
 use folkmoot_client::{Role, Setting, StaffCommand, View};
 use folkmoot_protocol::authority::{Shield, Verdict, Void};
 use folkmoot_protocol::control::{Action, ControlEvent, Edit, Field, Value};
-use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, RoleId, Scope};
 
+use super::bans::withdrawn_by;
 use super::{COUNTS, targets};
 use crate::names::{describe, label};
 use crate::staff::{roles, title};
@@ -22,6 +23,10 @@ fn list<T>(items: &[T], word: impl Fn(&T) -> String) -> String {
 
 pub(super) fn accounts(view: &View, keys: &[MemberKey]) -> String {
     list(keys, |key| describe(view, *key))
+}
+
+fn entries(ids: &[EventId]) -> String {
+    list(ids, |id| format!("{id:.8}"))
 }
 
 fn text(view: &View, field: Field) -> Option<String> {
@@ -75,6 +80,9 @@ pub(super) fn summary(view: &View, roles: &[Role], action: &Action) -> (&'static
         Action::Kick { scope, .. } => ("kick", format!("kicked {who}{}", place("from", scope))),
         Action::Ban { purge: true, .. } => ("ban", format!("banned {who}, hiding their messages")),
         Action::Ban { .. } => ("ban", format!("banned {who}")),
+        Action::Unban { targets } if let Some(bans) = withdrawn_by(view, targets) => {
+            ("unban", format!("withdrew the ban in entry {}", entries(&bans)))
+        }
         Action::Unban { .. } => ("unban", format!("unbanned {who}")),
         Action::Rotate { scope, .. } => {
             ("rotate", format!("rotated the key{}", place("of", scope)))
@@ -135,6 +143,9 @@ pub fn describe_command(view: &View, command: &StaffCommand) -> String {
             format!("remove {} from {}", who(targets), channel(view, *id))
         }
         StaffCommand::Ban { targets, .. } => format!("ban {}", who(targets)),
+        StaffCommand::Unban(targets) if let Some(bans) = withdrawn_by(view, targets) => {
+            format!("withdraw the ban in entry {}", entries(&bans))
+        }
         StaffCommand::Unban(targets) => format!("unban {}", who(targets)),
         StaffCommand::Rotate(Scope::Community) => "change the key".into(),
         StaffCommand::Rotate(Scope::Channel(id)) => {

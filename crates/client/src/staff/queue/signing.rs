@@ -1,6 +1,6 @@
 //! Signing the jobs at the front of the queue.
 
-use folkmoot_protocol::control::Permissions;
+use folkmoot_protocol::control::{Action, Permissions};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::invite::Invite;
@@ -14,7 +14,7 @@ use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::record::Key;
 use crate::signing::actions::{actions, check, editions, ended_terms, invite_edits};
-use crate::signing::steps::bears_on_holders;
+use crate::signing::steps::{self, bears_on_holders};
 use crate::signing::{Pen, Reread};
 use crate::staff::overtaken::Division;
 use crate::staff::removals;
@@ -160,7 +160,8 @@ impl StaffQueue {
                     places.push(place);
                 }
             }
-            let Ok(actions) = actions(core, fold, keys, &shared) else { break };
+            let steps = steps::of(&View::of(core, fold, &keys.keyring), &shared);
+            let Ok(actions) = actions_of(core, fold, keys, &steps) else { break };
             let events = pen.sign_all(core, fold, actions, None);
             has_signed = true;
             count -= places.len();
@@ -173,6 +174,16 @@ impl StaffQueue {
         }
         has_signed
     }
+}
+
+fn actions_of(
+    core: &mut Core,
+    fold: &Fold,
+    keys: &Keys,
+    steps: &[StaffCommand],
+) -> Result<Vec<Action>, TextError> {
+    let all = steps.iter().map(|step| actions(core, fold, keys, step));
+    Ok(all.collect::<Result<Vec<_>, _>>()?.concat())
 }
 
 fn settled_by(later: EventId) -> String {
@@ -245,10 +256,7 @@ fn carry_out(
             invite = Some(Box::new(made));
             editions(core, fold, keys, edits.into_iter())?
         }
-        _ => {
-            let all = steps.iter().map(|step| actions(core, fold, keys, step));
-            all.collect::<Result<Vec<_>, _>>()?.concat()
-        }
+        _ => actions_of(core, fold, keys, &steps)?,
     };
     let welcomed = match &job.order.command {
         StaffCommand::AddToChannel { channel, members } => Some((channel.scope(), members.clone())),
