@@ -13,12 +13,15 @@ The log's copies shared a queue with the chat's, and the envelope that completes
 
 **Cost.** The chat's copies wait for the log's.
 
+**The second fix** is for a command that is interrupted between listing the new relays and filling them. A client that connects to a new relay within 8 s of its listing counts it as a witness while that connection lasts, if it also has witnesses for half of the list before.
+Whoever was online thus goes on, and completes the new relays for the rest. An earlier form of this was [taken back](move-in-a-partition.md), because it asked nothing of the old list. It takes for granted that no ban is both saved and wiped there within those 8 s.
+
 **What is left.**
 
-- Sends still wait for the log. If the command is interrupted between listing the new relays and filling them, they wait until it is run again or the silent relay answers, since only the owner's order completes a relay without enough witnesses.
-  Counting a new relay as a witness sooner was built for relays listed in the last 16 s, and [taken back](move-in-a-partition.md). It can acknowledge a ban as soon as it is listed, and a member who was away cannot tell whether it has been wiped since.
+- If nobody at all was online, sends wait until the command is run again or the silent relay answers. A member who was away cannot tell a new relay from one that has acknowledged a ban and lost it.
+  Going by the date of its store was weighed. But a disk that is rolled back in place keeps that date, and today its missing log gives it away, so that would trade this stall for a leak.
 - The slowness of seed 7102 was not reproduced. In 18 runs on the virtual clock, with all relays wiped, two liars and 15 messages a second, the whole move took at most 33 s. The seed's runs were on a machine that was too busy.
 - Seed 7102 broke `prompt_send` in every run after the fix. It was played five times just before this fix and six times after it. In two of the six, the owner copied the log to the new relays at once, but the envelope that completes it
   came 40 and 70 s after the list, and members' sends were held for 34 and 57 s. In the other nine runs that hold was 5 to 13 s. Why was not traced, and so few runs cannot show whether the fix has a part in it.
 
-**Tests.** `hostile::slow_moves::beside_a_silent_relay` shows the fix. `a_move_that_is_interrupted` is expected to fail.
+**Tests.** `hostile::slow_moves::beside_a_silent_relay` shows the fix. `a_move_that_is_interrupted` shows the second, and its last case is expected to fail. `new_relays_are_counted_on_only` guards its limit.

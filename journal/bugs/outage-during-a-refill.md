@@ -15,7 +15,8 @@ She remembers that for each relay that has not shown the start of the log. If sh
 
 **After a restart.** At first the memory went with the connection or the steward's process. A relay with feeds names its run, and loses nothing during one, so she now keeps that name on disk.
 
-**What is left.** A stock relay gives no way to tell that it was not wiped again meanwhile. If she restarts during the outage, its refill waits for the absent relays as before. An envelope left there as a token would prove nothing, since anyone can publish it again.
+**On stock relays** (`steward-restarts-during-a-refill`) there is no run. She leaves an envelope at a random address instead, and keeps that address once it is acknowledged. This was at first turned down, since anyone can publish it again after a wipe.
+But whoever can do that can publish the start of the log, which already makes a stock relay a witness. It costs one small envelope on each emptied relay. The test is `and_on_stock_relays_unless`.
 
 **Tests.** In `hostile::witnesses`: `a_refill_ends_though_…`, `so_it_does_on_relays_with_feeds_…`, `such_a_refill_has_…` and `nor_does_it_end_…`.
 

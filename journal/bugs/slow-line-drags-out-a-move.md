@@ -1,4 +1,4 @@
-# A slow line dragged out a move between stock relays (partly fixed)
+# A slow line dragged out a move between stock relays
 
 **How it showed.** [One random run](../attacks-on-later-fixes.md) had a move unfinished after ten minutes. Its program was not kept, so some 40 runs of that kind were played afresh, with stock relays that limit events, liars, and the owner on a slow line.
 At 500 kbit/s and one event a second, moving 400 envelopes took up to 36 minutes. One run ended by saying that all the old relays were still owed, though they were honest. Nothing was lost.
@@ -21,4 +21,11 @@ The same move was played on eight lines, from 55 to 80 KB/s:
 | With traces, and dropping the page | 8 of 8 | 587 to 896 |
 
 **Cost.** A device that is copying for a move puts off its other refills meanwhile. A silent relay can prolong that for as long as the copy waits for it, usually a minute.
-Ten or more stock relays may still fill such a line so that the command ends early, saying that the copy is unfinished or that old relays are owed. It can be run again.
+
+**Sixteen relays.** A move from eight to eight still ended early on three lines of four. There were three causes.
+
+- Pages grew while they took less than a time that rose with the number of passes, so one of 150 s passed for quick. None over 5 s does.
+- After each new list the line was full for so long that connections were dropped, or former relays seemed silent. Filling and copying each begin again by themselves then, twice at most.
+- A copy waited behind refills on each connection, and after 60 s its sources were called stalled. That time does not count.
+
+With the first two mended, seven of eight lines from 50 to 75 KB/s left nothing owed, and with all three every one did, in 11 to 34 minutes. The test is `a_move_between_sixteen_relays`. A move that fails beside relays that keep reconnecting can take three times as long to say so.

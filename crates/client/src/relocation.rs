@@ -5,10 +5,11 @@ use std::time::Duration;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::ids::EventId;
 
-use crate::limits::{PROVE_AGAIN, SEARCH_AGAIN};
+use crate::limits::{FRESH, PROVE_AGAIN, SEARCH_AGAIN};
 use crate::log::LogState;
 use crate::log::derived;
 use crate::log::relay_list::is_on_a_void_list;
+use crate::net::addition::Addition;
 use crate::replication::ensure::{Ensure, Turn};
 use crate::wake::Change;
 use crate::{Client, Now, RelayList};
@@ -137,6 +138,22 @@ impl Client {
             self.successions = Default::default();
             self.history.begin_again();
             self.reported = None;
+            self.addition().into_iter().for_each(|it| self.core.net.note_addition(it));
         }
+    }
+
+    /// For a list that we follow as it comes.
+    fn addition(&self) -> Option<Addition> {
+        let (Self { core, fold, .. }, edit) = (self, self.fold.relay_list_edit()?);
+        let age_s = core.io.unix_s().abs_diff(fold.authority.event(edit)?.at());
+        let left = FRESH.checked_sub(Duration::from_secs(age_s))?;
+        (core.net.list_edit() == Some(edit)).then_some(())?;
+        let replaced =
+            Vec::from_iter(fold.earlier_lists.iter().filter(|it| it.replaced_by == edit));
+        let [before] = replaced[..] else { return None };
+        let earlier = fold.earlier_lists.iter().map(|list| core.net.named(&list.relays));
+        let new = earlier.fold(core.net.all(), |new, old| new - old);
+        let (old, old_count) = (core.net.named(&before.relays), before.relays.len());
+        Some(Addition { until: core.io.now + left, new, old, old_count })
     }
 }

@@ -18,6 +18,8 @@ pub enum Order {
 #[derive(Debug)]
 pub struct Orders<'a> {
     pub comparisons: &'a Comparisons,
+    /// A refill is downloading, and comparisons wait behind that on each connection.
+    pub is_line_taken: bool,
     next_ticket: Ticket,
     given: Vec<Order>,
 }
@@ -55,7 +57,12 @@ impl Orders<'_> {
 impl Replication {
     pub fn orders(&self) -> Orders<'_> {
         let comparisons = &self.comparisons;
-        Orders { comparisons, next_ticket: comparisons.next_ticket(), given: Vec::new() }
+        Orders {
+            comparisons,
+            is_line_taken: self.refills.is_downloading(),
+            next_ticket: comparisons.next_ticket(),
+            given: Vec::new(),
+        }
     }
 
     pub fn carry_out(&mut self, core: &mut Core, fold: &Fold, orders: Vec<Order>) {

@@ -191,12 +191,53 @@ fn beside_a_silent_relay_sends_wait_for_the_log_to_be_copied_and_not_for_the_cha
 
 #[test]
 fn a_move_that_is_interrupted_beside_a_silent_relay_does_not_hold_sends() {
-    known_bug("move-after-a-wipe", wait_beside_a_silent_relay(false).is_some());
+    assert!(wait_beside_a_silent_relay(false).is_some());
+    let can_a_returner_send = |is_anyone_online: bool| {
+        let mut moot = Moot::on(GOING.end, true);
+        moot.members[YUL].lag = std::time::Duration::from_millis(100);
+        stop(&mut moot, [ANN, MEG, XAN].into_iter().chain((!is_anyone_online).then_some(YUL)));
+        moot.tamper = Box::new(|p| if p.relay == 0 { Vec::new() } else { vec![p.frame] });
+        Move::new(&mut moot).list(0..2 * GOING.end, 0..0);
+        stop(&mut moot, [OWNER]);
+        moot.wait(15);
+        moot.restart_with_records(XAN);
+        moot.command(XAN, Command::Send { channel: moot.general(), body: Body::text("later") });
+        moot.wait(60);
+        moot.members[XAN].client.outbox().is_empty()
+    };
+    assert!(can_a_returner_send(true));
+    known_bug("move-after-a-wipe", can_a_returner_send(false));
 }
 
-/// How many seconds it takes to replace five stock relays, with a line of so many bytes a second.
-fn seconds_to_move(line: u32, events_per_second: u32) -> u64 {
-    let mut moot = before_a_slow_move(5, 3 * POSTS, events_per_second);
+/// The first relay and the new ones save a ban while Yul is cut off. Then that one goes down, and those are wiped.
+#[test]
+fn new_relays_are_counted_on_only_for_the_first_connection() {
+    for feeds in BOTH_KINDS {
+        let (mut moot, new) = (Moot::on(GOING.end, feeds), GOING.end..2 * GOING.end);
+        let plot = RelayPlot { feeds, page: 500, tricks: Vec::new() };
+        moot.relays.resize_with(new.end, || Some(Relay::new(&plot)));
+        stop(&mut moot, [ANN, MEG, XAN]);
+        Move::new(&mut moot).list(0..new.end, 0..0);
+        moot.wait(4);
+        stop(&mut moot, [YUL]);
+        moot.swallowing = vec![1, 2];
+        moot.ban(OWNER, moot.key(XAN));
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        stop(&mut moot, [OWNER]);
+        moot.swallowing.clear();
+        moot.stop_relay(0);
+        crate::witnesses::wipe(&mut moot, new);
+        moot.wake(YUL);
+        moot.wait(10);
+        moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("secret") });
+        moot.wait(60);
+        assert_eq!(crate::witnesses::sealed_under(&moot, YUL), []);
+    }
+}
+
+/// How many seconds it takes to replace so many stock relays, with a line of so many bytes a second.
+fn seconds_to_move(relays: usize, line: u32, events_per_second: u32) -> u64 {
+    let mut moot = before_a_slow_move(relays, 3 * POSTS, events_per_second);
     moot.members[OWNER].line = Some(line);
     let began = moot.unix_s();
     let mut change = Move::new(&mut moot);
@@ -209,9 +250,9 @@ fn seconds_to_move(line: u32, events_per_second: u32) -> u64 {
             );
         }
     });
-    change.list(0..10, 0..0);
-    change.finish(Command::Fill(urls(5..10)));
-    change.list(5..10, 0..5);
+    change.list(0..2 * relays, 0..0);
+    change.finish(Command::Fill(urls(relays..2 * relays)));
+    change.list(relays..2 * relays, 0..relays);
     assert_eq!(change.finish(Command::CopyFromFormerRelays), Outcome::Owed(Vec::new()));
     drop(change);
     moot.unix_s() - began
@@ -220,13 +261,19 @@ fn seconds_to_move(line: u32, events_per_second: u32) -> u64 {
 /// Stock relays send every envelope whole, so each comparison takes the owner's line half a minute or more.
 #[test]
 fn the_owners_own_comparisons_do_not_keep_a_move_from_her_slow_line() {
-    let seconds = seconds_to_move(125_000, 2);
+    let seconds = seconds_to_move(5, 125_000, 2);
     assert!(seconds < 420, "{seconds} s");
 }
 
 /// What is left of `slow-line-drags-out-a-move` has made this fail after changes that had nothing to do with it.
 #[test]
 fn nor_from_a_line_that_is_half_as_fast() {
-    let seconds = seconds_to_move(62_500, 1);
+    let seconds = seconds_to_move(5, 62_500, 1);
     assert!(seconds < 840, "{seconds} s");
+}
+
+#[test]
+fn a_move_between_sixteen_relays_on_that_line_need_not_be_given_again() {
+    let seconds = seconds_to_move(8, 62_500, 2);
+    assert!(seconds < 3_600, "{seconds} s");
 }

@@ -430,6 +430,29 @@ fn so_it_does_on_relays_with_feeds_if_the_steward_restarts_too() {
     assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
 }
 
+#[test]
+fn and_on_stock_relays_unless_they_were_wiped_again_meanwhile() {
+    for is_wiped_again in [false, true] {
+        let mut moot = Moot::on(8, false);
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        wipe(&mut moot, 0..8);
+        wait_until_the_owner_can_send(&mut moot);
+        moot.wait(3);
+        stop(&mut moot, 0..2);
+        stop_everyone(&mut moot);
+        // She stops before the last envelope of the refill.
+        let start = moot.address.control.address(Place::Event(moot.address.community.genesis()));
+        moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_at(start));
+        wipe(&mut moot, (2..8).filter(|_| is_wiped_again));
+        moot.restart_with_records(OWNER);
+        moot.wait(120);
+        moot.restart_with_records(YUL);
+        say(&mut moot, YUL);
+        moot.wait(15);
+        assert_eq!(sealed_under(&moot, YUL).is_empty(), is_wiped_again);
+    }
+}
+
 fn wait_until_the_owner_can_send(moot: &mut Moot) {
     say(moot, OWNER);
     assert!((0..1_000).any(|_| {

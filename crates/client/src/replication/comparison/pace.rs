@@ -34,7 +34,9 @@ impl Pace {
             core.net.status(relays).into_iter().filter_map(|relay| relay.round_trip_ms);
         let slowest =
             Duration::from_millis(round_trips.max().unwrap_or_default()).min(COMPARISON_QUICK_PAGE);
-        if took > (COMPARISON_QUICK_PAGE + 4 * slowest) * self.passes.max(1) {
+        let quick = (COMPARISON_QUICK_PAGE + 4 * slowest) * self.passes.max(1);
+        // However many passes share the line, a longer queue on it makes relays seem silent.
+        if took > quick.min(COMPARISON_PATIENCE) {
             self.doublings = self.doublings.saturating_sub(1);
         } else if self.page_size() < COMPARISON_PAGE {
             self.doublings += 1;
