@@ -13,3 +13,5 @@ Found by a model that tested the owner's tools from outside.
 **Tests.** `hostile::old_requests::a_move_drops_no_request` and `a_move_copies_an_old_request`.
 
 **Cost.** A move reads up to 48 MiB of requests. An applicant who is away until every old relay is off needs a new link, as any member does. Her request and its approval stand.
+
+**A relative** (`move-drops-a-retraction`, found by a model that tried to break the fix). A relay that stayed had a leave, and only those that went had its retraction, so the next steward removed the member. Whatever has taken back a request or a pick is copied too. The test is `a_move_drops_no_retraction`.

@@ -729,14 +729,14 @@ async fn a_post_that_never_goes_out_takes_its_file_off_a_server_that_was_down() 
     let deleted = world.owner.send(general, captioned(&files[1..])).await.unwrap();
     world.owner.command(Command::Cancel(cancelled)).await.unwrap();
     world.send(Body::Delete { of: deleted }).await;
-    assert!(!world.owner.discard_deleted_files().await.unwrap());
+    world.owner.repeat_deletions().await.unwrap();
+    assert!(world.owner.discard_deleted_files().await.unwrap(), "nobody needs a warning");
     assert_ne!(world.owner.attach(files[0].clone()).await.unwrap(), files[0]);
     world.owner.close().await.unwrap();
 
     world.servers[0].be(Mood::Honest);
-    let member = home.connect(world.owner.id(), Duty::StandIn).await.unwrap();
-    assert!(member.discard_deleted_files().await.unwrap());
-    assert!(files.iter().all(|file| !world.servers[0].has(&file.blob)));
+    let _member = home.connect(world.owner.id(), Duty::Steward).await.unwrap();
+    until("both are deleted", || files.iter().all(|it| !world.servers[0].has(&it.blob))).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -749,10 +749,10 @@ async fn so_does_a_refused_one_that_is_dismissed() {
     world.servers[0].be(Mood::Says("PUT", 413));
     let mut sent = world.owner.send_tracked(general, captioned(&files)).await.unwrap();
     sent.saved().await.unwrap_err();
-    world.owner.discard_deleted_files().await.unwrap();
+    world.owner.repeat_deletions().await.unwrap();
     assert!(world.servers[0].has(&files[0].blob));
     world.owner.command(Command::Dismiss(sent.id)).await.unwrap();
-    assert!(world.owner.discard_deleted_files().await.unwrap());
+    world.owner.repeat_deletions().await.unwrap();
     assert!(!world.servers[0].has(&files[0].blob));
 }
 

@@ -3,7 +3,7 @@
 //! It is worked out from the log, so every device tells the same. A relay that is listed again is no longer abandoned.
 
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::ControlEvent;
+use folkmoot_protocol::control::{ControlEvent, Field};
 use folkmoot_protocol::ids::Scope;
 
 use crate::net::saved_acks_among;
@@ -11,7 +11,7 @@ use crate::{RelayList, View};
 
 impl RelayList {
     /// Whether these relays alone could save a message under this list.
-    fn is_saved_by(&self, relays: &[String]) -> bool {
+    pub(super) fn is_saved_by(&self, relays: &[String]) -> bool {
         let listed = self.listed.iter().filter(|url| relays.contains(url));
         listed.count() >= saved_acks_among(self.listed.len())
     }
@@ -26,15 +26,26 @@ impl View {
     /// Whether these relays alone could ever save a message.
     pub fn could_save(&self, relays: &[String]) -> bool {
         RelayList::history(self.authority()).any(|(_, list)| list.is_saved_by(relays))
-            || relays.iter().any(|url| was_a_thiefs(self.authority(), url))
+            || self.could_save_for_a_thief(relays)
+    }
+
+    /// By his lists, if we hold any under which the former relays could.
+    fn could_save_for_a_thief(&self, relays: &[String]) -> bool {
+        let (authority, former) = (self.authority(), self.former_relays());
+        let lists =
+            authority.all_edits(Field::Relays).filter_map(|it| RelayList::set_by(it.action()));
+        let lists = Vec::from_iter(lists.filter(|list| list.is_saved_by(&former)));
+        relays.iter().filter(|url| was_a_thiefs(authority, url)).any(|url| {
+            let mut his = lists.iter().filter(|list| list.listed.contains(url)).peekable();
+            his.peek().is_none() || his.any(|list| list.is_saved_by(relays))
+        })
     }
 
     /// Whether they still could when the last of them was taken off the list.
     pub fn could_save_to_the_last(&self, relays: &[String]) -> bool {
         let lists = RelayList::history(self.authority()).map(|(_, list)| list);
         let last = lists.filter(|list| list.listed.iter().any(|url| relays.contains(url))).last();
-        last.is_some_and(|list| list.is_saved_by(relays))
-            || relays.iter().any(|url| was_a_thiefs(self.authority(), url))
+        last.is_some_and(|list| list.is_saved_by(relays)) || self.could_save_for_a_thief(relays)
     }
 }
 

@@ -198,11 +198,16 @@ impl Theft {
     }
 }
 
-/// The relays that `undone` events have listed, as far as `list` lacks them and has room.
+/// The relays that `undone` events have listed, as far as they could save a message without those of `list`, and that has room.
 fn fallen_relays(before: &Authority, undone: &[EventId], list: &RelayList) -> Vec<String> {
     let lists = undone.iter().rev().filter_map(|&id| RelayList::set_by(before.event(id)?.action()));
     let mut seen = BTreeSet::from_iter(list.listed.iter().chain(&list.former).cloned());
-    let new = lists.flat_map(|list| list.listed).filter(|url| seen.insert(url.clone()));
+    let his = |fallen: RelayList| {
+        let his =
+            Vec::from_iter(fallen.listed.iter().filter(|it| !list.listed.contains(it)).cloned());
+        fallen.is_saved_by(&his).then_some(his)
+    };
+    let new = lists.filter_map(his).flatten().filter(|url| seen.insert(url.clone()));
     new.take(MAX_RELAYS.saturating_sub(list.former.len())).collect()
 }
 

@@ -44,8 +44,12 @@ impl Outbox {
     /// have gone out keeps them, unless it `is_deleted`.
     pub(super) fn abandon_files(&mut self, core: &mut Core, id: MessageId, is_deleted: bool) {
         let intent = self.queued.iter().find(|it| it.id == id && it.acks().is_none());
-        let intent = intent
-            .filter(|it| is_deleted || it.sealed.is_none() && it.exposure != Exposure::Sealed);
+        let intent = intent.filter(|it| {
+            is_deleted
+                || it.sealed.is_none()
+                    && !self.may_be_sealed.contains(&id)
+                    && it.exposure != Exposure::Sealed
+        });
         let files = intent.and_then(|it| it.content.body.post()).map(|post| post.files.to_vec());
         self.owe_deletion(core, id, files.unwrap_or_default());
     }

@@ -1,11 +1,12 @@
 //! Copying the requests to join that still wait for an answer from former relays to the listed ones.
 //!
-//! None is copied until all have been read, since any may have been taken back.
+//! None is copied until all have been read, since any may have been taken back. Whatever takes a request back is copied in its
+//! place, since a relay that stays may have only the request.
 
 use std::collections::BTreeMap;
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::{Envelope, NostrId, Place, Received};
 use tracing::warn;
@@ -20,6 +21,13 @@ use crate::log::payload::DecodedPayload;
 use crate::log::rules;
 use crate::net::{Patience, Purpose, RelaySet, Search, SearchId};
 
+#[derive(Debug)]
+struct Latest {
+    at: u64,
+    envelope: Envelope,
+    has_replaced: bool,
+}
+
 #[derive(Debug, Default)]
 pub struct RequestCopy {
     /// Those that have answered every page so far.
@@ -28,7 +36,8 @@ pub struct RequestCopy {
     pages: u32,
     bytes: usize,
     requests: JoinRequests,
-    envelopes: BTreeMap<MemberKey, Envelope>,
+    /// By whom they are from, and what they ask to enter or leave.
+    latest: BTreeMap<(MemberKey, Scope), Latest>,
     unsaved: Vec<NostrId>,
     patience: Patience,
 }
@@ -62,21 +71,30 @@ impl RequestCopy {
             _ => None,
         };
         let request = request.and_then(|request| request.verify(core.address.community).ok());
-        let Some(request) =
-            request.filter(|it| it.round == rules::round(&fold.authority, it.member))
-        else {
-            return;
-        };
+        let Some((request, envelope)) = request.zip(event.authenticate().ok()) else { return };
         let (member, at) = (request.member, request.at);
-        match (&request.ask, event.authenticate()) {
-            (Ask::Retract, _) => _ = self.requests.retract(request),
-            (Ask::Join { .. }, Ok(envelope)) => {
-                self.requests.receive(core, fold, keys, request, false);
-                if self.requests.asked_at(member) == at {
-                    self.envelopes.insert(member, envelope);
-                }
+        let takes_back = matches!(request.ask, Ask::Retract | Ask::Role { on: false, .. });
+        let scope = match request.ask {
+            Ask::Join { .. } if fold.authority.is_member(Scope::Community, member) => return,
+            Ask::Join { .. } | Ask::Leave | Ask::Retract => Scope::Community,
+            Ask::Role { role, .. } => role.scope(),
+            _ => return,
+        };
+        if request.round != rules::round_in(&fold.authority, scope, member) {
+            return;
+        } else if matches!(request.ask, Ask::Join { .. }) {
+            self.requests.receive(core, fold, keys, request, false);
+        }
+        match self.latest.get_mut(&(member, scope)) {
+            Some(latest) if at < latest.at || at == latest.at && !takes_back => {
+                latest.has_replaced = true
             }
-            _ => {}
+            Some(latest) => *latest = Latest { at, envelope, has_replaced: true },
+            None => {
+                _ = self
+                    .latest
+                    .insert((member, scope), Latest { at, envelope, has_replaced: false })
+            }
         }
     }
 
@@ -95,8 +113,11 @@ impl RequestCopy {
                 self.ask(core, found.next);
             }
         }
-        for (member, envelope) in std::mem::take(&mut self.envelopes) {
-            if self.requests.can_approve(core, fold, member) {
+        for ((member, _), Latest { envelope, has_replaced, .. }) in std::mem::take(&mut self.latest)
+        {
+            if self.requests.can_approve(core, fold, member)
+                || has_replaced && fold.authority.is_member(Scope::Community, member)
+            {
                 self.unsaved.push(core.net.publish(Priority::History, envelope));
                 self.patience = Patience::begun(&core.io, 0);
             }

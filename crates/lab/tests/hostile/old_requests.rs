@@ -138,3 +138,30 @@ fn a_move_copies_an_old_request_and_none_that_was_taken_back() {
         assert_listed_and_approved(&mut moot, nina);
     }
 }
+
+#[test]
+fn a_move_drops_no_retraction_of_what_a_relay_that_stays_has() {
+    let mut moot = Moot::on(3, true);
+    let (nina, invite) = (applicant(&mut moot), moot.invite());
+    stop(&mut moot, [OWNER]);
+    moot.command(YUL, Command::Leave);
+    moot.wait(5);
+    moot.swallowing = vec![2];
+    moot.ask(nina, Ask::Retract);
+    moot.command(YUL, Command::Join(invite.into()));
+    moot.wait(5);
+    stop(&mut moot, [YUL]);
+    moot.swallowing.clear();
+    moot.restart_with_records(OWNER);
+    let mut change = Move::new(&mut moot);
+    change.list(0..5, 0..0);
+    change.finish(Command::Fill(crate::moves::urls(3..5)));
+    change.list(2..5, 0..2);
+    assert_eq!(change.finish(Command::CopyFromFormerRelays), Outcome::Owed(Vec::new()));
+    change.list(2..5, 0..0);
+    drop(change);
+    moot.restart_with_records(OWNER);
+    moot.wait(60);
+    assert!(moot.fold(OWNER).is_member(Scope::Community, moot.key(YUL)));
+    assert_eq!(moot.members[OWNER].client.applicants().len(), 0);
+}

@@ -179,3 +179,31 @@ fn restored_home_deletes_a_saved_posts_file() {
     // The servers are told to delete what is listed for a post that has left the queue.
     assert!(!client.is_queued(post) && client.awaited_uploads().is_empty());
 }
+
+#[test]
+fn cancel_after_upgrade_deletes_a_saved_posts_file() {
+    use folkmoot_protocol::file::{Attachment, Sealer};
+    use folkmoot_protocol::message::PostParts;
+    for is_upgraded in [false, true] {
+        let mut moot = Moot::on(3, true);
+        (0..3).for_each(|relay| _ = moot.stop_relay(relay));
+        moot.wait(1);
+        let blob = Sealer::new(&mut moot.rng).finish(&mut Vec::new());
+        let files =
+            &[Attachment { name: "a".into(), media_type: "a/b".into(), blob, picture: None }];
+        let body =
+            PostParts { text: "", reply_to: None, mentions: &[], thread: None, files }.into();
+        moot.command(XAN, Command::Send { channel: moot.general(), body });
+        moot.wait(1);
+        for (key, record) in &mut moot.members[XAN].records {
+            if is_upgraded && folkmoot_client::is_work(key) {
+                // 0fc936e did not store whether it had sealed a post.
+                record.pop();
+            }
+        }
+        moot.restart_with_records(XAN);
+        let post = moot.members[XAN].client.outbox()[0].0.id();
+        moot.command(XAN, Command::Cancel(post));
+        assert_eq!(moot.members[XAN].client.abandoned_uploads().is_empty(), is_upgraded);
+    }
+}

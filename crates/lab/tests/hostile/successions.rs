@@ -305,6 +305,19 @@ fn members_come_back_from_the_relays_that_a_thief_moved_them_to() {
 }
 
 #[test]
+fn a_thiefs_relay_that_could_save_nothing_alone_is_not_owed() {
+    let mut moot = Moot::on(3, true);
+    let last_good = last_entry(&moot);
+    let heir = outsider(&mut moot);
+    Move::new(&mut moot).list(0..OLD.end + 1, 0..0);
+    moot.wait(10);
+    moot.stop_relay(OLD.end);
+    take_over(&mut moot, heir, last_good);
+    moot.wait(20);
+    assert_eq!(moot.members[heir].client.view().relay_list(), RelayList::new(urls(OLD), None));
+}
+
+#[test]
 fn a_succession_that_a_restart_interrupts_is_still_found_by_those_who_were_moved() {
     let mut moot = Moot::on(3, true);
     let theft = last_entry(&moot).map(theft_after);

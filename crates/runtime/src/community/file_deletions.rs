@@ -20,11 +20,11 @@ impl Community {
         Ok(self.delete(file, &[self.me()]).await? == Deletion::Gone)
     }
 
-    /// The same for what this member uploaded or copied for posts that are deleted, or will never go out. A client that stays online does it unasked.
+    /// The same for what this member uploaded or copied for posts that are now deleted. A client that stays online does it unasked.
     ///
     /// A server that has not answered is asked again by the next call. One that has refused is not.
     pub async fn discard_deleted_files(&self) -> Result<bool> {
-        let mut is_done = self.discard_abandoned_uploads().await?;
+        let mut is_done = true;
         for DeletedPost { id, channel, author, files } in
             self.read_stored(Reader::own_deleted_files).await?
         {
@@ -48,20 +48,35 @@ impl Community {
         Ok(self.0.handle.call(|client, _| client.abandoned_uploads()).await?)
     }
 
-    pub(super) async fn discard_abandoned_uploads(&self) -> Result<bool> {
-        let mut is_done = true;
+    /// Nobody else has their keys, so these deletions are only made due, and nobody is warned of a server that has yet to answer.
+    pub(super) async fn condemn_abandoned_uploads(&self) -> Result<()> {
         for (id, files) in self.abandoned_uploads().await? {
             // Or a crash could bring the post back without its files.
             self.flush().await?;
             files.iter().for_each(|file| self.drop_parcel(file));
             self.remove_parcels(&files).await;
-            let worst = self.delete_all(&files, &[self.me()]).await?;
-            if worst != Deletion::Unanswered {
-                self.0.handle.call(move |client, now| client.end_uploads(now, id, None)).await?;
+            let (signer, mut copies) = (self.deleter().await?, Vec::new());
+            for file in &files {
+                if self.release(file).await? {
+                    copies.extend(file.blobs().map(|blob| signer.owning(blob)));
+                }
             }
-            is_done &= worst == Deletion::Gone;
+            self.owe_deletions(copies).await?;
+            self.0.handle.call(move |client, now| client.end_uploads(now, id, None)).await?;
         }
-        Ok(is_done)
+        Ok(())
+    }
+
+    /// Forgets that a file is uploaded, unless a post has it. Says whether it did.
+    async fn release(&self, file: &Attachment) -> Result<bool> {
+        let hash = file.blob.hash;
+        if self.queued_blobs().await?.iter().any(|blob| blob.hash == hash)
+            || self.read_stored(move |reader| reader.has_own_file(hash)).await?
+        {
+            return Ok(false);
+        }
+        lock(&self.0.blossom.uploaded).retain(|blob| file.blobs().all(|gone| gone != blob));
+        Ok(true)
     }
 
     async fn delete_all(&self, files: &[Attachment], sharers: &[MemberKey]) -> Result<Deletion> {
@@ -71,13 +86,9 @@ impl Community {
 
     /// Deletes the copies that were made under the keys which we have with `sharers`.
     async fn delete(&self, file: &Attachment, sharers: &[MemberKey]) -> Result<Deletion> {
-        let hash = file.blob.hash;
-        if self.queued_blobs().await?.iter().any(|blob| blob.hash == hash)
-            || self.read_stored(move |reader| reader.has_own_file(hash)).await?
-        {
+        if !self.release(file).await? {
             return Ok(Deletion::Gone);
         }
-        lock(&self.0.blossom.uploaded).retain(|blob| file.blobs().all(|gone| gone != blob));
         let view = self.latest_view().await?;
         // The relays have the files from before any server was listed.
         let relays = Server::all([view.relays(), view.former_relays()].concat());

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use folkmoot_client::View;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::file::FileHash;
@@ -15,7 +16,7 @@ use rand::Rng;
 use super::Community;
 use crate::files::{
     COPIES_AT_ONCE, DELETERS_PER_S, DELETIONS_AGAIN_S, DELETIONS_PER_NOTE, DELETIONS_REMEMBERED,
-    Deletion, Owned, Server, TENDING_RETRY,
+    Deletion, Owned, Server, TENDING_RETRY, TIDYING_PATIENCE,
 };
 use crate::store::{read_file, write_file};
 use crate::{Error, Result, blocking};
@@ -53,16 +54,19 @@ impl Round {
 }
 
 impl Community {
-    /// Gives servers the deletions that are due to be repeated. It may be cut short, and a client that stays online does it unasked.
+    /// Gives servers the deletions that are due to be repeated, and those of the files of posts that will never go out.
+    /// It may be cut short, and a client that stays online does it unasked.
     pub async fn repeat_deletions(&self) -> Result<()> {
-        self.repeat_due_deletions(false).await.map(drop)
+        self.repeat_due_deletions(false).await
     }
 
-    /// Gives the Unix second at which more are due. If the client `has_started`, so they are for any server that tells of no restart.
-    pub(super) async fn repeat_due_deletions(&self, has_started: bool) -> Result<u64> {
+    /// If the client `has_started`, they are due for any server that tells of no restart.
+    pub(super) async fn repeat_due_deletions(&self, has_started: bool) -> Result<()> {
+        let _repeating = self.0.repeating_deletions.lock().await;
+        self.condemn_abandoned_uploads().await?;
         let (Deleted { copies, rounds }, view) = (self.deleted().await?, self.latest_view().await?);
         let (runs, now_s) = (self.server_runs().await?, self.signer().await?.now_s);
-        let servers = [Server::all(view.relays()), Server::read(&view)].concat();
+        let servers = in_use(&view);
         let spread_s = view.authority().member_count(Scope::Community) as u64 / DELETERS_PER_S;
         let mut each = Vec::new();
         for mut round in rounds {
@@ -79,14 +83,13 @@ impl Community {
             }
             each.push(self.go_on_with(round, server, &copies));
         }
-        Ok(try_join_all(each).await?.into_iter().fold(now_s + DELETIONS_AGAIN_S, u64::min))
+        try_join_all(each).await.map(drop)
     }
 
-    /// Gives when it is next due.
-    async fn go_on_with(&self, mut round: Round, server: &Server, copies: &[Owned]) -> Result<u64> {
+    async fn go_on_with(&self, mut round: Round, server: &Server, copies: &[Owned]) -> Result<()> {
         let signer = self.deleter().await?;
         if round.due_s > signer.now_s {
-            return Ok(round.due_s);
+            return Ok(());
         }
         // So that a server which hangs does not hold up each command.
         round.due_s = signer.now_s + TENDING_RETRY.as_secs();
@@ -96,12 +99,15 @@ impl Community {
             let each = some.iter().map(|copy| self.0.blossom.delete(server, copy, &signer));
             let answers = stream::iter(Vec::from_iter(each)).buffer_unordered(COPIES_AT_ONCE);
             if answers.any(async |answer| answer == Deletion::Unanswered).await {
-                return Ok(round.due_s);
+                if signer.since.elapsed() < TIDYING_PATIENCE {
+                    round.due_s = signer.now_s;
+                }
+                return self.note_round(&round).await;
             }
             round.left -= some.len() as u64;
         }
         let next = Round::new(server, round.run, signer.now_s + DELETIONS_AGAIN_S);
-        self.note_round(&next).await.map(|()| next.due_s)
+        self.note_round(&next).await
     }
 
     /// By the name that each relay has as a server.
@@ -118,11 +124,21 @@ impl Community {
         let run = self.server_runs().await?.remove(server.name());
         let first = Round::new(server, run, self.signer().await?.now_s + DELETIONS_AGAIN_S);
         self.edit_deleted(|Deleted { copies, rounds }| {
-            if !copies.contains(&copy) {
-                copies.push(copy);
-                copies.drain(..copies.len().saturating_sub(DELETIONS_REMEMBERED));
-            }
+            remember(copies, copy);
             rounds.extend(rounds.iter().all(|it| it.server != first.server).then_some(first));
+        })
+        .await
+    }
+
+    /// Has every server in use given these next.
+    pub(super) async fn owe_deletions(&self, owed: Vec<Owned>) -> Result<()> {
+        let (runs, servers) = (self.server_runs().await?, in_use(&self.latest_view().await?));
+        self.edit_deleted(|Deleted { copies, rounds }| {
+            owed.into_iter().for_each(|copy| remember(copies, copy));
+            for server in servers {
+                rounds.retain(|it| it.server != server.name());
+                rounds.push(Round::new(&server, runs.get(server.name()).copied(), 0));
+            }
         })
         .await
     }
@@ -151,5 +167,17 @@ impl Community {
             return Ok(());
         }
         blocking(move || write_file(&path, &after, true).map_err(Error::at(path))).await
+    }
+}
+
+/// The relays have the files from before any server was listed.
+fn in_use(view: &View) -> Vec<Server> {
+    [Server::all(view.relays()), Server::read(view)].concat()
+}
+
+fn remember(copies: &mut Vec<Owned>, copy: Owned) {
+    if !copies.contains(&copy) {
+        copies.push(copy);
+        copies.drain(..copies.len().saturating_sub(DELETIONS_REMEMBERED));
     }
 }

@@ -11,9 +11,9 @@ use super::file_copies::Copying;
 use super::file_servers::names;
 use super::{Community, Duty, Inner};
 use crate::files::{
-    DRAFT_LIFETIME_S, FILE_MOVE_DELAY, FILE_MOVE_TURN, MEMBER_SAMPLES_EVERY, OWNERS_HEAD_START,
-    POSTS_PER_TENDING_NOTE, Proof, SHORT_COMMAND, Server, TENDING_INTERVAL, TENDING_RETRY,
-    UNFINISHED_MOVE,
+    DELETIONS_LOOK, DRAFT_LIFETIME_S, FILE_MOVE_DELAY, FILE_MOVE_TURN, MEMBER_SAMPLES_EVERY,
+    OWNERS_HEAD_START, POSTS_PER_TENDING_NOTE, Proof, SHORT_COMMAND, Server, TENDING_INTERVAL,
+    TENDING_RETRY, UNFINISHED_MOVE,
 };
 use crate::host::{Instant, sleep};
 use crate::store::{PostedBlob, Reader, read_file, write_file};
@@ -117,7 +117,7 @@ fn next_pause(pause: Duration, is_done: bool) -> Duration {
 /// Looks after the member's own files until the community is closed.
 pub(super) async fn tend(community: Weak<Inner>, duty: Duty) -> Option<()> {
     let mut pause = if duty == Duty::StandIn { SHORT_COMMAND } else { TENDING_INTERVAL };
-    let (mut followed, mut runs, mut repeat_s) = (None, None, 0);
+    let (mut followed, mut runs, mut repeated) = (None, None, Instant::now());
     loop {
         sleep(pause).await;
         let community = Community(community.upgrade()?);
@@ -125,12 +125,11 @@ pub(super) async fn tend(community: Weak<Inner>, duty: Duty) -> Option<()> {
             let Some(view) = community.view_if_caught_up().await? else { return Ok(true) };
             // This runs in every idle client, so it writes nothing unless there is work.
             let is_done = community.read(Reader::own_deleted_files).await?.is_empty()
-                && community.abandoned_uploads().await?.is_empty()
                 || community.discard_deleted_files().await?;
             let present = Some(community.server_runs().await?);
-            if runs != present || repeat_s <= community.signer().await?.now_s {
-                repeat_s = community.repeat_due_deletions(runs.is_none()).await?;
-                runs = present;
+            if runs != present || repeated.elapsed() >= DELETIONS_LOOK {
+                community.repeat_due_deletions(runs.is_none()).await?;
+                (runs, repeated) = (present, Instant::now());
             }
             let present = Some((Server::listed(&view), community.last_serial().await?));
             if followed != present {

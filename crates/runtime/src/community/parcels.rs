@@ -299,7 +299,7 @@ async fn carry_one(community: Weak<Inner>, id: MessageId, files: Vec<Attachment>
     if let Some(files) = ended.await.ok()? {
         this.flush().await.ok()?;
         this.remove_parcels(&files).await;
-    } else if let Err(error) = this.discard_abandoned_uploads().await {
+    } else if let Err(error) = this.repeat_deletions().await {
         tracing::debug!("the files of a cancelled post are not deleted yet: {error}");
     }
     Some(())

@@ -135,6 +135,8 @@ pub const DELETIONS_REMEMBERED: usize = 2_000;
 /// How often that is done with no sign of it, and how many go between two notes of how far it has got.
 pub const DELETIONS_AGAIN_S: u64 = 86_400;
 pub const DELETIONS_PER_NOTE: usize = 16;
+/// How often a client that stays online sees whether any are due.
+pub const DELETIONS_LOOK: Duration = Duration::from_secs(20);
 /// After a relay's restart, members begin on that at random times, spread over a second for so many of them.
 pub const DELETERS_PER_S: u64 = 50;
 
