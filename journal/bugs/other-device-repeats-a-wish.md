@@ -9,6 +9,7 @@
 **Fix.** An admission since the wish answers it. A leave keeps its date for half a week. Joining while inside withdraws every leave up to that second, by a name that ends in the date, and each repeat of a leave first reads the withdrawals. Leaving while outside sends a retraction. A retraction that never reached the relays does not turn into a leave if she came in by another invite, or has a rank or role. Nor does it if another device has asked to join since (`old-retraction`).
 The log cannot tell which request was granted, and a member cannot open her own. So their envelopes are signed with a key that only her devices can work out, and the device asks the relays for a later one.
 Publishing a withdrawal at each join would have done too, but every member would then check it on every connection for good. A request that has expired, or is an older program's, is not found.
+A `join` by someone who is in already makes no request, so the device reads the withdrawals too (`joined-elsewhere`, found by a model that tried to break this fix).
 
 **Test.** Four tests in `hostile::retractions` with `other_device` in their names.
 

@@ -8,6 +8,7 @@
 
 **Fix.** An undo that leaves an account banned signs an unban which names the undone ban's id in place of an account. That changes nothing in the fold, and later undos go by it (`session/audit/bans.rs`).
 Where an undo bans someone itself, the reason names the bans that it stands for. Both count only for bans of no higher rank, which their signer could have lifted anyway.
+Accounts share such a ban only if it names none that was lifted for one of them (`an_undo_revives_no_lifted_ban`).
 
 | Considered | Why not |
 | --- | --- |

@@ -255,6 +255,15 @@ impl Standing {
         self.made.map_or(at, |made: Duration| at.max(by_the_clock(made)))
     }
 
+    /// Has the relays asked for withdrawals, and says whether that has yet to begin.
+    fn awaits_recheck(&mut self, core: &mut Core) -> bool {
+        if self.recheck == Recheck::Needed {
+            self.recheck = Recheck::Wanted;
+            core.io.raise(Change::Progress(Part::Withdrawals));
+        }
+        self.recheck != Recheck::Begun
+    }
+
     /// Whether the relays are to be asked for withdrawals now.
     pub fn begins_recheck(&mut self) -> bool {
         let is_wanted = self.recheck == Recheck::Wanted;
@@ -266,9 +275,14 @@ impl Standing {
 
     /// Ends a wish to leave that the member has taken back elsewhere.
     pub fn heed(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, withdrawn: &Withdrawn) {
-        if let Some(Wish::Leave { round, at }) = self.wish
-            && wish::is_leave_withdrawn(core, withdrawn, round, self.date(core, at))
-        {
+        let (round, at) = match self.wish {
+            Some(Wish::Leave { round, at }) => (round, self.date(core, at)),
+            Some(Wish::Retract(Retraction { stays: false, round, made_at, .. })) => {
+                (round, made_at)
+            }
+            _ => return,
+        };
+        if wish::is_leave_withdrawn(core, withdrawn, round, at) {
             let why = Refusal::Invalid("you have taken it back".into());
             self.give_up(core, fold, keys, &why, &|_| true);
         }
@@ -423,6 +437,10 @@ impl Standing {
         unsendable: bool,
         in_doubt: bool,
     ) {
+        // To join while she is in makes no request, but withdraws every leave.
+        if self.may_have_asked_again(fold) && (self.awaits_recheck(core) || in_doubt) {
+            return;
+        }
         if let Some(Wish::Retract(retraction)) = &self.wish
             && self.may_have_asked_again(fold)
         {
@@ -430,6 +448,7 @@ impl Standing {
             if !self.later_request.is_known() {
                 return;
             }
+            self.recheck = Recheck::Needed;
             self.assess(core, fold, keys);
             core.io.raise(Change::Readiness);
         }
@@ -497,6 +516,12 @@ impl Standing {
         if !outdated && !core.io.due(self.ask_at) {
             return;
         }
+        if matches!(self.wish, Some(Wish::Leave { .. }))
+            && self.asks > 0
+            && self.awaits_recheck(core)
+        {
+            return;
+        }
         let (at, ask) = match &self.wish {
             _ if self.has_come_and_gone(core, fold) => return,
             // It names the applicant, so it waits for a key that only the present staff have.
@@ -512,12 +537,6 @@ impl Standing {
                     |by| Box::new(Endorsement::new(by, core.address.community, core.key()));
                 let (invite, identity) = (endorse(invite), endorse(&self.identity));
                 (*at, Ask::Join { invite, identity, name: core.name.clone() })
-            }
-            Some(Wish::Leave { .. }) if self.asks > 0 && self.recheck != Recheck::Begun => {
-                if std::mem::replace(&mut self.recheck, Recheck::Wanted) == Recheck::Needed {
-                    core.io.raise(Change::Progress(Part::Withdrawals));
-                }
-                return;
             }
             Some(Wish::Leave { at, .. }) if fold.is_settled() => {
                 let (at, now) = (self.date(core, *at), core.io.unix_s());

@@ -311,3 +311,28 @@ fn a_request_that_was_taken_back_offline_and_granted_later_ends_in_a_leave() {
         assert_eq!(membership(&moot, guest), Membership::Left);
     }
 }
+
+#[test]
+fn an_old_retraction_leaves_one_who_has_joined_elsewhere_after_her_admission() {
+    for restarts in [true, false] {
+        let mut moot = Moot::on(3, true);
+        let invite = moot.invite();
+        moot.members[OWNER].running = false;
+        let laptop = moot.arrive(&invite);
+        moot.wait(5);
+        moot.part(laptop, 0..3);
+        moot.command(laptop, Command::Leave);
+        moot.restart_with_records(OWNER);
+        moot.wait(25);
+        let phone = moot.second_device(laptop);
+        join(&mut moot, phone, &invite);
+        moot.wait(10);
+        moot.part(laptop, []);
+        if restarts {
+            moot.restart_with_records(laptop);
+        }
+        moot.members[laptop].client.audit_sleeping_parts();
+        moot.wait(120);
+        assert_eq!([laptop, phone].map(|it| membership(&moot, it)), [Membership::Member; 2]);
+    }
+}

@@ -380,3 +380,20 @@ fn an_undo_does_not_take_anothers_ban_over() {
     moot.order(ANN, StaffCommand::Unban(vec![xan]));
     assert!(!moot.fold(YUL).is_banned(xan));
 }
+
+#[test]
+fn an_undo_revives_no_lifted_ban() {
+    let mut moot = Moot::on(3, true);
+    let both = vec![moot.key(XAN), moot.key(YUL)];
+    moot.order(
+        MEG,
+        StaffCommand::Ban { targets: both.clone(), purge: false, reason: String::new() },
+    );
+    moot.order(MEG, StaffCommand::Unban(vec![both[0]]));
+    let second = moot.ban(MEG, both[0]);
+    moot.order(ANN, StaffCommand::Unban(both.clone()));
+    undo_all(&mut moot, ANN);
+    let undo = audit::undo_entry(&view(&moot, OWNER), second).unwrap();
+    carry_out(&mut moot, undo);
+    assert_eq!(Vec::from_iter(moot.fold(OWNER).banned()), [both[1]]);
+}

@@ -4,7 +4,7 @@
 //! that names the ban's own id, and so changes nothing in the fold. Where an undo has to ban someone itself, that is a *stand-in*: its
 //! reason names the bans that it stands for. It takes the place of all before it, and is no decision of its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use folkmoot_client::{StaffCommand, View};
 use folkmoot_protocol::control::{Action, ControlEvent};
@@ -23,9 +23,7 @@ pub(super) fn grounds<'a>(
     key: MemberKey,
     undone: &BTreeSet<EventId>,
 ) -> Vec<&'a ControlEvent> {
-    let log = view.authority();
-    let removals = log.removals(Scope::Community, key).into_iter().map(|removal| &**removal.event);
-    let all = Vec::from_iter(removals.filter(|event| event.action().is_ban()));
+    let (log, all) = (view.authority(), all_bans(view, key));
     let mut grounds: Vec<&ControlEvent> = Vec::new();
     for &ban in &all {
         if undone.contains(&ban.id()) || lifted_by_another(view, ban.id(), key, undone) {
@@ -44,6 +42,12 @@ pub(super) fn grounds<'a>(
     }
     grounds.retain(|ban| !is_withdrawn(view, ban.id(), undone));
     grounds
+}
+
+/// Lifted ones too, the oldest first.
+fn all_bans(view: &View, key: MemberKey) -> Vec<&ControlEvent> {
+    let removals = view.authority().removals(Scope::Community, key).into_iter();
+    removals.map(|removal| &**removal.event).filter(|event| event.action().is_ban()).collect()
 }
 
 pub(super) fn withdraw(bans: &[EventId]) -> StaffCommand {
@@ -86,27 +90,40 @@ pub(super) fn stand_ins(
     keys: &[MemberKey],
     purge: bool,
 ) -> Vec<StaffCommand> {
-    let mut alike: BTreeMap<BTreeSet<EventId>, Vec<MemberKey>> = BTreeMap::new();
+    let mut batches: Vec<StandIn> = Vec::new();
     for &key in keys {
-        let bans = grounds(view, key, undone).into_iter().map(|ban| ban.id());
-        alike.entry(bans.collect()).or_default().push(key);
-    }
-    let (mut alike, mut commands) = (alike.into_iter().peekable(), Vec::new());
-    while let Some((mut bans, mut targets)) = alike.next() {
-        while let Some((more, keys)) =
-            alike.next_if(|(more, _)| bans.len() + more.len() <= NAMED_BANS)
-        {
-            bans.extend(more);
-            targets.extend(keys);
+        let bans = BTreeSet::from_iter(grounds(view, key, undone).iter().map(|ban| ban.id()));
+        let spent = &BTreeSet::from_iter(all_bans(view, key).iter().map(|ban| ban.id())) - &bans;
+        let has_room = |batch: &&mut StandIn| {
+            batch.bans.union(&bans).count() <= NAMED_BANS
+                && batch.bans.is_disjoint(&spent)
+                && batch.spent.is_disjoint(&bans)
+        };
+        match batches.iter_mut().find(has_room) {
+            Some(batch) => {
+                batch.targets.push(key);
+                batch.bans.extend(bans);
+                batch.spent.extend(spent);
+            }
+            None => batches.push(StandIn { targets: vec![key], bans, spent }),
         }
+    }
+    let command = |StandIn { targets, bans, .. }| {
         let mut reason = format!("undoing {by:.8}");
         if bans.len() <= NAMED_BANS {
             reason += LEAVES;
             reason += &Vec::from_iter(bans.iter().map(|id| format!("{id:.8}"))).join(", ");
         }
-        commands.push(StaffCommand::Ban { targets, purge, reason });
-    }
-    commands
+        StaffCommand::Ban { targets, purge, reason }
+    };
+    batches.into_iter().map(command).collect()
+}
+
+struct StandIn {
+    targets: Vec<MemberKey>,
+    bans: BTreeSet<EventId>,
+    /// The bans that no longer hold for one of the targets, so that it must not name them.
+    spent: BTreeSet<EventId>,
 }
 
 /// Whether we rank as high as every unlifted ban of `key`.
