@@ -1,7 +1,5 @@
 # A private channel's void key is not passed on
 
-**This bug is fixed for the staff, and open for newcomers.**
-
 **How it showed.** Seeds 11000 and 11005 of the check under load broke `recovery`: a member's last read of the private channel called itself incomplete. In the first it had all 29 posts.
 
 **Cause.** The thief banned the channel's only admin, and signed a rotation that a member dealt. The succession made both void. The admin was left out of that key, so her next rotation could not link to it.
@@ -15,12 +13,15 @@ We first expected the admin to read the posts too. But a link gives an epoch's a
 **Test.** `hostile::successions::a_channel_key_that_was_dealt_during_the_theft_is_linked_to_for_the_staff_whom_it_left_out`, and `under_load.py --seeds 11000,11005`.
 Without the fix the first finds no post and raises no alarm, so it guards the link, and only the seeds show the alarm itself.
 
-## Still open: newcomers
+## Newcomers
 
 With the fix, seed 11000 still breaks `recovery`. The link is dealt 3 s after the admin's rotation, and her last reads are whole. But a member who was added later is entitled to the void epoch's secret, which only staff deliver, and she lacks it.
 So his warning has become "a key that you are entitled to has not arrived". That is true, though he has as many posts as she has.
 
-**Not tried.** The dealer could also seal that secret to the channel's staff, which needs a new kind of request.
+**Fix.** The member who dealt the link delivers that secret to each later member who gets history, when her client learns of the admission (`keys/keepers.rs`). Until then the warning stays, and is true.
+Sealing it to the channel's staff would hand them a key that they were removed from, which no steward may do even after a void removal. A move does not copy her deliveries, so a device that is new after one is warned again.
+
+**Test.** `hostile::successions::a_void_channel_key_is_passed_on`.
 
 ## The community's key (`void-community-key-is-not-passed-on`)
 

@@ -267,3 +267,21 @@ fn a_newcomer_misses_no_post_if_the_last_steward_stops_just_as_she_is_let_in() {
     assert!(reads_the_welcome(8));
     known_bug("newcomer-misses-posts-before-her-rotation", reads_the_welcome(60));
 }
+
+#[test]
+fn a_newcomer_does_not_wait_for_keys_that_are_withheld() {
+    let mut moot = Moot::on(3, true);
+    let general = moot.general();
+    say(&mut moot, YUL, general, "before");
+    let invite = invite_without_history(&mut moot, OWNER, false);
+    let nina = moot.arrive(&invite);
+    moot.wait(30);
+    moot.restart_with_records(nina);
+    moot.members[nina].events.clear();
+    moot.command(nina, Command::History { channel: general, until: None, count: 10 });
+    moot.wait(2);
+    assert!(moot.members[nina].events.iter().any(|event| matches!(
+        event,
+        Event::Finished { result: Ok(Outcome::History { locked: 1, lacks_key: false, .. }), .. }
+    )));
+}

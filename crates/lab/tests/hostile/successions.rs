@@ -549,8 +549,11 @@ fn a_void_channel_key_is_passed_on_to_a_newcomer() {
     let nina = moot.arrive(&invite);
     moot.wait(30);
     moot.order(ANN, StaffCommand::AddToChannel { channel: VAULT, members: vec![moot.key(nina)] });
-    let is_whole = reads_whole(&mut moot, nina, VAULT);
-    crate::known_bug::known_bug("void-channel-key-is-not-passed-on", is_whole);
+    assert!(reads_whole(&mut moot, nina, VAULT));
+    let device = moot.second_device(nina);
+    stop(&mut moot, OWNER..=nina);
+    assert!(reads_whole(&mut moot, device, VAULT));
+    assert_eq!([nina, device].map(|reader| moot.shown(reader)), [["during"]; 2]);
 }
 
 #[test]
