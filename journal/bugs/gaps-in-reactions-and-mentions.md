@@ -6,11 +6,12 @@ Known since [gaps were stored](../stored-gaps.md). A model that tested the clien
 
 **Cause.** Reactions were only at the channel's address, so only a fetch of everything after a post brought them. A reported gap was kept for followed channels alone, while the mentions' mark moved past it.
 
-**Fix.** A reaction also goes to an address for its post, which a read asks at if a gap lies after that post. A gap in the mentions is stored, and paged through in the background.
+**Fix.** A read fetches up to 512 messages of the gaps after its posts. A gap in the mentions is stored, and paged through in the background.
 
 | Considered | Why not |
 | --- | --- |
 | Send reactions to the address of edits | Every search and old page would wait for all later reactions in the channel, and a busy one would never be checked in time |
+| Give each post an address for its reactions | This was built, and worked at any size. But it showed relays which messages are reactions and how many each post has, against `short_messages_all_look_alike`, so it was taken out |
 | Fetch the whole gap first | The same, with the posts too |
 
 A first version also fetched the mentions after a gap for an unknown address, which cannot help. Its draw of a random wait moved the owner's timers in `hostile::stock_tricks::nor_does_a_larger_heap`, so that 5 MB of junk was asked for again just as she ordered her ban, which then took over 30 s.
@@ -18,6 +19,6 @@ That fault is not this one's, and is not fixed: the test passes only because its
 
 **Tests.** `e2e::gaps::an_old_post_has_the_reactions`, `e2e::read_at_random` and `hostile::mentions::a_gap_in_the_mentions_is_filled`.
 
-**Cost.** One more address on each reaction, which [shows relays](../../docs/security/threat-model.md#what-edits-searches-and-cancellations-show) that it is one. One more request, beside that for edits, for an old page, a thread or the pins of a channel with a later gap. A new record.
+**Cost.** An old page, a thread or the pins of a channel with a later gap also fetch a page of 32, and at most 512 messages, beside the search for edits. A new record for the mentions.
 
-**What is left.** A reaction that 0.1.0 sent lacks that address. Those, and any beyond 2,000 for one answer, are missing until their gap is filled. The test is `hostile::threads::an_earlier_versions_reaction`.
+**What is left.** A reaction under more than 512 unfetched messages is missing until further reads have worked down to it. `e2e::gaps::an_old_post_has_the_reactions_that_lie_under` shows it.

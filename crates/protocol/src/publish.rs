@@ -14,7 +14,7 @@ use crate::crypto::{Secret, SecretKey};
 use crate::ids::{MemberKey, PublicKey, Scope};
 use crate::keys::{Piece, PieceName, Prefix};
 use crate::limits::{MAX_MENTIONS, MAX_PAYLOAD_BYTES, MAX_RECIPIENTS};
-use crate::message::{Body, Content};
+use crate::message::Content;
 use crate::pack::pack;
 use crate::wire::{ControlKey, Envelope, KIND, OFFSET_BUCKET_BYTES, Payload, Place, Tag};
 
@@ -198,10 +198,6 @@ impl Publisher<'_> {
             content.body.amends().map(|_| Tag::amendments(address_secret, content.channel));
         let root = content.body.post().and_then(|post| post.thread);
         let thread = root.map(|root| Tag::thread(address_secret, content.channel, root));
-        let reacted = match content.body {
-            Body::React { to, .. } => Some(Tag::reactions(address_secret, content.channel, to)),
-            _ => None,
-        };
         let addressee = |&mention| crate::roles::addressee(mention, content.channel);
         let mut addressees = Vec::new();
         for key in mentioned.iter().filter_map(addressee) {
@@ -209,8 +205,7 @@ impl Publisher<'_> {
         }
         let mentioned = addressees.into_iter().map(|key| Tag::mentions(address_secret, key));
         // Relays take no more mentions than a post can have.
-        let further =
-            amended.or(thread).or(reacted).into_iter().chain(mentioned.take(MAX_MENTIONS));
+        let further = amended.or(thread).into_iter().chain(mentioned.take(MAX_MENTIONS));
         let addresses: Vec<_> =
             [Tag::channel(address_secret, content.channel)].into_iter().chain(further).collect();
         Envelope::with_proof(Some(proof), self.key, KIND, self.date, &addresses, sealed)

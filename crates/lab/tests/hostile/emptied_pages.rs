@@ -255,3 +255,23 @@ fn a_relay_that_was_refilled_in_part_does_not_answer_for_an_absent_one() {
         }
     }
 }
+
+#[test]
+fn a_public_channel_on_a_restored_relay_does_not_pass_for_whole() {
+    let mut moot = Moot::on(1, true);
+    stop_everyone(&mut moot);
+    moot.post(XAN, "after the backup", moot.now().unix_ms);
+    moot.wait(60);
+    let (address, mut stopped) = (crate::traffic::general_address(&mut moot), stop(&mut moot, [0]));
+    let relay = stopped[0].1.as_mut().unwrap();
+    relay.delete_at(address);
+    relay.restore(std::time::Duration::from_secs(moot.unix_s()));
+    start(&mut moot, stopped);
+    moot.restart_with_records(OWNER);
+    moot.wait(120);
+    moot.restart_with_records(YUL);
+    moot.wait(10);
+    read_history(&mut moot);
+    assert!(moot.shown(YUL).is_empty());
+    known_bug("restored-public-channel-passes-for-whole", !stored_causes(&moot, YUL).is_empty());
+}

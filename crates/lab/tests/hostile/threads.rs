@@ -7,7 +7,7 @@ use folkmoot_protocol::control::{Action, Field};
 use folkmoot_protocol::direct::{Pair, Voucher};
 use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
 use folkmoot_protocol::message::{Body, KeyRef, Sealing, epoch_ref};
-use folkmoot_protocol::wire::{Envelope, KIND, Tag};
+use folkmoot_protocol::wire::{Envelope, KIND};
 
 use crate::attestations::{ALL_KINDS, MadeUp, attest, with_a_made_up_rotation};
 use crate::moot::*;
@@ -288,30 +288,4 @@ fn a_peers_false_voucher_hides_nothing_that_the_member_wrote() {
     }
     let is_reported = !left_of(&mut moot, &[channel])[0].is_empty();
     crate::known_bug::known_bug("peer-vouches-falsely", is_reported);
-}
-
-#[test]
-fn an_earlier_versions_reaction_comes_with_its_post() {
-    let mut moot = Moot::on(3, true);
-    let (channel, [to, other]) = (moot.general(), roots(&mut moot));
-    moot.command(YUL, Command::Unfollow(channel));
-    let react = |to, emoji: &str| Body::React { to, emoji: emoji.into(), on: true };
-    for body in [react(to, "👍"), react(other, "👎")] {
-        moot.command(XAN, Command::Send { channel, body });
-    }
-    moot.wait(5);
-    let (_, sealed, at) = moot.seal_body(MEG, react(to, "🎉"), moot.now().unix_ms);
-    let (key, date) = (moot.secret_key(MEG), moot.unix_s());
-    let address = [Tag::channel(&at.address_secret, channel)];
-    moot.publish(MEG, |_, _| {
-        Envelope::under(Some(&at.write_key), &key, KIND, date, &address, &sealed)
-    });
-    moot.wait(5);
-    ask(&mut moot, Command::FindReactions { channel, posts: vec![to], since: 1, until: None });
-    let has = |body: Body| {
-        let mut events = moot.members[YUL].events.iter();
-        events.any(|event| matches!(event, Event::Message(it) if it.message.content.body == body))
-    };
-    assert!(has(react(to, "👍")) && !has(react(other, "👎")));
-    crate::known_bug::known_bug("gaps-in-reactions-and-mentions", has(react(to, "🎉")));
 }

@@ -97,6 +97,8 @@ fn an_export_fetches_the_rest_of_a_former_channel_or_says_that_it_lacks_some() {
     olive.ok(["channel", "create", "board", "--private"]);
     olive.ok(["channel", "add", "board", "ann"]);
     ann.ok(["send", "board", "agenda"]);
+    olive.ok(["send", "board", "motion"]);
+    olive.ok(["rotate", "--channel", "board"]);
     olive.ok(["send", "board", "minutes"]);
     olive.ok(["channel", "remove", "board", &ann.key()]);
     olive.ok(["send", "board", "not for Ann"]);
@@ -109,6 +111,9 @@ fn an_export_fetches_the_rest_of_a_former_channel_or_says_that_it_lacks_some() {
     world.only(0..3);
     ann.ok(["export-history", &path("all")]);
     let posts = read(&path("all")).1.concat();
-    assert!(posts.iter().map(|post| &post["text"]).eq(["agenda", "minutes"]), "{posts:?}");
+    assert!(
+        posts.iter().map(|post| &post["text"]).eq(["agenda", "motion", "minutes"]),
+        "{posts:?}"
+    );
     assert_eq!(ann.list(["search", "minutes"], "text"), ["minutes"]);
 }

@@ -149,3 +149,22 @@ fn an_old_post_has_the_reactions_from_the_time_after_it() {
         assert_eq!(posts[0]["reactions"][0]["emoji"], "👍", "{read:?}");
     }
 }
+
+#[test]
+fn an_old_post_has_the_reactions_that_lie_under_many_later_messages() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, [bo]) = (&world.owner, world.admit(["bo"]));
+    let rules = olive.say("rules");
+    olive.ok(["pin", &rules]);
+    assert_eq!(bo.list(["pins", "general"], "text"), ["rules"]);
+    olive.ok(["react", &rules, "👍"]);
+    for _ in 0..2 {
+        let_a_second_pass();
+        olive.start(["send", "general", "-", "--lines"]).input(&"tide\n".repeat(600)).exits(0);
+    }
+    bury(olive);
+    let has_reaction = || bo.json(["pins", "general"])[0]["reactions"][0]["emoji"] == "👍";
+    crate::operating::known_bug::known_bug("gaps-in-reactions-and-mentions", has_reaction());
+    bo.read();
+    assert!(has_reaction());
+}

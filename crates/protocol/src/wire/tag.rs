@@ -27,11 +27,6 @@ impl Tag {
         Self(address_secret.tag("folkmoot/1/address/amendments", &[&channel.0]))
     }
 
-    /// Where the reactions to a post also go.
-    pub fn reactions(address_secret: &Secret, channel: ChannelId, post: MessageId) -> Self {
-        Self(address_secret.tag("folkmoot/1/address/reactions", &[&channel.0, &post.0]))
-    }
-
     /// Where the replies in a thread also go.
     pub fn thread(address_secret: &Secret, channel: ChannelId, root: MessageId) -> Self {
         Self(address_secret.tag("folkmoot/1/address/thread", &[&channel.0, &root.0]))

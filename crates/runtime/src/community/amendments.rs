@@ -9,10 +9,7 @@ use folkmoot_session::timeline::{Cursor, Post};
 
 use super::Community;
 use crate::Result;
-use crate::host::timeout;
-use crate::limits::{
-    AMENDMENT_SKEW_S, AMENDMENT_TRIES, POST_SKEW_S, REACTION_PAGES, REACTION_PATIENCE,
-};
+use crate::limits::{AMENDMENT_SKEW_S, AMENDMENT_TRIES, POST_SKEW_S, REACTION_FETCH, SEARCH_FETCH};
 use crate::store::{Job, Stream};
 
 /// The Unix second from which a post may have edits or a deletion. A copy that was sealed again is dated after those.
@@ -99,7 +96,7 @@ impl Community {
     }
 
     /// Fetches the edits, deletions and reactions that these posts and their quotes may lack, outside the `given` Unix seconds.
-    /// Gives the gaps in which some may still lie.
+    /// Gives the gaps that still leave some of them unchecked.
     pub(super) async fn check<F: Future>(
         &self,
         channel: ChannelId,
@@ -110,57 +107,48 @@ impl Community {
         let gaps = self.mark_unchecked_beside(channel, &mut *posts, given.clone(), None).await?;
         let mut unfetched = self.gaps(channel).await?;
         given.iter().for_each(|given| unfetched.close(given, |_| true));
-        let standing = Vec::from_iter(posts.iter().filter(|post| !post.deleted).map(Post::cursor));
-        let reacted_from = standing.iter().map(|&post| amendable_from(post)).min().and_then(|it| {
-            first_open(
-                &unfetched.within(&(it..=u64::MAX)).into_iter().filter(Gap::is_firm).collect(),
-            )
-        });
-        if first_open(&gaps).or(reacted_from).is_none() {
+        let standing = posts.iter().filter(|post| !post.deleted);
+        let oldest = standing.map(|post| amendable_from(post.cursor())).min();
+        let later = oldest.into_iter().flat_map(|oldest| unfetched.within(&(oldest..=u64::MAX)));
+        let later = Gaps::from_iter(later.filter(|gap| gap.is_firm() && !gap.is_final()));
+        if first_open(&gaps).is_none() && !later.iter().any(Gap::is_unasked) {
             return Ok(gaps);
         }
         let open = self.gaps_in(channel, Stream::Amendments).await?;
         let stop = give_up();
         let reactions = async {
-            let since = reacted_from?;
-            let have_come = tokio::select! {
-                have_come = self.fetch_reactions(channel, &standing, since) => have_come,
-                _ = stop => false,
-            };
-            (!have_come).then_some(Gap { from: since, until: u64::MAX, cause: Cause::Unfetched })
+            tokio::select! {
+                biased;
+                () = self.fetch_reactions(channel, &later) => {}
+                _ = stop => {}
+            }
         };
         let edits =
             async { self.fill_amendments(vec![channel], &open, first_open(&gaps)?, give_up).await };
-        let (fetched, of_reactions) = tokio::join!(edits, reactions);
+        let (fetched, ()) = tokio::join!(edits, reactions);
         // One that has moved meanwhile keeps its place, since the next page goes on from there.
         let dates = foldhash::HashMap::from_iter(posts.iter().map(|post| (post.id, post.at_ms)));
         *posts = self.posts(posts.iter().map(|post| post.id).collect()).await?;
         posts.iter_mut().for_each(|post| post.at_ms = dates[&post.id]);
-        let mut gaps = self.mark_unchecked_beside(channel, posts, given, fetched).await?;
-        gaps.extend(of_reactions);
-        Ok(gaps)
+        self.mark_unchecked_beside(channel, posts, given, fetched).await
     }
 
-    /// Stores the reactions to these posts from the Unix second `since` on. A conversation's come with its edits.
-    /// Returns whether the relays have answered.
-    async fn fetch_reactions(&self, channel: ChannelId, posts: &[Cursor], since: u64) -> bool {
-        if self.latest_view().await.is_ok_and(|view| view.conversation(channel).is_some()) {
-            return true;
-        }
-        let page = |until| {
-            let posts = posts.iter().map(|post| post.id).collect();
-            self.fetch_amendments_page(Command::FindReactions { channel, posts, since, until })
-        };
-        let Some(mut last) = page(None).await else { return false };
-        let further = async {
-            for _ in 1..REACTION_PAGES {
-                let until = last.whole.start().checked_sub(1).filter(|&until| since <= until)?;
-                last = page(Some(until)).await?;
+    /// Relays cannot tell reactions from posts, so this fetches the newest messages of every kind in these gaps.
+    async fn fetch_reactions(&self, channel: ChannelId, gaps: &Gaps) {
+        let (mut last, mut allowed) = (Some(u64::MAX), REACTION_FETCH);
+        while allowed > 0
+            && let Some(until) =
+                last.and_then(|last| gaps.within(&(0..=last)).iter().map(|gap| gap.until).max())
+        {
+            // Most gaps have little in them.
+            let is_new = gaps.iter().any(|gap| gap.until == until);
+            let count = if is_new { allowed.min(*SEARCH_FETCH.start()) } else { allowed };
+            let until = Some(until).filter(|&until| until < u64::MAX);
+            match self.fetch_history(channel, until, count).await {
+                Ok(fetched) => (last, allowed) = (fetched.next, allowed - count),
+                Err(error) => return tracing::debug!("cannot look for reactions: {error}"),
             }
-            Some(())
-        };
-        _ = timeout(REACTION_PATIENCE, further).await;
-        true
+        }
     }
 
     /// Stores the edits and deletions of a channel's posts from the Unix second `oldest` on. `give_up` is called before each

@@ -55,7 +55,7 @@ impl Community {
         self.0.dispatch.store.message_writer.store(Job::PartRead(channel, part, shown)).await
     }
 
-    /// A page of a thread, with its root. It reads the thread's own address, so the rest of the channel costs it nothing.
+    /// A page of a thread, with its root. It reads the thread's own address, and not the whole channel.
     pub(super) async fn thread_history<F: Future>(
         &self,
         pager: &mut Pager<'_>,

@@ -17,7 +17,7 @@ pub enum Doubt {
     Buried,
     /// This many relays did not answer, and all that saved some message could be among them.
     Unanswered(usize),
-    /// Some posts are [`crate::timeline::Post::unchecked`], or their reactions could not be asked for.
+    /// Some posts are [`crate::timeline::Post::unchecked`].
     Unchecked,
     /// See [`Cause::Lost`]. Asking again does not help.
     Lost,
