@@ -16,3 +16,4 @@ Found by a model that tried to break [an earlier fix](cancelled-posts-edit-goes-
 
 - `cancelled-file-slows-every-command`. They were treated as a stored post's, so each command warned of an absent server, and waited 5 s for one that hung. The repeated deletions do neither.
 - `cancel-after-upgrade-deletes-a-saved-posts-file`. A post with no stored sealing was taken for unsent, but 0fc936e stored none. Its records keep their files. The test is in `hostile::slow_mode`.
+- `cancelling-a-second-send-deletes-the-first-posts-file`. A second device sent a record whose first post it had not seen, and cancelled that. A file that the sending process had not packed itself is kept. The test has that name, in `runtime/tests/files.rs`.

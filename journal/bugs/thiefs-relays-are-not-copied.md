@@ -16,3 +16,5 @@ A new device may never see his void lists. So a former relay that no counting li
 **Cost.** Members connect to his relays until they are retired. While one is out of reach reads exit with 4, and after `retire --anyway` so do those that reach back to before the take. Only the lists that the heir had seen count, up to 16 relays.
 
 **What the fix broke** (`thiefs-one-relay-marks-all-history`, found by a model that tried to break it). One relay that he had only added, and then switched off, marked all reads for good. The heir lists his relays, and calls them lost, only if they could save a message by themselves under a list of his. The test is `hostile::successions::a_thiefs_relay_that_could_save_nothing`.
+
+**What it missed** (`take-then-rescue`, found likewise). If most of the earlier relays were gone, the rescue overtook the queued list. It names his relays itself. The test is `a_rescue_that_follows_a_take`.

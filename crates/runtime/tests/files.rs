@@ -817,3 +817,22 @@ async fn command_deletes_a_queued_file() {
     let _next = home.connect(id, Duty::StandIn).await.unwrap();
     until("it is deleted", || !parcel.exists()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelling_a_second_send_deletes_the_first_posts_file() {
+    let world = World::new(1).await;
+    std::fs::write(world.folder.path().join("a file.bin"), b"x").unwrap();
+    let general = names::channel(&world.owner.view().await.unwrap(), "general").unwrap().id;
+    // Another process stands for her other device, whose post this home has not seen.
+    let home = Home::open(world.folder.path().join("home"), None).unwrap();
+    let other = home.connect(world.owner.id(), Duty::StandIn).await.unwrap();
+    let new_file = || NewFile::open(world.folder.path().join("a file.bin")).unwrap();
+    let theirs = other.upload(new_file(), |_| ()).await.unwrap();
+    world.servers[0].be(Mood::Says("PUT", 502));
+    let files =
+        [world.owner.attach(theirs).await.unwrap(), world.owner.pack(new_file()).await.unwrap()];
+    let second = world.owner.send(general, captioned(&files)).await.unwrap();
+    world.owner.command(Command::Cancel(second)).await.unwrap();
+    world.owner.repeat_deletions().await.unwrap();
+    assert!(world.servers[0].has(&files[0].blob));
+}

@@ -211,6 +211,18 @@ fn fallen_relays(before: &Authority, undone: &[EventId], list: &RelayList) -> Ve
     new.take(MAX_RELAYS.saturating_sub(list.former.len())).collect()
 }
 
+/// The same for a theft since whose undoing no list has been signed.
+pub(crate) fn unlisted_thiefs_relays(authority: &Authority, list: &RelayList) -> Vec<String> {
+    let newest = authority.succession().zip(authority.edition(Field::Relays));
+    if newest.is_none_or(|(succession, (_, edit))| authority.in_past(succession.id(), edit)) {
+        return Vec::new();
+    }
+    let fallen = authority.all_edits(Field::Relays).filter(|edit| {
+        authority.has_owned(edit.signer()) && rules::ended_term(authority, edit).is_some()
+    });
+    fallen_relays(authority, &Vec::from_iter(fallen.map(|edit| edit.id())), list)
+}
+
 /// Those whom an heir has banned, and who would be let back because she takes the community a second time.
 fn own_bans(before: &Authority, after: &Authority, heir: MemberKey) -> Vec<MemberKey> {
     let let_back = before.banned().filter(|&key| !after.is_banned(key));

@@ -10,6 +10,7 @@ use crate::core::Core;
 use crate::limits::SLOWER_RELAYS_WAIT;
 use crate::log::LogState;
 use crate::log::fold::Fold;
+use crate::log::succession::unlisted_thiefs_relays;
 use crate::signing::Pen;
 use crate::sync::catch_up::CatchUp;
 use crate::{Event, Outcome, Refusal, RelayList, Task};
@@ -88,8 +89,10 @@ impl Rescue {
                 if is_heir {
                     return *awaits_succession = true;
                 }
+                let thiefs = unlisted_thiefs_relays(&fold.authority, &old);
                 let lost = [old.listed, old.former].concat();
-                let list = RelayList::new(relays.clone(), lost.clone()).with_lost(&lost);
+                let list = RelayList::new(relays.clone(), lost.iter().cloned().chain(thiefs))
+                    .with_lost(&lost);
                 let edit = Edit { field: Field::Relays, value: Value::Plain(list.to_text()) };
                 match pen.sign(core, fold, Action::Edit { edits: vec![edit] }) {
                     Ok(edit) => return self.0 = Some(Stage::Signed { task: *task, edit }),

@@ -318,6 +318,22 @@ fn a_thiefs_relay_that_could_save_nothing_alone_is_not_owed() {
 }
 
 #[test]
+fn a_rescue_that_follows_a_take_keeps_the_thiefs_relays_as_former_ones() {
+    let mut moot = Moot::on(3, true);
+    let theft = last_entry(&moot).map(theft_after);
+    let heir = outsider(&mut moot);
+    move_away(&mut moot);
+    (1..OLD.end).for_each(|relay| _ = moot.stop_relay(relay));
+    let succession = Succession { paper: paper(&moot), heir: moot.key(heir), theft };
+    moot.command(heir, Command::Succeed(succession.into()));
+    moot.wait(15);
+    moot.command(heir, Command::Rescue(urls(0..1)));
+    moot.wait(60);
+    let list = moot.members[heir].client.view().relay_list();
+    assert_eq!((list.listed, list.former), (urls(0..1), urls(1..NEW.end)));
+}
+
+#[test]
 fn a_succession_that_a_restart_interrupts_is_still_found_by_those_who_were_moved() {
     let mut moot = Moot::on(3, true);
     let theft = last_entry(&moot).map(theft_after);

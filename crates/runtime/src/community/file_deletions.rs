@@ -57,7 +57,7 @@ impl Community {
             self.remove_parcels(&files).await;
             let (signer, mut copies) = (self.deleter().await?, Vec::new());
             for file in &files {
-                if self.release(file).await? {
+                if !self.is_foreign(file.blob.hash).await? && self.release(file).await? {
                     copies.extend(file.blobs().map(|blob| signer.owning(blob)));
                 }
             }

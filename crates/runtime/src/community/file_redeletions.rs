@@ -30,9 +30,11 @@ struct Deleted {
     /// Oldest first.
     copies: Vec<Owned>,
     rounds: Vec<Round>,
+    /// Files that went into posts here, and came from elsewhere. A post that we have not seen may have one too.
+    foreign: Vec<FileHash>,
 }
 
-codec_struct!(Deleted { copies, rounds });
+codec_struct!(Deleted { copies, rounds, foreign });
 
 /// How one server stands.
 #[derive(Clone)]
@@ -64,7 +66,8 @@ impl Community {
     pub(super) async fn repeat_due_deletions(&self, has_started: bool) -> Result<()> {
         let _repeating = self.0.repeating_deletions.lock().await;
         self.condemn_abandoned_uploads().await?;
-        let (Deleted { copies, rounds }, view) = (self.deleted().await?, self.latest_view().await?);
+        let (Deleted { copies, rounds, .. }, view) =
+            (self.deleted().await?, self.latest_view().await?);
         let (runs, now_s) = (self.server_runs().await?, self.signer().await?.now_s);
         let servers = in_use(&view);
         let spread_s = view.authority().member_count(Scope::Community) as u64 / DELETERS_PER_S;
@@ -120,10 +123,18 @@ impl Community {
         Ok(self.deleted().await?.copies.iter().any(|copy| copy.hash == hash))
     }
 
+    pub(super) async fn is_foreign(&self, hash: FileHash) -> Result<bool> {
+        Ok(self.deleted().await?.foreign.contains(&hash))
+    }
+
+    pub(super) async fn note_foreign(&self, hash: FileHash) -> Result<()> {
+        self.edit_deleted(|Deleted { foreign, .. }| remember(foreign, hash)).await
+    }
+
     pub(super) async fn remember_deletion(&self, server: &Server, copy: Owned) -> Result<()> {
         let run = self.server_runs().await?.remove(server.name());
         let first = Round::new(server, run, self.signer().await?.now_s + DELETIONS_AGAIN_S);
-        self.edit_deleted(|Deleted { copies, rounds }| {
+        self.edit_deleted(|Deleted { copies, rounds, .. }| {
             remember(copies, copy);
             rounds.extend(rounds.iter().all(|it| it.server != first.server).then_some(first));
         })
@@ -133,7 +144,7 @@ impl Community {
     /// Has every server in use given these next.
     pub(super) async fn owe_deletions(&self, owed: Vec<Owned>) -> Result<()> {
         let (runs, servers) = (self.server_runs().await?, in_use(&self.latest_view().await?));
-        self.edit_deleted(|Deleted { copies, rounds }| {
+        self.edit_deleted(|Deleted { copies, rounds, .. }| {
             owed.into_iter().for_each(|copy| remember(copies, copy));
             for server in servers {
                 rounds.retain(|it| it.server != server.name());
@@ -175,9 +186,9 @@ fn in_use(view: &View) -> Vec<Server> {
     [Server::all(view.relays()), Server::read(view)].concat()
 }
 
-fn remember(copies: &mut Vec<Owned>, copy: Owned) {
-    if !copies.contains(&copy) {
-        copies.push(copy);
-        copies.drain(..copies.len().saturating_sub(DELETIONS_REMEMBERED));
+fn remember<T: PartialEq>(all: &mut Vec<T>, new: T) {
+    if !all.contains(&new) {
+        all.push(new);
+        all.drain(..all.len().saturating_sub(DELETIONS_REMEMBERED));
     }
 }

@@ -122,6 +122,9 @@ impl Community {
             || self.read_stored(move |reader| reader.has_file(hash)).await?;
         let is_deleted = self.has_deleted(hash).await?;
         if !is_taken && !is_deleted {
+            if self.check_packed(&file).is_err() {
+                self.note_foreign(hash).await?;
+            }
             return Ok(file);
         }
         let contents = match self.ciphertext_at_hand(&file).await? {
