@@ -10,4 +10,4 @@ Found by a model that tested the owner's tools from outside.
 
 **Tests.** `hostile::rescue::the_recovery_key_rescues` and `e2e::rescue::no_rescue_without_the_owners_key`.
 
-**Cost.** The old owner's events that only the lost relays hold are void, and the command says so first. The app has no button for it.
+**Cost.** The old owner's events that only the lost relays hold are void, and the command says so first. The app has no button for it. The story that found it gives neither command `--take`, so both still refuse there, and name that option.
