@@ -8,6 +8,8 @@ Found by a model that tested the operator's tools from outside.
 
 **Fix.** The owner refills a store that began as a backup before she vouches for it. Backups do not count as sources that make her disk needless.
 
+A model that tried to break this found that a cluster never said that it was restored (`restored-cluster-is-vouched-for-unfilled`), nor does a relay on 0fc936e. A cluster says so after its first generation, and a new store with no date counts as a backup.
+
 Requiring the heads of her log was rejected: a head that is a rotation is passed on by itself, without its past.
 
 **Still open.** `lost-key-waits-for-a-steward`: no disk has the pieces of the newest key, so a member who missed it waits until she and a steward are online together. No fix has been tried. The second test is expected to fail there.

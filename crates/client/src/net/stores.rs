@@ -128,9 +128,11 @@ impl Net {
         self.select(|relay| relay.lost_before() >= Some(unix_s)) & self.listed
     }
 
-    /// The relays whose store began as a backup or a copy.
+    /// The relays whose store began as a backup or a copy. One that has replaced another and gives no date may have.
     pub fn on_backups(&self) -> RelaySet {
-        self.select(|relay| relay.store_date.is_some_and(|date| date.is_restored))
+        let is_new =
+            |store| matches!(store, Store::Replaced(_) | Store::Unvouched(Trust::MadeUpFor));
+        self.select(|relay| relay.store_date.map_or(is_new(relay.store), |date| date.is_restored))
     }
 
     /// The listed relays of which we cannot yet tell whether they have lost anything.

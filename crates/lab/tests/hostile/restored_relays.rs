@@ -26,8 +26,10 @@ fn restore_and_visit(moot: &mut Moot, mut backups: Stopped, seconds: u64) {
 
 #[test]
 fn the_owner_does_not_vouch_before_her_log_is_back() {
-    for seconds in [1, 3, 5, 8, 20] {
+    // A backup of an earlier release's relay gives no date.
+    for (seconds, is_dated) in [1, 3, 5, 8, 20].into_iter().flat_map(|s| [(s, true), (s, false)]) {
         let mut moot = vault(true, true);
+        moot.boast = Box::new(move |_, info| _ = info.features.store.take_if(|_| !is_dated));
         crate::moves::stop(&mut moot, [YUL]);
         moot.wait(30);
         let backups = back_up(&moot);
@@ -35,7 +37,7 @@ fn the_owner_does_not_vouch_before_her_log_is_back() {
         restore_and_visit(&mut moot, backups, seconds);
         yul_says(&mut moot, "secret");
         moot.wait(60);
-        assert_eq!(readable_by(&moot, XAN), [""; 0], "after {seconds} s");
+        assert_eq!(readable_by(&moot, XAN), [""; 0], "after {seconds} s, dated: {is_dated}");
     }
 }
 

@@ -23,7 +23,7 @@ use crate::feeds::Arrival;
 use crate::files;
 use crate::folder::{self, DIVERGED, FOLLOWED, IDENTITY, JOINING, Purpose};
 use crate::quota::Quotas;
-use crate::store::{Store, Txn};
+use crate::store::{Birth, Store, Txn};
 
 /// A process that serves appends a barrier every second, and losing a broker stops the log for three.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(10);
@@ -89,7 +89,8 @@ pub fn join(config: &Config, kafka: &Kafka) -> Result<(Store, Member), Error> {
         follow::run(shared, identity, (head, tail), (submissions, to_writer))
     });
     let link = Link::new(joiner.process, followed);
-    Ok((store, Member { position, created_at: identity.created_at, link, run }))
+    let birth = Birth { created_at: identity.created_at, is_restored: identity.generation > 1 };
+    Ok((store, Member { position, birth, link, run }))
 }
 
 impl Joiner<'_> {

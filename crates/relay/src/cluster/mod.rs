@@ -38,6 +38,7 @@ use crate::limits::MAX_QUEUED_BYTES;
 use crate::mailbox::ReturnAddress;
 use crate::quota::{Extract, Payer};
 use crate::relay::Shared;
+use crate::store::Birth;
 use crate::writer::Submission;
 
 /// Losing a broker stops the log for up to 3 s. After this long a process sends its readers away, to find one that still has it.
@@ -67,7 +68,7 @@ pub type Run = Box<dyn FnOnce(&Shared, Receiver<Submission>, Sender<Submission>)
 pub struct Member {
     /// The cluster's incarnation, and the offset from which this process follows the log.
     pub position: Position,
-    pub created_at: u64,
+    pub birth: Birth,
     pub link: Link,
     pub run: Run,
 }

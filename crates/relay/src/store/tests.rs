@@ -345,15 +345,7 @@ fn a_copy_of_which_only_the_changed_files_are_put_back_does_not_keep_its_name() 
 fn a_copy_from_before_the_upgrade_does_not_keep_its_name_and_the_original_does() {
     let name = Incarnation([7; _]);
     for (is_a_copy, is_read_first) in [(false, false), (false, true), (true, false), (true, true)] {
-        let data = tempfile::tempdir().unwrap();
-        let old = Database::builder(data.path()).open().unwrap();
-        let [marks, ..] =
-            TABLES.map(|name| old.keyspace(name, KeyspaceCreateOptions::default).unwrap());
-        let starts = vec![folkmoot_feeds::Position { incarnation: name, offset: 0 }];
-        for (key, value) in [("v", vec![2]), ("b", encoded(&1_u64)), ("i", encoded(&starts))] {
-            marks.insert(key, value).unwrap();
-        }
-        drop((marks, old));
+        let data = of_the_second_format(name);
         if is_a_copy {
             // A copy keeps its old dates, and rsync puts back only the files that have changed.
             let journal = File::options().write(true).open(data.path().join("0.jnl")).unwrap();
@@ -369,3 +361,30 @@ fn a_copy_from_before_the_upgrade_does_not_keep_its_name_and_the_original_does()
         assert_eq!(store.tables().unwrap().name().unwrap(), (!is_a_copy).then_some(name));
     }
 }
+
+fn of_the_second_format(name: Incarnation) -> TempDir {
+    let data = tempfile::tempdir().unwrap();
+    let old = Database::builder(data.path()).open().unwrap();
+    let [marks, ..] =
+        TABLES.map(|name| old.keyspace(name, KeyspaceCreateOptions::default).unwrap());
+    let starts = vec![folkmoot_feeds::Position { incarnation: name, offset: 0 }];
+    for (key, value) in [("v", vec![2]), ("b", encoded(&1_u64)), ("i", encoded(&starts))] {
+        marks.insert(key, value).unwrap();
+    }
+    drop((marks, old));
+    data
+}
+
+#[test]
+fn nor_does_such_a_copy_that_lost_its_dates() {
+    let data = of_the_second_format(Incarnation([7; _]));
+    for path in [VERSION_FILE, "0.jnl"].map(|name| data.path().join(name)) {
+        let bytes = fs::read(&path).unwrap();
+        fs::remove_file(&path).and_then(|()| fs::write(&path, bytes)).unwrap();
+    }
+    let name = Store::open(data.path()).unwrap().tables().unwrap().name().unwrap();
+    known_bug::known_bug("copy-restored-in-place-keeps-its-name", name.is_none());
+}
+
+#[path = "../../../lab/tests/hostile/known_bug.rs"]
+mod known_bug;

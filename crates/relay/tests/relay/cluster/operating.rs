@@ -172,10 +172,18 @@ fn a_cluster_that_may_have_been_rolled_back_takes_a_new_name(machines: &mut Mach
     backup(&machines.relay_data(0), &machines.relay_data(1)).unwrap();
     let second = name_alone(machines, 1);
     assert_ne!(second, first);
+    assert_eq!(store_at(&machines.urls()[1])["restored"], true);
     assert_eq!(name_alone(machines, 1), second);
     fs::remove_file(machines.relay_data(1).join("manifest")).unwrap();
-    assert_ne!(name_alone(machines, 1), second);
+    let third = name_alone(machines, 1);
+    assert_ne!(third, second);
     assert_eq!(list(&machines.urls()[1], EVERYTHING).len(), 10);
+
+    name_alone(machines, 2);
+    fs::remove_file(machines.relay_data(1).join("manifest")).unwrap();
+    start(machines, &[1]);
+    let is_renamed = store_at(&machines.urls()[1])["id"] != third;
+    known_bug::known_bug("empty-process-vouches-for-a-restored-log", is_renamed);
 }
 
 fn owner() -> String {
