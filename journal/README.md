@@ -51,6 +51,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Taking back a request to join or to leave](taking-a-request-back.md)
 - [Images and files](files.md)
 - [Threads, pins and links](threads.md)
+- [Direct messages](direct-messages.md)
 - [Slow mode on two devices](slow-mode-on-two-devices.md)
 - [Listing a post after what its author had seen](order-follows-causes.md)
 - [Waking the parts of the client, and their layers](waking-and-layers.md), and [what a delivery costs](what-a-delivery-costs.md)
@@ -58,7 +59,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [What a returning member is shown](catching-up-on-chat.md), and [traces in private channels](private-traces.md)
 - [Storing messages](storing-messages.md), and [what the disk cannot say about queued work](what-the-disk-cannot-say.md)
 - [Judging at reading](judging-at-reading.md)
-- [One reader of history](one-reader-of-history.md), [stored gaps](stored-gaps.md), [incomplete answers](incomplete-answers.md), and [keys that a page lacks](keys-that-a-page-lacks.md)
+- [One reader of history](one-reader-of-history.md), [stored gaps](stored-gaps.md), [judging every read by one record](one-record-of-gaps.md), [incomplete answers](incomplete-answers.md), and [keys that a page lacks](keys-that-a-page-lacks.md)
 - [Unread marks and mentions](unread-marks-and-mentions.md), and [what counts as read](what-counts-as-read.md)
 - [The client in a browser](the-client-in-a-browser.md), and [invites that open in one](invites-that-open-in-a-browser.md)
 - [Several devices](several-devices.md)

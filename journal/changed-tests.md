@@ -369,3 +369,36 @@ A model that wrote none of these changes read the altered lines of existing test
 | `a_full_replay_on_wiped_stock_relays` looks at its second post alone | As strict | That must be under the new key and no other, and the key must have changed |
 | `an_old_decision_on_one_relay` gains a control, and `other_devices_old_retraction` an open case | Stricter | The old cases keep their steps and results |
 | The cluster's tests make a topic with `--if-not-exists` | As strict | It is set-up. A request that timed out may have made the topic |
+
+## Changes that came with one record of gaps, and the fixes for thefts, undos and second devices
+
+An independent review read every change to an existing test, checker or scenario after 9124ba18. It judged from the diffs, and ran nothing.
+Tests of open bugs that only lost their mark, and helpers that only gained an argument, are not listed.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `scripts/faults` passes a scenario that breaks only what `scenarios/open.txt` lists for it | **Weaker** | These are expected failures of overload scenarios, which CI does not play. But such a run also passes if it misses a limit, and nothing says when one holds |
+| `listing_comes` judges a relay that goes in a move only until the last envelope that any such relay took or refused | Narrower, accepted | It had demanded a listing on a relay that was no longer listed, which nothing promises. Relays that stay are judged as before. The end comes from what clients did, so it would miss clients that left all the old relays too early |
+| `restrictions_hold` excuses the device that has itself signed the end of the lockdown | Narrower, accepted | For that device it is over, though no relay has the event yet. Every other is judged as before. The excuse has no self-test |
+| `prompt_catch_up` counts a stored post only if the disk held it when the returner stopped | Stricter | It had counted whatever she stored by the end of the run. A new self-test shows that |
+| Seeds from 13000 also search, export and read pins, and `old_pages` shares its rule with those | Stricter | It adds load and checks, and takes none away. Those seeds do not play quite what they did |
+| `scripts/roll-back` touches `manifest`, and the store's fixture writes it again | As strict | The relay had come to notice these rollbacks, which would have spared the clients. It cannot notice a real snapshot |
+| `a_newcomer_without_history_misses_no_post` sends in the tick of the admission, and its open case is a test of its own | Stricter, but for one assertion | It has five cases for one. The old open case is refused, which a new test requires. It no longer asserts that she reads later posts after a steward was away for 60 s |
+| `a_welcome_waits_for_a_key` has a greeter approve, and waits 20 s more | As strict | An admin's admission comes with its rotation, which took away the case. The wait outlasts the new hold, so that the hold cannot pass the test |
+| `one_entry_is_undone_alone` requires the same fingerprint, and not an empty plan | As strict | Signing nothing was `two-undos-leave-a-ban`. The undo is carried out, and the ban must stay |
+| `padded_grants_lose_no_message` forges its rotation | Stricter | An honest client refuses to make it. There are three paddings, and at the largest the message must be held and then read |
+| `an_old_decision_on_one_relay` is a plain assertion, and has lost its control | Stricter | It plays both kinds of relay, and requires that the old event arrived and the new one is signed again only once. What is open has its own test |
+| `a_post_whose_acknowledgements_were_all_lost` lets the sender make a second date | As strict, with `e2e::late_copies` | The expected failure demanded one particular fix. Its control stays, and `a_resent_post` asserts the order that users see |
+| `a_thief_purges_the_staff` requires exit code 4, before and after `retire --anyway` | Stricter | It had required 0 from a read that lacked a post on the thief's relay |
+| `thiefs_relays_are_not_copied` copies nothing by hand, and gives the take 60 s | Stricter | The take does the copying. A new device must read the post with that relay off |
+| `deleting_one_post_takes_anothers_file` calls `place` after `attach` | As strict | `attach` only packs. The assertions are the same |
+| The model in `session/history/tests.rs` keeps gaps, and `new_lists.rs`, `filled_gaps.rs` and `threads.rs` read them | As strict | They follow the new interface, with the same assertions. When following closes a gap is the runtime's to say, so the model's outage is an unfollow. `reconnecting.rs` and `e2e::read_at_random` test that part |
+| The archive's upgrade tests drop the new tables and column | As strict | Both streams must come out unfetched |
+| The test of a conversion counts from what the relay had used before | Stricter | It had asserted `conversion-doubles-the-shares` |
+| `a_copy_from_before_the_upgrade` dates its copy as rsync would, and may read it first | Stricter | The copy is harder to tell, and there are four cases for two |
+| The metadata fixtures name their tracks, and the Fuji sample has its padded model name | As strict | More secrets must go. The old sample was plain text, which no real one is, and texts are passed as they are |
+| `a_mention_from_before_a_lockdown` also posts in the lockdown's own second, and `a_queued_file_outlasts_a_restart` has three more answers | Stricter | They only add cases |
+| `undoing_a_ban_lists` expects a longer line | As strict | It is still compared whole |
+| `files.spec.ts` requires a later text to be saved before a post whose file was refused | As strict | It had asserted `refused-file-holds-texts`. Both must still be saved |
+| `unseen.spec.ts` lets 60 s pass before First unread is pressed | Stricter | The assertions are the same |
+| `stock_tricks::nor_does_a_larger_heap` is unchanged | **Passes by its timing** | One more random draw in the owner's client made it fail. That is the open bug `junk-is-fetched-again` |

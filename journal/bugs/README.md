@@ -37,6 +37,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Reissuing a void change of relays left the history behind](reissued-move-leaves-history-behind.md)
 - [What members wrote on a thief's relays is not copied back](thiefs-relays-are-not-copied.md)
 - [A community that is got back after a move stays offline](get-mine-back-after-a-move.md)
+- [One added relay's mark hid the copies](added-relays-mark-hides-copies.md)
+- [A relay that takes no old dates cannot be given old chat](old-chat-cannot-be-moved.md)
 
 ## Refilling a relay
 
@@ -48,6 +50,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A member took hours to refill a restored relay](member-refill-crawls.md)
 - [A stranger made a wiped relay look whole](replayed-marks.md)
 - [Junk kept a member from refilling a restored relay](junk-stops-a-members-refill.md)
+- [A refill with nothing to copy left no mark](empty-refill-leaves-no-mark.md)
+- [A public channel on a restored relay passes for whole](restored-public-channel-passes-for-whole.md)
+- [A silent private channel is called lost](silent-channel-is-called-lost.md)
 
 ## Reading and following
 
@@ -94,6 +99,15 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Posts that staff had hidden stayed out of search and exports after the undo](undone-purge-stays-out-of-exports.md)
 - [An old wipe marks a later channel](old-wipe-marks-a-later-channel.md)
 - [Replaced relays make a search incomplete](replaced-relays-make-search-incomplete.md)
+- [The search for edits ignored lost and uncarried history](edits-in-a-gap-are-missed.md)
+- [`read --follow` skipped new posts with early dates](follow-skips-early-dates.md)
+- [Old posts lacked their reactions, and gaps in the mentions stayed](gaps-in-reactions-and-mentions.md)
+- [Every read by a newcomer without history took five seconds](newcomer-reads-slowly.md)
+- [Two series of pages disturbed each other](pager.md)
+- [A rotation that nobody could open gave followers a gap](rotation-that-nobody-opens.md)
+- [One missing key marked the results of every channel](search-is-marked-by-one-key.md)
+- [A page showed the later of two rival posts under slow mode](slow-mode-at-a-pages-end.md)
+- [A thread with no replies lacked its root](thread-without-replies-lacks-its-root.md)
 
 ## The relay's disk
 
@@ -118,6 +132,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Going back one release hid envelopes](rollback-hides-envelopes.md)
 - [Root's backup locked the relay out](roots-backup-locks-the-relay-out.md)
 - [A restored store kept a name, and had no date](second-restore-keeps-the-store.md)
+- [An export of a running relay failed now and then](export-races-with-its-relay.md)
+- [A hard link renames a relay's store](hard-link-renames-the-store.md)
 
 ## Sends under a stale key
 
@@ -145,6 +161,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A steward on a slow line left the banned reading for minutes](shift-change.md)
 - [A steward among liars can give a banned account a new key](steward-rotates-past-a-ban.md)
 - [A wiped relay's word that something does not exist was believed](wiped-relays-deny.md)
+- [A link from before a move can lead to the old key](old-link-old-key.md)
+- [The owner vouched for a restored relay that lacked her log](owner-vouches-before-her-log-is-back.md)
 
 ## Hostile and former staff
 
@@ -261,6 +279,12 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A slow answer was taken for a wrong clock](slow-handshake-sets-the-clock-back.md)
 - [Deletions wait in turn for a hung relay](hung-relay.md)
 - [Thousands of void rotations could stop the owner's client for half a minute](void-rotations-stall-the-owner.md)
+- [A search for "zoe" did not find Zoë](name-with-an-accent.md)
+- [An edit that was written offline lost to an earlier one from a fast clock](offline-edit-loses-to-a-fast-clock.md)
+- [One emoji made two reactions](one-emoji-two-reactions.md)
+- [On relays that tell no time, an answer can precede its question](order-without-date.md)
+- [A post that was sent twice was listed after its answers](resent-post-follows-its-answer.md)
+- [The order of arrival decided which edits a post was judged by](sixteen-lists-of-posters.md)
 
 ## Joining and leaving
 
@@ -273,6 +297,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A stored request outlived its retraction](stored-request-outlives-its-retraction.md)
 - [An invite without history opened it by turning void](void-invite-opens-history.md)
 - [A void member's key opened a private channel's later topic](void-member-reads-a-private-topic.md)
+- [A steward granted a request that had been taken back](withdrawn-request-is-granted.md)
 
 ## Direct messages
 
@@ -293,6 +318,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A later answer leaves a conversation closed](later-answer-leaves-it-closed.md)
 - [A device on 0fc936e misses conversations](old-device-misses-conversations.md)
 - [A request is listed though requests are off](requests-off.md)
+- [A link into a new conversation was refused](their-conversation.md)
+- [A second device's block showed what the first had hidden](two-devices-block-twice.md)
 
 ## Homes and devices
 
@@ -320,6 +347,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A running app missed what commands did in its home](running-app-misses-a-join.md)
 - [Drafts lay in the clear in the browser's profile](unsent-words-lie-bare-on-disk.md)
 - [A private channel that 0.1.0 queued is set aside](upgrade-mishandles-queued-private-channels.md)
+- [Commands on a second device kept the old name](renamed-on-one-device.md)
 
 ## Clusters
 
@@ -334,6 +362,12 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A large event wrecked a conversion](large-event-wrecks-a-conversion.md)
 - [A log's loss went unnoticed](loss-after-the-last-envelope.md)
 - [A topic with one replica was accepted](topic-with-one-replica.md)
+- [A conversion doubled the shares](conversion-doubles-the-shares.md)
+- [A conversion stranded a relay's files](conversion-strands-files.md)
+- [A cluster that was restored whole kept its name](rolled-back-cluster-keeps-its-name.md)
+- [A rolling restart lost a listing](rolling-restart-loses-the-listing.md)
+- [An import during an upgrade renames a cluster](import-while-upgrading-renames-the-cluster.md)
+- [Brokers that are rolled back keep a cluster down for minutes](rolled-back-brokers-cost-minutes.md)
 
 ## Mentions and unread marks
 
@@ -349,6 +383,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A returner got only the newest 32 mentions of everyone](old-calls-are-dropped.md)
 - [A restarted bot missed just the posts that named it](restarted-bot-misses-posts-that-name-it.md)
 - [A newcomer's search made old channels unread](search-makes-old-channels-unread.md)
+- [A mention stayed unread on an idle device](read-on-one-device.md)
 
 ## The app's screens
 
@@ -394,6 +429,11 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [An undo took too much, left things behind or misdescribed them](undo-does-the-wrong-thing.md)
 - [Undoing each of two bans leaves the account banned](two-undos-leave-a-ban.md)
 - [A void private channel could not be named again](void-private-channel-cannot-be-reissued.md)
+- [The end of a hand-over woke nothing](hand-over-drops-a-wake-up.md)
+- [A queued `--revoke-invites` missed the invite that its target came by later](queued-revocation-misses-later-invites.md)
+- [Queued staff work misjudged three other decisions](queued-work-misjudges-later-decisions.md)
+- [Taking a community back left some of the thief's guests in](take-keeps-the-thiefs-guests.md)
+- [An undo missed what its target had opened](undo-misses-what-was-opened.md)
 
 ## Files
 
@@ -419,6 +459,12 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A steward without the early keys refills none of their files](keyless-steward-refills-no-files.md)
 - [Relays that never took files need receipts](fileless-relays-need-receipts.md)
 - [A file's second send is not queued](second-send.md)
+- [A command deleted a file that another process was queueing](command-deletes-a-queued-file.md)
+- [A post that never went out left its file on the servers](deleted-waiting-post-keeps-its-file.md)
+- [`moot edit` could not remove a caption](edit-cannot-remove-a-caption.md)
+- [A proxy's 404 or a portal's redirect destroyed a queued file](proxys-404-destroys-a-queued-file.md)
+- [A refused file held later texts in the tab](refused-file-holds-texts.md)
+- [A text was refused as a video](text-is-refused-as-a-video.md)
 
 ## Found by attacking those fixes
 
@@ -512,10 +558,12 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A slow line dragged out a move between stock relays](slow-line-drags-out-a-move.md)
 - [Slow lines and small pages on stock relays make a client miss deadlines](slow-stock-relays-miss-deadlines.md)
 - [A newcomer whose admission turns out void stops asking](void-admission-drops-the-request.md)
+- [A connection that began without the relay's document never learned its terms](no-pass-after-a-restart.md)
 
 ## Tests and checks
 
 - [Some tests failed only now and then](unsteady-tests.md)
+- [A relay that had left the list was expected to get a listing](relay-never-gets-a-listing.md)
 
 ## Others
 

@@ -818,8 +818,8 @@ The fixes were played with a test build, first on overloaded cores and then on t
 
 | Seed | At 0b33b0e7 | With the fixes, at a load of 300 | With the fixes, on quiet cores |
 | --- | --- | --- | --- |
-| 11000 | broke `recovery` | too busy for 139 s, broke `no_hang` | **broke `recovery`**: [a newcomer lacks the secret](../bugs/void-channel-key-is-not-passed-on.md#still-open-newcomers) |
-| 11005 | broke `recovery` | too busy for 192 s, **broke `recovery`**: [the community's key](../bugs/void-channel-key-is-not-passed-on.md#still-open-the-communitys-key) | held |
+| 11000 | broke `recovery` | too busy for 139 s, broke `no_hang` | **broke `recovery`**: [a newcomer lacks the secret](../bugs/void-channel-key-is-not-passed-on.md) |
+| 11005 | broke `recovery` | too busy for 192 s, **broke `recovery`**: [the community's key](../bugs/void-channel-key-is-not-passed-on.md) | held |
 | 11203 | broke `role_mentions` | too busy for 215 s, broke `no_hang` and `move_completes` | held |
 | 11102, `--replace 8 --also direct` | | too busy for 60 s, held | |
 
