@@ -13,3 +13,4 @@ Found by a model that tried to break the fixes made since 0fc936e.
 **Cost.** Up to 15 s more for a first message by a plain name.
 
 **Still open.** With over 256 channels, or more history than 15 s can read, it asks for the label. The check stays, since without it a private message can go to the wrong member, which is worse.
+The expected failure is in `homes.spec.ts`.

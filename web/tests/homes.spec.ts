@@ -187,3 +187,12 @@ test("get-mine-back-after-a-move", NATIVE, async ({ world }) => {
   expect(await phone.call("restore", { from })).toEqual([id]);
   await expect.poll(() => phone.community?.hold).toBeNull();
 });
+
+test("first-dm-is-refused, among many channels", NATIVE, async ({ world }) => {
+  const [ada, bede] = [await device(world, "Ada"), await device(world, "Bede")];
+  await found(world, ada.bot, 0);
+  for (let n = 0; n < 256; n++) await ada.bot.call("createChannel", { change: { name: `c${n}` }, private: false });
+  await bede.moot("join", await invite(ada.bot));
+  test.fail();
+  await bede.moot("dm", "Ada", "Hello");
+});
