@@ -6,10 +6,12 @@
 
 **Cause.** Only the app reads the devices' record.
 
-**Fix.** As it ends, a command takes up the name on the member's latest message, if that is later than this home's choice. It never takes one that this home has given up, or the one she joined with, since a device that is behind posts under those.
+**Fix.** A command goes by the name on the member's latest stored message in that community, if that is later than this home's choice. It never takes one that this home has given up, or the one she joined with, since a device that is behind posts under those.
 
 **Test.** `e2e::direct::renamed_on_one_device`.
 
-**Cost.** One row read for each command. A change back to an earlier name has to be made on each device.
+**Cost.** One row read for each command. A name that was given up on a device has to be chosen there again.
 
 **Considered.** Reading the record in every command costs a second connection to each relay.
+
+**What a first fix broke**, found by a model that tested it from outside. It made that name the home's own. The app took that for a new choice, and overruled a newer name on every device (`old-name-comes-back`). A change back was never followed (`name-taken-back-sticks`), nor an upgraded home's first change (`upgraded-home-keeps-name`). The tests are beside the one above.

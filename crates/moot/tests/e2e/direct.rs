@@ -148,6 +148,10 @@ fn renamed_on_one_device() {
     let world = World::on(Kind::Ours, 1);
     let [laptop] = world.admit(["ana"]);
     let desktop = laptop.second_device("desktop");
+    // As an earlier version made it.
+    let profile = desktop.home.join("profile.json");
+    let undated = std::fs::read_to_string(&profile).unwrap().replace("named_ms", "unknown");
+    std::fs::write(profile, undated).unwrap();
     desktop.ok(["recover", &world.owner.field(["address"], "address")]);
     laptop.ok(["name", "Annika"]);
     laptop.say("one");
@@ -158,4 +162,21 @@ fn renamed_on_one_device() {
     laptop.read();
     laptop.say("three");
     assert_eq!(world.owner.list(["read", "general"], "name"), ["Annika", "Annika", "Anon"]);
+}
+
+#[test]
+fn old_name_comes_back_and_name_taken_back_sticks() {
+    let world = World::on(Kind::Ours, 1);
+    let [laptop] = world.admit(["ana"]);
+    let desktop = laptop.second_device("desktop");
+    desktop.ok(["recover", &world.owner.field(["address"], "address")]);
+    for name in ["Joke", "ana"] {
+        laptop.ok(["name", name]);
+        laptop.say("one");
+        desktop.read();
+        desktop.say("two");
+        // The app gives the home's own name to every device.
+        assert_eq!(desktop.field(["whoami"], "name"), "ana");
+    }
+    assert_eq!(world.owner.list(["read", "general"], "name"), ["Joke", "Joke", "ana", "ana"]);
 }
