@@ -11,3 +11,5 @@ Found by a model that tested the clients from outside.
 **Test.** `hostile::direct_moves::added_relays_lack_blocks_and_requests`.
 
 **Cost.** Each member publishes one choice after relays are added to a short list.
+
+**Too wide and too quick at first**, as a model found that tested the fix. A device from before the addition was in doubt too, so an upgrade with the first relay down gave exit 4 (`grown-upgrade`). It counts as having the list, as after a move, though it may have been away for the last choices. And a distant first relay got only 1 s (`grown-slow`). It gets 6, which a new device's `dms`, `dm` and `search` also wait while that relay is down.

@@ -11,3 +11,7 @@ Found by a model that tried to break the fixes made since 0fc936e.
 **Test.** `hostile::direct_lists::requests_off`.
 
 **Cost.** None. A request that an earlier run listed before the switch had reached the relays stays listed.
+
+**Too narrow at first.** A model that tested the fix found that the post can outrun the closing too (`requests-off-still-differs`). So the dates of an open conversation's last posts are remembered as well.
+
+**What is left.** If he wrote before the switch, a device that hears of the switch first does not list the request until requests are on again, since it has stopped listening there.

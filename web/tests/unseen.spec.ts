@@ -166,3 +166,14 @@ test("a second offline edit goes on from the first", async ({ world }) => {
   await row.getByRole("button", { name: "Edit" }).click();
   await expect(box).toHaveValue("Friday at five");
 });
+
+test("watched-channel-stays-unread", async ({ world }) => {
+  const [ada, bede] = await withLog(world);
+  for (let n = 1; n <= 60; n++) await ada.bot.say(`Entry ${n}.`, "log");
+  await expect(bede.channel("log")).toHaveAttribute("data-unread", "true");
+  await bede.channel("log").click();
+  await expect(bede.post("Entry 60.")).toBeInViewport();
+  await expect(bede.button("First unread")).toBeVisible();
+  const leave = () => bede.page.evaluate(() => dispatchEvent(new Event("pagehide")));
+  await expect.poll(() => leave().then(() => bede.bot.unread)).toEqual([]);
+});

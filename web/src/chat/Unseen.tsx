@@ -79,10 +79,12 @@ export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props)
     const listening = new AbortController();
     for (const kind of ["pointerdown", "keydown"])
       addEventListener(kind, look, { capture: true, signal: listening.signal });
+    const leave = () => feed.pinned && putOff?.();
+    addEventListener("pagehide", leave, { signal: listening.signal });
     return () => {
       clearInterval(timer);
       listening.abort();
-      if (feed.pinned) putOff?.();
+      leave();
     };
   }, [ask, community, me, channel, feed, scroller, newAfter, onNewAfter]);
 

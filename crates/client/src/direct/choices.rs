@@ -18,7 +18,9 @@ use crate::chat::dates::is_plausible;
 use crate::chat::following::enough_in_reach;
 use crate::core::Core;
 use crate::keys::Keys;
-use crate::limits::{CHOICE_AGAIN, CONTROL_LIFETIME, SEARCH_AGAIN, STRAGGLER_WAIT};
+use crate::limits::{
+    CHOICE_AGAIN, CONTROL_LIFETIME, MARK_SLACK_S, ONLY_HOLDER_WAIT, SEARCH_AGAIN, STRAGGLER_WAIT,
+};
 use crate::log::earlier_lists::EarlierList;
 use crate::log::fold::Fold;
 use crate::net::{Purpose, RelaySet, Search, SearchId, Topic, saved_acks_among};
@@ -65,6 +67,7 @@ pub struct Choices {
     sealed: BTreeMap<MemberKey, Sealed>,
     /// The Unix second up to which this run has heard all that was saved under shorter lists of relays.
     heard_until: u64,
+    came: Option<u64>,
 }
 
 /// The shorter lists from the member's time whose relays are still listed. Fewer saved a choice then, and nobody else can copy it.
@@ -88,6 +91,11 @@ impl Choices {
         self.reading == Reading::Done
     }
 
+    /// A device that was there in this Unix second has had the choices of every list that was replaced later.
+    pub fn note_arrival(&mut self, second: u64) {
+        self.came = Some(second);
+    }
+
     /// Whether relays that have not been heard may be the only ones with some choice.
     pub fn may_be_hidden(&mut self, core: &mut Core, fold: &Fold) -> bool {
         let known = self.heard_until.max(fold.conversations.carried_until());
@@ -95,7 +103,10 @@ impl Choices {
             return false;
         }
         let silent = core.net.all() - core.net.hearing(Topic::Mentions);
-        if short_lists(core, fold).any(|it| it.closed_s > known && could_save(core, it, silent)) {
+        let missed = known + 1..self.came.unwrap_or(u64::MAX).saturating_add(MARK_SLACK_S);
+        if short_lists(core, fold)
+            .any(|it| missed.contains(&it.closed_s) && could_save(core, it, silent))
+        {
             core.io.look_again();
             return true;
         }
@@ -211,9 +222,11 @@ impl Choices {
             if self.reading == Reading::Listening && hearing >= core.net.quorum() {
                 self.reading = Reading::Straggling(core.io.now + STRAGGLER_WAIT);
             }
-            let are_enough = hearing >= enough_in_reach(core) && !self.may_be_hidden(core, fold);
+            let may_be_hidden = self.may_be_hidden(core, fold);
+            let are_enough = hearing >= enough_in_reach(core) && !may_be_hidden;
+            let longer = if may_be_hidden { ONLY_HOLDER_WAIT } else { Duration::ZERO };
             let is_over = matches!(self.reading, Reading::Straggling(until)
-                if are_enough || core.io.due(until));
+                if are_enough || core.io.due(until + longer));
             if !is_over {
                 return core.io.look_again();
             }

@@ -319,6 +319,7 @@ impl Direct {
             core.io.put(Key::VouchesFrom, &came);
             came
         });
+        self.choices.note_arrival(came);
         let carried = fold.conversations.carried_until();
         let are_left_behind = left_until > carried && {
             let known = carried.max(departures.spared(&fold.authority, wiped, core.key()));

@@ -7,7 +7,7 @@ use folkmoot_protocol::direct::{Choice, Pair, Stance};
 use folkmoot_protocol::ids::{ChannelId, MemberKey};
 
 use crate::core::Core;
-use crate::limits::CONVERSATION_REQUESTS;
+use crate::limits::{CONVERSATION_REQUESTS, WAKING_POSTS};
 use crate::log::conversations::{Activity, Past, edit};
 use crate::log::fold::Fold;
 use crate::record::Key;
@@ -18,8 +18,8 @@ use crate::{ConversationState, Event};
 pub struct Table {
     unstored: BTreeSet<ChannelId>,
     has_changed: bool,
-    /// The date of the first post by which this run has seen each closed conversation become a request.
-    woken_ms: BTreeMap<ChannelId, u64>,
+    /// The dates of the other's posts in this run that may be the first after a closing.
+    posts_ms: BTreeMap<ChannelId, BTreeSet<u64>>,
 }
 
 impl Table {
@@ -109,25 +109,28 @@ impl Table {
         post_ms: u64,
     ) {
         let Some(entry) = fold.conversations.get(channel) else { return };
-        let is_waking =
-            entry.state() == ConversationState::Closed || self.woken_ms.contains_key(&channel);
-        if is_waking && entry.choice.is_some() && post_ms > entry.closed_ms() {
-            let first_ms = self.woken_ms.entry(channel).or_insert(post_ms);
-            *first_ms = post_ms.min(*first_ms);
-            self.defer_unwanted(core, fold);
+        let (state, dates) = (entry.state(), self.posts_ms.entry(channel).or_default());
+        if dates.is_empty() && state == ConversationState::Request {
+            dates.insert(entry.closed_ms() + 1);
         }
+        dates.insert(post_ms);
+        dates.retain(|&ms| ms > entry.closed_ms());
+        if dates.len() > WAKING_POSTS {
+            _ = if state == ConversationState::Open { dates.pop_first() } else { dates.pop_last() };
+        }
+        self.defer_unwanted(core, fold, channel);
     }
 
-    /// A post may arrive before the news that requests had been switched off.
-    fn defer_unwanted(&mut self, core: &mut Core, fold: &mut Fold) {
-        let Some(off) = fold.conversations.requests.filter(|it| it.stance == Stance::Blocked)
-        else {
-            return;
-        };
-        for (channel, first_ms) in self.woken_ms.clone() {
-            self.update(core, fold, channel, |activity| {
-                activity.is_deferred |= first_ms > off.as_of_ms
-            });
+    /// A post may arrive before the news that its conversation had been closed, or that requests had been switched off.
+    fn defer_unwanted(&mut self, core: &mut Core, fold: &mut Fold, channel: ChannelId) {
+        let all = &fold.conversations;
+        if let Some(off) = all.requests.filter(|it| it.stance == Stance::Blocked)
+            && let Some(closing) = all.get(channel).and_then(|entry| entry.choice)
+            && closing.stance == Stance::Closed
+            && let Some(dates) = self.posts_ms.get(&channel)
+            && let Some(&first_ms) = dates.iter().find(|&&ms| ms > closing.as_of_ms)
+        {
+            self.update(core, fold, channel, |it| it.is_deferred |= first_ms > off.as_of_ms);
         }
     }
 
@@ -187,12 +190,14 @@ impl Table {
             self.owe_closed(core, fold);
         }
         if choice.peer == core.key() {
-            self.defer_unwanted(core, fold);
+            for channel in Vec::from_iter(self.posts_ms.keys().copied()) {
+                self.defer_unwanted(core, fold, channel);
+            }
         }
         let Some(channel) = fold.conversations.with(choice.peer).map(|entry| entry.channel) else {
             return true;
         };
-        self.woken_ms.remove(&channel);
+        self.defer_unwanted(core, fold, channel);
         if choice.as_of_ms > 0 {
             self.note_begun(core, fold, channel, choice.as_of_ms / 1000);
         }
@@ -229,6 +234,7 @@ impl Table {
         undecided.sort_unstable();
         undecided.truncate(undecided.len().saturating_sub(CONVERSATION_REQUESTS));
         for (.., channel) in undecided {
+            self.posts_ms.remove(&channel);
             let peer = edit(fold).remove(channel);
             let records =
                 peer.into_iter().flat_map(|it| [Key::Conversation(it), Key::DirectPast(it)]);

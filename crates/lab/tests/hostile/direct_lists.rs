@@ -7,6 +7,7 @@ use folkmoot_protocol::direct::{Choice, Stance};
 use folkmoot_protocol::wire::Received;
 
 use crate::direct::{conversation, decide, dm, got, state};
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::stop;
 
@@ -214,8 +215,14 @@ fn two_devices_block_twice() {
 
 #[test]
 fn requests_off() {
+    [false, true].into_iter().for_each(post_outruns_the_switch);
+}
+
+fn post_outruns_the_switch(and_the_closing: bool) {
     let mut moot = in_conversation();
     let phone = moot.second_device(YUL);
+    moot.wait(15);
+    stop(&mut moot, and_the_closing.then_some(YUL));
     decide(&mut moot, YUL, XAN, Stance::Closed);
     moot.wait(15);
     stop(&mut moot, [YUL]);
@@ -227,4 +234,17 @@ fn requests_off() {
     moot.command(YUL, Command::TakeRequests(true));
     moot.wait(40);
     assert_eq!([YUL, phone].map(|it| state(&moot, it, XAN)), [Some(Request); 2]);
+}
+
+#[test]
+fn a_request_from_before_the_switch_is_listed_on_every_device() {
+    let mut moot = in_conversation();
+    decide(&mut moot, YUL, XAN, Stance::Closed);
+    dm(&mut moot, XAN, YUL, "again");
+    moot.command(YUL, Command::TakeRequests(false));
+    moot.wait(5);
+    let phone = moot.second_device(YUL);
+    moot.wait(15);
+    assert_eq!(state(&moot, YUL, XAN), Some(Request));
+    known_bug("requests-off", state(&moot, phone, XAN) == Some(Request));
 }

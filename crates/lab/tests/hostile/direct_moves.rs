@@ -270,6 +270,8 @@ fn added_relays_lack_blocks_and_requests() {
     // Ann has been online since the relays were added.
     let [laptop, anns] = [YUL, ANN].map(|member| new_device(&mut moot, member));
     assert!(lacks_choices(&moot, laptop) && !lacks_choices(&moot, anns));
+    visit(&mut moot, XAN);
+    assert!(!lacks_choices(&moot, XAN), "grown-upgrade");
     crate::witnesses::start(&mut moot, first);
     moot.wait(60);
     assert!(!lacks_choices(&moot, laptop));
