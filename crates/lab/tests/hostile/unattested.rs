@@ -10,6 +10,7 @@ use folkmoot_protocol::wire::Place;
 use crate::attestations::{
     attestations_by_xan, flood, grow, purge, talk_with_no_other_staff_online,
 };
+use crate::flooder::Flooder;
 use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, VAULT, stop, with_a_private_channel};
@@ -147,20 +148,32 @@ fn so_does_a_stewards_refill() {
 
 #[test]
 fn and_an_ordinary_members() {
+    assert!(does_a_members_refill_copy_it(0));
+    known_bug("large-move-drops-unattested", does_a_members_refill_copy_it(1_200));
+}
+
+/// A stranger has buried it under so many envelopes of 8 KB.
+fn does_a_members_refill_copy_it(junk: usize) -> bool {
     let mut moot = talk_without_attesting(true);
     stop(&mut moot, OWNER..=XAN);
+    let chat = general_address(&mut moot);
+    let flooder = Flooder { bytes: 8_000, ..Flooder::at(&mut moot, vec![chat], None) };
+    for _ in 0..junk {
+        flooder.strike(&mut moot);
+        moot.tick();
+    }
     moot.restart_with_records(YUL);
     moot.wait(200);
-    let chat = crate::traffic::general_address(&mut moot).to_string();
+    let (chat, stranger) = (chat.to_string(), flooder.key.public().to_string());
     let held = |moot: &Moot| {
-        let events = moot.relays[0].as_ref().unwrap().events().map(|it| it.to_string());
-        events.filter(|it| it.contains(&chat)).count()
+        let events = moot.relays[0].as_ref().unwrap().events();
+        events.filter(|it| it.contains(&chat) && !it.contains(&stranger)).count()
     };
     let before = held(&moot);
     moot.relays[0].as_mut().unwrap().wipe();
     moot.wait(1_200);
     assert!(before > 0);
-    assert_eq!(held(&moot), before);
+    held(&moot) == before
 }
 
 /// Xan has the key, so he reads whatever the new relays were given.
