@@ -176,7 +176,7 @@ impl Client {
             Part::Membership => {
                 let (readiness, hold) = self.readiness(pass);
                 let awaits_rotation = *hold == Some(Hold::AwaitingRotation);
-                let in_doubt = self.withdrawals.is_in_doubt();
+                let in_doubt = self.withdrawals.is_in_doubt() || self.leave_awaits_messages();
                 self.standing.drive(
                     &mut self.core,
                     &self.fold,
@@ -346,6 +346,7 @@ impl Client {
             || has_queued
                 && (self.staff.shuts_anyone_out(&self.fold) || self.signer.has_delayed(&self.core));
         let outside = self.standing.refusal().filter(|_| readiness.has_heard_all());
+        let held_a_leave = self.leave_awaits_messages();
         self.outbox.drive(
             &mut self.core,
             &self.fold,
@@ -358,6 +359,15 @@ impl Client {
         if self.outbox.queued_scopes(&self.fold).any(|scope| scope != Scope::Community) {
             self.core.io.raise(Change::Progress(Part::Dealer));
         }
+        if held_a_leave && !self.leave_awaits_messages() {
+            self.core.io.raise(Change::Progress(Part::Membership));
+        }
+    }
+
+    /// Nothing can be sent once the member has left.
+    fn leave_awaits_messages(&self) -> bool {
+        matches!(self.standing.wish, Some(crate::membership::Wish::Leave { .. }))
+            && self.outbox.unsaved_count() > 0
     }
 
     fn drive_steward(&mut self, pass: &mut Pass) {

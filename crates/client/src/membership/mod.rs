@@ -427,7 +427,7 @@ impl Standing {
         };
     }
 
-    /// `unsendable` says that a rotation is all that we are waiting for, and `in_doubt` that the wish may have been withdrawn.
+    /// `unsendable` says that a rotation is all that we are waiting for, and `in_doubt` that the wish may have been withdrawn, or has to wait.
     pub fn drive(
         &mut self,
         core: &mut Core,

@@ -10,7 +10,7 @@ use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Content;
 
 use super::intent::{Intent, Stage, Stored};
-use super::refusal;
+use super::later_refusal;
 use crate::Progress;
 use crate::core::Core;
 use crate::limits::{AT_RISK_AGAIN, OUTBOX_IN_FLIGHT, RESEALS_AFTER_SAVED};
@@ -64,7 +64,8 @@ impl AtRisk {
         self.offers_in_vain += 1;
         core.io.wake_at(self.next_offer);
         let may_go = |intent: &&Intent| {
-            !intent.predates_a_removal(core, fold) && refusal(core, fold, &intent.content).is_none()
+            !intent.predates_a_removal(core, fold)
+                && later_refusal(core, fold, &intent.content).is_none()
         };
         let once_more = |intent: &Intent| Intent {
             told: Some(Progress::Saved { acks: core.saved_acks(), relays: core.net.count() }),

@@ -248,3 +248,17 @@ fn a_request_from_before_the_switch_is_listed_on_every_device() {
     assert_eq!(state(&moot, YUL, XAN), Some(Request));
     known_bug("requests-off", state(&moot, phone, XAN) == Some(Request));
 }
+
+#[test]
+fn a_block_does_not_take_back_the_last_word_before_it() {
+    let mut moot = in_conversation();
+    moot.swallowing = (0..3).collect();
+    dm(&mut moot, YUL, XAN, "stop writing");
+    decide(&mut moot, YUL, XAN, Stance::Blocked);
+    moot.wait(30);
+    moot.swallowing.clear();
+    moot.restart_with_records(YUL);
+    moot.wait(20);
+    assert!(got(&moot, XAN).contains(&"stop writing"));
+    assert_eq!(state(&moot, YUL, XAN), Some(Blocked));
+}

@@ -207,3 +207,22 @@ fn cancel_after_upgrade_deletes_a_saved_posts_file() {
         assert_eq!(moot.members[XAN].client.abandoned_uploads().is_empty(), is_upgraded);
     }
 }
+
+#[test]
+fn a_leave_waits_for_a_goodbye_until_that_is_saved_or_cancelled() {
+    for (restarts, cancels) in [(false, false), (true, false), (false, true)] {
+        let (mut moot, _) = in_slow_mode(true);
+        ["one", "goodbye"].iter().for_each(|text| say(&mut moot, XAN, text));
+        moot.command(XAN, Command::Leave);
+        moot.wait(20);
+        if restarts {
+            moot.restart_with_records(XAN);
+        } else if cancels {
+            let id = moot.members[XAN].client.outbox()[0].0.id();
+            moot.command(XAN, Command::Cancel(id));
+        }
+        moot.wait(if cancels { 15 } else { INTERVAL_S });
+        assert_eq!(moot.shown(YUL).contains(&"goodbye"), !cancels);
+        assert!(!moot.fold(YUL).is_member(Scope::Community, moot.key(XAN)));
+    }
+}
