@@ -71,6 +71,9 @@ test("asterisks-vanish, leading-number-loses-digits and link-is-not-shown-as-typ
     "x**2 + y**2",
     "/* a */ b /* c */",
     "see __init__.py",
+    ">_< sorry >_<",
+    "^_^ thanks ^_^",
+    "* * * * * backup.sh",
   ];
   for (const text of [...code, "9500. That is my offer", "007. Bond", "https://a.example/a%20b%22c"])
     expect(plain(text)).toBe(text);

@@ -134,7 +134,7 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
                 </span>
                 <PersonLine person={post.author} />
                 <Boundary subject={post} fallback={unshowable}>
-                  <Excerpt markdown={post.text} query={text} />
+                  <Excerpt post={post} query={text} />
                 </Boundary>
               </button>
             ))}
@@ -162,8 +162,8 @@ function Unsearched({ gaps, searchFurther }: { gaps: Gap[]; searchFurther(): Pro
   );
 }
 
-function Excerpt({ markdown, query }: { markdown: string; query: string }) {
-  const text = plain(markdown);
+function Excerpt({ post, query }: { post: Post; query: string }) {
+  const text = [plain(post.text), ...post.files.map((file) => file.name)].filter(Boolean).join(" · ");
   const pattern = new RegExp(`(${query.match(/[\p{L}\p{N}]+/gu)?.join("|") ?? "$^"})`, "i");
   const start = Math.max(0, text.search(pattern) - EXCERPT.before);
   const end = start + EXCERPT.length;

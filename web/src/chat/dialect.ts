@@ -10,7 +10,7 @@ const OPENINGS = {
   blockquote: /^>+ +\S/,
   fence: /^```/,
   heading: /^#+ +\S(?!.*#\s*$)(?<!#)/,
-  list: /^([-*]|\d+\.) +\S/,
+  list: /^([-*]|\d+\.) +(?!\* )\S/,
 };
 
 export const parser = markdownIt("zero", { breaks: true, linkify: true, maxNesting: 12 }).enable([
@@ -63,3 +63,12 @@ parser.inline.ruler.before("backticks", "literal", (state: StateInline, silent: 
   state.pos += text.length;
   return true;
 });
+
+/** A mark that can only close is left to Markdown's own rules, which would let it open too, as in `^_^ thanks ^_^`. */
+parser.inline.State = class extends parser.inline.State {
+  override scanDelims(start: number, canSplitWord: boolean) {
+    const run = super.scanDelims(start, canSplitWord);
+    const opens = this.src[start] === "~" || Object.assign(OPENS, { lastIndex: start }).test(this.src);
+    return { ...run, can_open: run.can_open && opens };
+  }
+};
