@@ -3,6 +3,7 @@
 use std::fmt::Write;
 
 use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_combining_mark;
 
 /// How far back from an `@` a web address is looked for, so that a text full of them takes linear time.
 const ADDRESS_REACH: usize = 256;
@@ -43,6 +44,22 @@ fn is_optional(c: char) -> bool {
     )
 }
 
+/// The index drops accents from Latin letters alone, and knows only one small I.
+fn plainer(c: char) -> char {
+    match c {
+        '\u{0386}'..='\u{03ce}' | '\u{1f00}'..='\u{1fff}' => c.nfd().next().unwrap_or(c), // Greek
+        'ı' => 'i',
+        _ => c,
+    }
+}
+
+/// The index would drop the vowels and tones of Indic scripts, Thai and their neighbours. It keeps a private-use character.
+fn as_letter(c: char) -> char {
+    const PRIVATE_PLANE: u32 = 0xf_0000;
+    let is_sign = matches!(c, '\u{0900}'..='\u{17ff}') && is_combining_mark(c);
+    char::from_u32(PRIVATE_PLANE + u32::from(c)).filter(|_| is_sign).unwrap_or(c)
+}
+
 /// A message or a query as the words of the search index, which splits at whatever is not a letter or a digit.
 ///
 /// Texts that look alike give the same words. Each symbol, each number and each character of a script without spaces
@@ -51,16 +68,24 @@ fn is_optional(c: char) -> bool {
 /// An index holds these words, so a change here needs an upgrade of the archive that empties it.
 pub fn spaced(text: &str) -> String {
     let mut spaced = String::with_capacity(text.len());
-    for c in text.nfkc().filter(|&c| !is_optional(c)) {
+    // Otherwise it would become the last two letters of its word.
+    let text = text.replace('™', " ™ ");
+    let mut chars = text.nfkc().filter(|&c| !is_optional(c)).map(plainer).peekable();
+    while let Some(c) = chars.next() {
+        let is_half_a_flag = |c: &char| matches!(c, '🇦'..='🇿');
         if is_unspaced(c) {
-            spaced.extend([' ', c, ' ']);
+            spaced.extend([' ', as_letter(c), ' ']);
+        } else if let Some(other) = chars.next_if(|next| is_half_a_flag(&c) && is_half_a_flag(next))
+        {
+            let [first, second] = [c, other].map(u32::from);
+            write!(spaced, " \u{e000}{first:05x}{second:05x} ").expect("a string takes any text");
         } else if is_symbol(c) {
             // The index takes a private-use character for a letter, and no real word begins with it.
             write!(spaced, " \u{e000}{:05x} ", u32::from(c)).expect("a string takes any text");
         } else if spaced.ends_with(|last: char| last.is_numeric() != c.is_numeric()) {
             spaced.extend([' ', c]);
         } else {
-            spaced.push(c);
+            spaced.push(as_letter(c));
         }
     }
     spaced
