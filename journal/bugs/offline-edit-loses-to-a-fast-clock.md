@@ -15,4 +15,4 @@ Found by a model that read the code.
 
 **What is left.** Between two fast clocks the faster wins. Readers on 0fc936e show the postdated edit.
 
-**Test.** `store::tests::verdicts::an_offline_edit`.
+**Test.** `store::tests::verdicts::an_offline_edit`. `the_later_edit_wins_between` is expected to fail.

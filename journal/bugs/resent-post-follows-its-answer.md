@@ -17,6 +17,6 @@ Found by a model that recorded requests and answers under load and faults.
 **What is left.** A follower who lacks the first copy and is shown the second as it is sent keeps the later place. Otherwise an author could move a post out of sight.
 A short page misses a first copy that lies outside the two stretches, or under more than 100 other messages there. The post moves once a page reaches that copy.
 
-**Tests.** `e2e::late_copies::a_resent_post` and `store::tests::moves::a_backlog_with_both_copies`.
+**Tests.** `e2e::late_copies::a_resent_post` and `store::tests::moves::a_backlog_with_both_copies`. `a_question_that_a_follower_saw` is expected to fail.
 
 **Cost.** A page with posts that were sent over a second after their writing can take up to four more fetches of 100 messages, side by side. If that changes it, it is read again, at most three times.

@@ -144,3 +144,18 @@ async fn two_connections_that_name_no_pager_each_get_a_post_once() {
     assert_eq!(process.page(early, next, 9), []);
     assert_eq!(texts(&process.page(late, next, 9)), ["resent"]);
 }
+
+#[tokio::test]
+async fn a_question_that_a_follower_saw_only_when_it_was_sent_again_precedes_its_answer() {
+    let mut in_order = Vec::new();
+    for live in [false, true] {
+        let folder = tempdir().unwrap();
+        let mut process = Process::open(folder.path());
+        let first = fetched(10_000, "question");
+        let second = Arrival { at_ms: 60_000, live, ..first.clone() };
+        process.keep([fetched(20_000, "answer"), second, first]).await;
+        in_order.push(texts(&process.page(0, Page::Newest, 9)) == ["question", "answer"]);
+    }
+    assert!(in_order[0]);
+    known_bug("resent-post-follows-its-answer", in_order[1]);
+}
