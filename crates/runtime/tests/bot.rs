@@ -5,7 +5,7 @@ use std::time::Duration;
 use folkmoot_relay::{Config, Relay};
 use folkmoot_runtime::client::{InviteTerms, Outcome, StaffCommand};
 use folkmoot_runtime::protocol::ids::ChannelId;
-use folkmoot_runtime::protocol::message::Body;
+use folkmoot_runtime::protocol::message::{Body, PostParts};
 use folkmoot_runtime::session::names;
 use folkmoot_runtime::session::timeline::Update;
 use folkmoot_runtime::{Community, Duty, Error, Home, Identity, Result, Updates};
@@ -123,5 +123,30 @@ async fn what_would_have_no_effect_is_refused_and_an_edit_follows_another_device
     say(&phone, general, "done").await?;
     posts_until(&mut updates[0], |update| matches!(update, Update::Posted { .. })).await;
     assert_eq!(owner.post(of).await?.unwrap().text, "v3");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_post_for_the_thread_of_a_reply_goes_to_that_of_its_root() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
+    let home = Home::create(folder.path().join("owner"), "owner", Identity::generate(), None)?;
+    let owner = home.found("Commons", vec![relay.url().to_string()], Duty::Steward).await?;
+    let (general, mut posts) = (names::channel(&owner.view().await?, "general")?.id, Vec::new());
+    for text in ["root", "reply", "answer"] {
+        let parts = PostParts {
+            text,
+            reply_to: None,
+            mentions: &[],
+            thread: posts.last().copied(),
+            files: &[],
+        };
+        let mut sent = owner.send_tracked(general, parts.into()).await?;
+        sent.saved().await?;
+        owner.flush().await?;
+        owner.flush_messages().await?;
+        posts.push(sent.id);
+    }
+    assert_eq!(owner.post(posts[2]).await?.unwrap().thread, Some(posts[0]));
     Ok(())
 }

@@ -155,6 +155,13 @@ fn given(text: String) -> Result<String> {
 }
 
 fn read_text(text: String) -> Result<String> {
+    let is_name =
+        |name: &str| name.starts_with(char::is_lowercase) && !name.contains(char::is_whitespace);
+    ensure!(
+        !text.strip_prefix("--").is_some_and(is_name)
+            || std::env::args_os().any(|word| word == "--"),
+        "there is no option {text}. To send it as text, put -- before it"
+    );
     let text = match text.as_str() {
         "-" => {
             let input = io::read_to_string(io::stdin()).context("cannot read standard input")?;

@@ -24,6 +24,7 @@ use super::{Session, chat};
 
 /// How long a finished command stays to delete and to carry files.
 const TENDING: Duration = Duration::from_secs(5);
+const LEAST_TENDING: Duration = Duration::from_millis(500);
 
 #[derive(Debug, clap::Args)]
 pub struct Attach {
@@ -234,7 +235,8 @@ pub async fn tend(session: &Session<'_>) {
     if !community.status().await.is_ok_and(|status| status.caught_up && status.hold.is_none()) {
         return;
     }
-    let deleting = timeout(patience, community.discard_deleted_files());
+    // It needs a moment even to find that nothing was deleted.
+    let deleting = timeout(patience.max(LEAST_TENDING), community.discard_deleted_files());
     let carrying = timeout(patience, community.follow_file_servers());
     let repeating = timeout(patience, community.repeat_deletions());
     let (deleted, carried, _goes_on_later) = join3(deleting, carrying, repeating).await;

@@ -82,7 +82,7 @@ impl Options {
         ensure!(all.len() <= 1, "you are in several communities: choose one with `moot use NAME`");
         ensure!(
             all.is_empty() || home.current().is_none(),
-            "the community that you last chose is missing from this home: `moot recover` it, or choose another with `moot use NAME`"
+            "the community that you last chose is missing from this home, or was forgotten: `moot recover` it, or choose another with `moot use NAME`"
         );
         all.pop().ok_or_else(|| {
             anyhow!("you are in no community yet: `moot create` one, or `moot join` one")

@@ -1,7 +1,9 @@
 //! Results go to standard output, as text or JSON. Progress and errors go to standard error.
 
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::fs::File;
+use std::io::{self, IsTerminal, Write};
+use std::os::fd::AsFd;
 
 use serde::Serialize;
 use serde_json::json;
@@ -12,7 +14,14 @@ impl Options {
     /// Prints one result. Nobody is listening once the pipe has closed, so that ends the program.
     pub fn show(&self, json: impl Serialize, text: impl Display) {
         let line = if self.json { json!(json).to_string() } else { harmless(&text.to_string()) };
-        if !line.is_empty() && writeln!(io::stdout().lock(), "{line}").is_err() {
+        if !line.is_empty()
+            && let Err(error) = writeln!(io::stdout().lock(), "{line}")
+        {
+            if error.kind() != io::ErrorKind::BrokenPipe {
+                note(format_args!(
+                    "error: cannot print the result, though what was done stays done: {error}"
+                ));
+            }
             std::process::exit(BROKEN_PIPE);
         }
     }
@@ -38,6 +47,12 @@ impl Options {
 
 /// What a shell reports for a program killed by SIGPIPE.
 const BROKEN_PIPE: i32 = 141;
+
+/// Whether results go to a terminal or a file. A pipe's reader may drop any part of them.
+pub fn is_output_kept() -> bool {
+    let file = io::stdout().as_fd().try_clone_to_owned().map(File::from);
+    io::stdout().is_terminal() || file.and_then(|file| file.metadata()).is_ok_and(|it| it.is_file())
+}
 
 pub fn note(text: impl Display) {
     _ = writeln!(io::stderr().lock(), "{}", harmless(&text.to_string()));

@@ -37,9 +37,10 @@ fn a_missing_folder_sends_nothing_to_another_community() {
     olive.fails(["send", "general", "private words"], "is missing from this home");
     assert!(olive.list(["-c", "Other", "read", "general"], "text").is_empty());
 
-    // One that was forgotten on purpose is not missed.
     olive.ok(["recover", &address]);
     olive.ok(["forget", "--force", &id]);
+    olive.fails(["send", "general", "private words"], "was forgotten");
+    olive.ok(["use", "Other"]);
     olive.say("in the only one left");
 }
 

@@ -79,3 +79,13 @@ fn a_thief_purges_the_staff_and_moves_the_relays_and_is_undone() {
     assert_eq!(ana.list(["members"], "role"), ["owner", "admin", "member"]);
     assert!(!world.readable_by(thief).contains("we are back"));
 }
+
+#[test]
+fn a_recovery_key_that_went_into_a_pipe_stays_on_the_device() {
+    let world = World::empty(Kind::Ours, 1);
+    let mut create = std::process::Command::new(crate::harness::MOOT);
+    create.env_clear().args(["create", "Harbour", "--relay", world.relays[0].url(), "--home"]);
+    assert!(create.arg(&world.owner.home).output().unwrap().status.success());
+    world.owner.ok(["owner", "key"]);
+    world.owner.fails(["owner", "key"], "does not have the recovery key");
+}

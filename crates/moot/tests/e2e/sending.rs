@@ -127,3 +127,33 @@ fn an_edit_can_remove_a_caption_but_not_empty_a_message() {
     olive.fails(["edit", &olive.say("plain"), ""], "the message is empty");
     assert_eq!(olive.read(), ["", "plain"]);
 }
+
+#[test]
+fn words_are_found_as_they_are_typed() {
+    let world = World::on(Kind::Ours, 1);
+    let found = [
+        ("Καλημέρα", "καλημερα"),
+        ("ΟΔΟΣ", "οδός"),
+        ("IŞIK", "ışık"),
+        ("Acme™ rocks", "acme rocks"),
+        ("कीमा", "की"),
+        ("🇩🇪🇸🇪", "🇸🇪"),
+        ("ไม้", "ไม้"),
+    ];
+    let search = |words| world.owner.list(["search", words], "text");
+    for (text, words) in found {
+        world.owner.say(text);
+        assert_eq!(search(words), [text]);
+    }
+    assert!(["काम", "🇪🇸", "ไม่"].into_iter().all(|words| search(words).is_empty()));
+}
+
+#[test]
+fn a_mistaken_option_is_not_sent_as_text() {
+    let world = World::on(Kind::Ours, 1);
+    world.owner.fails(["send", "general", "--follow"], "no option --follow");
+    let mut send = std::process::Command::new(crate::harness::MOOT);
+    send.env_clear().arg("--home").arg(&world.owner.home);
+    assert!(send.args(["send", "general", "--", "--force"]).output().unwrap().status.success());
+    assert_eq!(world.owner.read(), ["--force"]);
+}

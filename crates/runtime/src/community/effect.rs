@@ -42,6 +42,21 @@ impl Community {
         }
     }
 
+    /// Threads do not nest, so a post for the thread of a reply goes to that of its root.
+    pub(super) async fn in_its_roots_thread(&self, mut body: Body) -> Result<Body> {
+        if let Body::RichPost { thread: Some(named), .. } = &mut body {
+            let root = match self.post(*named).await? {
+                Some(post) => post.thread,
+                None => {
+                    let queued = self.unsaved_contents().await?;
+                    queued.iter().find(|it| it.id() == *named).and_then(|it| it.body.post()?.thread)
+                }
+            };
+            *named = root.unwrap_or(*named);
+        }
+        Ok(body)
+    }
+
     async fn has_files(&self, post: MessageId) -> Result<bool> {
         if let Some(queued) = self.unsaved_contents().await?.iter().find(|it| it.id() == post) {
             return Ok(queued.body.post().is_some_and(|post| !post.files.is_empty()));

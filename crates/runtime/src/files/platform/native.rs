@@ -73,6 +73,8 @@ impl Spool {
                 return io::copy(&mut bytes, &mut File::options().append(true).open(path)?)
                     .map(drop);
             }
+            let target = path.canonicalize().ok().filter(|_| replace);
+            let path = target.as_deref().unwrap_or(path);
             let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
             let mut draft = tempfile::NamedTempFile::new_in(folder.unwrap_or(Path::new(".")))?;
             io::copy(&mut bytes, &mut draft)?;
