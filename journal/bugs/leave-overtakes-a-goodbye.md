@@ -6,7 +6,7 @@ Found by a model that tested the clients from outside.
 
 **Cause.** The request to leave never looked at the outbox, and a queued message was judged by the present block.
 
-**Fix.** The request waits while any message is unsaved, and `moot leave` exits with 3 meanwhile. It first waits for the work of other processes, and fails if they keep it. A block stops only what is written after it.
+**Fix.** The request waits while any message is unsaved, and `moot leave` exits with 3 meanwhile. It first waits for the messages of other processes, and fails if they keep them. A block stops only what is written after it.
 A message that cannot go holds the leave up until it is cancelled.
 
-**Test.** `hostile::slow_mode::a_leave_waits` and `hostile::direct_lists::a_block_does_not_take_back`.
+**Test.** `hostile::slow_mode::a_leave_waits`, `e2e::bad_day::a_leave_does_not` and `hostile::direct_lists::a_block_does_not_take_back`.

@@ -81,3 +81,18 @@ fn a_key_from_another_community_is_not_reported_as_dealt_with() {
     assert!(olive.start(["ban", &key]).exits(0).errors().contains("never been a member here"));
     olive.ok(["unban", &key]);
 }
+
+#[test]
+fn a_leave_does_not_overtake_a_message_of_another_process() {
+    let world = World::on(Kind::Ours, 1);
+    let [ana] = world.admit(["ana"]);
+    world.owner.ok(["channel", "set", "general", "--slow-mode", "1h"]);
+    let _steward = world.owner.steward();
+    ana.say("one");
+    let sender = ana.start(["send", "general", "goodbye", "--timeout", "1h"]);
+    sender.prints("waiting for slow mode");
+    ana.fails(["leave", "--timeout", "1"], "has messages queued");
+    drop(sender);
+    assert!(ana.start(["leave"]).exits(3).errors().contains("earlier messages go first"));
+    assert_eq!(world.owner.roster(), ["olive", "ana"]);
+}
