@@ -29,6 +29,8 @@ const RELAYS: usize = 3;
 const SEEDS_AT_ONCE: usize = 3;
 /// More than the first fetch of a search takes.
 const BURST: usize = 40;
+/// The kinds of read that one seed uses before its end. With all of them, those that fetch everything would mend what the others miss.
+const KINDS_OF_READ: usize = 4;
 
 #[derive(Debug, Clone, Copy)]
 enum Step {
@@ -84,6 +86,7 @@ struct Play {
     cy: Member,
     world: World,
     said: Said,
+    reads: Vec<Read>,
     down: Vec<usize>,
     /// The only relay that ever loses its disk, so that nothing saved is lost.
     frail: usize,
@@ -101,8 +104,10 @@ impl Play {
         olive.ok(["channel", "create", "den", "--private"]);
         olive.ok(["channel", "add", "den", &ann.key(), &bo.key]);
         let (said, frail) = (Said::new(ann.key()), rng.random_range(0..RELAYS));
+        let reads = Read::ALL.into_iter().choose_multiple(&mut rng, KINDS_OF_READ);
         let (down, purge, story) = Default::default();
-        let mut play = Self { seed, rng, bo, ann, cy, world, said, down, frail, purge, story };
+        let mut play =
+            Self { seed, rng, bo, ann, cy, world, said, reads, down, frail, purge, story };
         for place in Place::ALL {
             play.send(&play.ann.clone(), place, "", 1);
         }
@@ -268,7 +273,7 @@ impl Play {
                 self.down.retain(|&relay| relay != self.frail);
             }
             Step::Read => {
-                let read = *Read::ALL.choose(&mut self.rng).unwrap();
+                let read = *self.reads.choose(&mut self.rng).unwrap();
                 self.story.push(format!("  {read:?}"));
                 let post = self.pick(|post| post.place == place);
                 self.judge().read(read, place, post);
