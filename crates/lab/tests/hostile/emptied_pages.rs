@@ -275,3 +275,26 @@ fn a_public_channel_on_a_restored_relay_does_not_pass_for_whole() {
     assert!(moot.shown(YUL).is_empty());
     known_bug("restored-public-channel-passes-for-whole", !stored_causes(&moot, YUL).is_empty());
 }
+
+#[test]
+fn a_refilled_relay_answers_for_an_absent_one_in_a_former_channel() {
+    for is_put_out in [false, true] {
+        let (mut moot, channel) = (crate::moves::with_a_private_channel(true), crate::moves::VAULT);
+        if is_put_out {
+            let (scope, targets) = (channel.scope(), vec![moot.key(YUL)]);
+            moot.order(ANN, StaffCommand::Kick { scope, targets, reason: String::new() });
+            moot.order(ANN, StaffCommand::Rotate(scope));
+        }
+        wipe(&mut moot, [1]);
+        moot.wait(300);
+        stop(&mut moot, [0]);
+        moot.restart_with_records(YUL);
+        moot.command(YUL, Command::History { channel, until: None, count: 50 });
+        moot.wait(20);
+        assert_eq!(moot.shown(YUL).len(), 2);
+        match is_put_out {
+            true => known_bug("wipe-marks-a-former-channel", !has_firm_gap(&moot)),
+            false => assert!(!has_firm_gap(&moot)),
+        }
+    }
+}

@@ -9,6 +9,8 @@ use folkmoot_client::{Cause, Gap, Gaps, Hold};
 use folkmoot_protocol::ids::ChannelId;
 
 use super::Community;
+use crate::driver::{Clock, SystemClock};
+use crate::limits::RECENT_PAGE_S;
 use crate::store::Stream;
 use crate::{Result, lock};
 
@@ -42,6 +44,17 @@ impl Community {
     /// What this home may lack of a channel.
     pub async fn gaps(&self, channel: ChannelId) -> Result<Gaps> {
         self.gaps_in(channel, Stream::All).await
+    }
+
+    /// The seconds between a page of a moment ago and a first follow that begins now, as a gap that the client fills unasked.
+    pub(super) async fn since_a_recent_page(&self, gaps: &Gaps) -> Result<Option<Gap>> {
+        let Some(open) = gaps.iter().find(|gap| gap.from > 0 && gap.until == u64::MAX) else {
+            return Ok(None);
+        };
+        let correction_ms = self.clock_correction_ms().await?;
+        let now = SystemClock::default().now().unix_ms.saturating_add_signed(correction_ms) / 1000;
+        let gap = Gap { from: open.from, until: now + 1, cause: Cause::Skipped };
+        Ok((now.saturating_sub(open.from) <= RECENT_PAGE_S).then_some(gap))
     }
 
     pub(super) async fn gaps_in(&self, channel: ChannelId, stream: Stream) -> Result<Gaps> {
