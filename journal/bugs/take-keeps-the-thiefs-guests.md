@@ -21,3 +21,15 @@ Roles are taken back, and the dry run lists their holders as `stripped`.
 **Tests.** Those of `hostile::heirs` that begin `a_take_keeps`, and `a_take_bans_nobody`.
 
 **Cost.** An approval or a gift by hand looks like a steward's answer, so it falls too. So does everyone who came while a limit was raised, if the invite ended above its old one.
+
+**Five ways in which this fix first hit the innocent,** found by a model that tried to break it.
+
+| Story | Cause | Mend |
+| --- | --- | --- |
+| `later-ban-bans-an-approved-member` | Any void grant to an account that was banned later passed for a pardon | He must have lifted the very bans that had closed the invite |
+| `upgrade-bans-after-an-old-take` | The owner's client searched at every start, so wider rules reached back to old takes | It leaves the admissions that she had cited before this run |
+| `second-take-bans-newcomers` | A second take undoes the heir's own edits, which then passed for the thief's | Hers and her appointees' are left out |
+| `take-bans-one-approved-at-a-closed-invite` | An honest ban had closed the invite again after his reopening | Every closing ban must be one that he got past |
+| `early-entry-bans-for-good` | A second take repeated the first one's taking of a role | It judges those afresh |
+
+The tests are `a_later_ban_bans_no`, `a_later_run_bans_only`, `a_second_take_bans_nobody`, `a_take_bans_nobody_who_was_approved` and `a_take_with_the_right_entry`. A client that is killed between its first event after such an admission and its search misses that guest.

@@ -26,6 +26,8 @@ pub struct Ownership {
     pending: Option<(Task, Stage)>,
     /// The log has been searched for a thief's guests since it last admitted anyone.
     has_sought_guests: bool,
+    /// The Unix second from which this run answers for that. What the heir had cited before, an earlier run has judged.
+    seeks_since: Option<u64>,
 }
 
 const OVERRULED: &str = "the change was saved, but another change of owner has overruled it. \
@@ -153,6 +155,7 @@ impl Client {
 
     /// `may_sign` says that we are caught up with a quorum.
     pub(crate) fn drive_ownership(&mut self, may_sign: bool) {
+        let since = *self.ownership.seeks_since.get_or_insert(self.core.io.unix_s());
         self.drive_succession(may_sign);
         // Stewards may have let some in on relays that the heir could not read.
         if may_sign
@@ -160,12 +163,16 @@ impl Client {
             && self.ownership.must_seek_guests(&self.core, &self.fold)
         {
             self.ownership.has_sought_guests = true;
-            let targets = Vec::from_iter(thiefs_guests::members(&self.fold.authority));
+            let authority = self.fold.authority.clone();
+            let term = authority.succession().map(|succession| succession.id());
+            let mut own = authority.events_by(&[self.core.key()]);
+            let judged = own.find(|it| it.under() == term && it.at() < since).map(|it| it.id());
+            let targets = Vec::from_iter(thiefs_guests::members(&authority, judged));
             if !targets.is_empty() {
                 let reason = "came by an invite that a stolen key had made or opened".into();
                 self.queue(StaffCommand::Ban { targets, purge: false, reason });
             }
-            let picks = thiefs_guests::picks(&self.fold.authority);
+            let picks = thiefs_guests::picks(&authority, judged);
             thiefs_guests::take_back(picks).for_each(|kick| self.queue(kick));
         }
     }

@@ -134,8 +134,9 @@ impl Theft {
 
         let mut seen = BTreeSet::from([heir]);
         let suspects = [stolen].into_iter().chain(self.bans.iter().copied());
-        let suspects =
-            suspects.chain(own_bans(before, &after, heir)).chain(thiefs_guests::members(&after));
+        let suspects = suspects
+            .chain(own_bans(before, &after, heir))
+            .chain(thiefs_guests::members(&after, None));
         let banned = Vec::from_iter(suspects.filter(|&key| seen.insert(key)));
         // The succession has seen nothing since the last good entry. To end a term by it would void all that was done in it since.
         let is_sitting =
@@ -162,7 +163,7 @@ impl Theft {
             let list = RelayList { former: [&list.former[..], &thiefs_relays].concat(), ..list };
             StaffCommand::Edit(vec![(Field::Relays, Setting::Text(list.to_text()))])
         });
-        let picks = thiefs_guests::picks(&after);
+        let picks = thiefs_guests::picks(&after, None);
         let stripped = Vec::from_iter(BTreeSet::from_iter(picks.values().flatten().copied()));
         let follow_up = Vec::from_iter(
             ban.into_iter().chain(thiefs_guests::take_back(picks)).chain(repeated).chain(listing),
@@ -238,7 +239,16 @@ fn repeat(before: &Authority, after: &Authority, action: &Action) -> Option<Staf
         Action::Kick { scope, ref targets, left: false, .. } => {
             let is_back =
                 |&key: &MemberKey| after.is_member(scope, key) && !before.is_member(scope, key);
-            let targets = Vec::from_iter(targets.iter().copied().filter(is_back));
+            // An earlier take has taken such a role, and this one judges it afresh.
+            let had_picked = |&key: &MemberKey| {
+                before
+                    .admissions(scope, key)
+                    .last()
+                    .is_some_and(|it| thiefs_guests::is_pick(before, it))
+            };
+            let targets = Vec::from_iter(
+                targets.iter().copied().filter(|key| is_back(key) && !had_picked(key)),
+            );
             (!targets.is_empty()).then(|| StaffCommand::Kick {
                 scope,
                 targets,

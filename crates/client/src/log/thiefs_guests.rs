@@ -4,21 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Edit, Field, Value};
-use folkmoot_protocol::ids::{InviteId, MemberKey, RoleId, Scope};
+use folkmoot_protocol::ids::{EventId, InviteId, MemberKey, RoleId, Scope};
 
 use super::rules;
 use crate::StaffCommand;
 
-/// The members who are in only by an invite that a thief made or opened, or past a lockdown that he lifted.
-pub fn members(authority: &Authority) -> BTreeSet<MemberKey> {
+/// The members who are in only by an invite that a thief made or opened, or past a lockdown that he lifted. Admissions in the past
+/// of `judged` stand.
+pub fn members(authority: &Authority, judged: Option<EventId>) -> BTreeSet<MemberKey> {
     let is_fallen_pardon = |event: &&ControlEvent| {
-        let pardoned = match event.action() {
-            Action::Unban { targets } => &targets[..],
-            Action::Grant { to, .. } => std::slice::from_ref(to),
-            _ => &[],
-        };
-        pardoned.iter().any(|&key| authority.is_banned(key))
-            && authority.event_rank(event.id()).is_none()
+        !pardoned_by(event).is_empty() && authority.event_rank(event.id()).is_none()
     };
     let pardons = Vec::from_iter(authority.events().map(AsRef::as_ref).filter(is_fallen_pardon));
     let is_his_doing = |admission: &ControlEvent| match *admission.action() {
@@ -27,17 +22,21 @@ pub fn members(authority: &Authority) -> BTreeSet<MemberKey> {
         }
         _ => false,
     };
-    in_only_by(authority, is_his_doing).remove(&Scope::Community).unwrap_or_default()
+    in_only_by(authority, judged, is_his_doing).remove(&Scope::Community).unwrap_or_default()
 }
 
 /// Those who hold a role only by having got it while a thief had opened it.
-pub fn picks(authority: &Authority) -> BTreeMap<Scope, BTreeSet<MemberKey>> {
-    in_only_by(authority, |admission| match admission.action() {
-        Action::Admit { scope, .. } => {
-            scope.role().is_some_and(|role| Before { authority, admission }.has_opened_role(role))
-        }
-        _ => false,
-    })
+pub fn picks(
+    authority: &Authority,
+    judged: Option<EventId>,
+) -> BTreeMap<Scope, BTreeSet<MemberKey>> {
+    in_only_by(authority, judged, |admission| is_pick(authority, admission))
+}
+
+/// Whether an event gave a role while a thief had opened it.
+pub fn is_pick(authority: &Authority, admission: &ControlEvent) -> bool {
+    let Action::Admit { scope, .. } = admission.action() else { return false };
+    scope.role().is_some_and(|role| Before { authority, admission }.has_opened_role(role))
 }
 
 pub fn take_back(
@@ -53,9 +52,12 @@ pub fn take_back(
 /// For each scope, the members all of whose present admissions pass `test`. The owner is never one.
 fn in_only_by(
     authority: &Authority,
+    judged: Option<EventId>,
     test: impl Fn(&ControlEvent) -> bool,
 ) -> BTreeMap<Scope, BTreeSet<MemberKey>> {
-    let passing = Vec::from_iter(authority.events().filter(|event| test(event)));
+    let is_judged = |id| judged.is_some_and(|judged| authority.in_past(id, judged));
+    let passing =
+        Vec::from_iter(authority.events().filter(|event| !is_judged(event.id()) && test(event)));
     let ids = BTreeSet::from_iter(passing.iter().map(|event| event.id()));
     let mut found = BTreeMap::<_, BTreeSet<_>>::new();
     for (scope, members) in passing.iter().filter_map(|event| event.action().admitted()) {
@@ -70,6 +72,14 @@ fn in_only_by(
         }
     }
     found
+}
+
+fn pardoned_by(event: &ControlEvent) -> &[MemberKey] {
+    match event.action() {
+        Action::Unban { targets } => targets,
+        Action::Grant { to, .. } => std::slice::from_ref(to),
+        _ => &[],
+    }
 }
 
 /// The past of an admission.
@@ -95,8 +105,7 @@ impl Before<'_> {
         [expiry, most_uses, approval, Field::InviteRevoked(invite), Field::Lockdown]
             .into_iter()
             .any(|field| is_his(field) && would_bar(field))
-            || (is_his(approval) || pardons.iter().any(|pardon| self.is_thiefs(pardon)))
-                && self.was_held_by_the_banned(invite)
+            || self.has_got_past_bans(invite, pardons)
     }
 
     fn has_opened_role(&self, role: RoleId) -> bool {
@@ -106,9 +115,16 @@ impl Before<'_> {
         self.thiefs_edits(field).any(opens) && self.honest_value(field) != Some(&opening.value)
     }
 
-    /// What [`super::invites::is_held_by_the_banned`] would have said without him.
-    fn was_held_by_the_banned(&self, invite: InviteId) -> bool {
+    /// Whether bans had [closed](super::invites::is_held_by_the_banned) an invite, and he had lifted each or reopened the invite after it.
+    fn has_got_past_bans(&self, invite: InviteId, pardons: &[&ControlEvent]) -> bool {
         let authority = self.authority;
+        let his = Vec::from_iter(pardons.iter().filter(|pardon| self.is_thiefs(pardon)));
+        let reopenings = Vec::from_iter(self.thiefs_edits(Field::InviteNeedsApproval(invite)));
+        if reopenings.is_empty() && his.is_empty()
+            || !matches!(self.honest_value(Field::InviteMaxUses(invite)), Some(Value::Number(1..)))
+        {
+            return false;
+        }
         let mut edits = authority.edits(Field::InviteNeedsApproval(invite), None).map(|(_, id)| id);
         let reopened = edits.find(|&edit| authority.in_past(edit, self.admission.id()));
         let made = authority.first_edit(Field::InviteExpiry(invite)).map(|edit| edit.id());
@@ -116,11 +132,16 @@ impl Before<'_> {
         let once_members = authority
             .banned()
             .filter(|&key| !authority.admissions(Scope::Community, key).is_empty());
-        matches!(self.honest_value(Field::InviteMaxUses(invite)), Some(Value::Number(1..)))
-            && once_members.flat_map(|key| authority.unlifted_bans(key)).any(|ban| {
-                authority.in_past(ban.id(), self.admission.id())
-                    && !authority.in_past(ban.id(), opened)
-            })
+        let bans = once_members
+            .flat_map(|key| authority.unlifted_bans(key).map(move |ban| (key, ban.id())));
+        let closing = Vec::from_iter(bans.filter(|&(_, ban)| {
+            authority.in_past(ban, self.admission.id()) && !authority.in_past(ban, opened)
+        }));
+        let was_lifted = |&(key, ban): &(MemberKey, EventId)| {
+            let pardons = his.iter().copied().filter(|it| pardoned_by(it).contains(&key));
+            pardons.chain(&reopenings).any(|it| authority.in_past(ban, it.id()))
+        };
+        !closing.is_empty() && closing.iter().all(was_lifted)
     }
 
     /// What a field was by the edits that still count.
@@ -146,7 +167,11 @@ impl Before<'_> {
     /// Whether an event fell with a thief, and still counted for the admission's signer.
     fn is_thiefs(&self, event: &ControlEvent) -> bool {
         let (authority, admission) = (self.authority, self.admission.id());
+        // An heir who takes the community a second time undoes her own work too.
+        let mut chain =
+            rules::with_grants(authority, event.id()).filter_map(|id| authority.event(id));
         authority.in_past(event.id(), admission)
+            && chain.all(|each| Some(each.signer()) != authority.owner())
             && rules::ended_term(authority, event).is_some_and(|(_, ending)| {
                 matches!(ending.action(), Action::Succeed { bans, .. } if !bans.is_empty())
                     && !authority.in_past(ending.id(), admission)

@@ -14,7 +14,7 @@ use folkmoot_protocol::limits::MAX_BATCH;
 use super::removals;
 use crate::core::Core;
 use crate::log::fold::Fold;
-use crate::log::rules;
+use crate::log::{roles, rules};
 use crate::signing::actions::only_takes_away;
 use crate::signing::{confirmation, former_staff_among, steps};
 use crate::{Setting, StaffCommand};
@@ -111,7 +111,8 @@ impl Known {
         let is_removal =
             only_takes_away(fold, command) && self.was_meant_to_lower(&fold.authority, command);
         let settles = |event: &ControlEvent| {
-            overtakes(event, core.key(), command) && (!is_removal || is_by_peer(core, fold, event))
+            overtakes(fold, event, core.key(), command)
+                && (!is_removal || is_by_peer(core, fold, event))
         };
         self.later(&fold.authority, settles).next().map(|event| event.id())
     }
@@ -125,10 +126,12 @@ impl Known {
             return Some(Division { by, parts: part(true).zip(part(false)) });
         }
         let me = core.key();
-        let later =
-            Vec::from_iter(self.later(&fold.authority, |event| overtakes(event, me, command)));
+        let later = Vec::from_iter(
+            self.later(&fold.authority, |event| overtakes(fold, event, me, command)),
+        );
         let by = later.first()?.id();
-        let is_settled = |part: StaffCommand| later.iter().any(|event| overtakes(event, me, &part));
+        let is_settled =
+            |part: StaffCommand| later.iter().any(|event| overtakes(fold, event, me, &part));
         let parts = match *command {
             StaffCommand::Edit(ref edits) => partition(edits, StaffCommand::Edit, is_settled),
             StaffCommand::Unban(ref keys) => partition(keys, StaffCommand::Unban, is_settled),
@@ -253,7 +256,7 @@ pub fn reconsidered(event: &ControlEvent, me: MemberKey, command: &StaffCommand)
 
 /// A command that takes something away is overtaken only by the author's own signature of it, so that its target cannot
 /// make it lapse. One that gives or sets something gives way to anyone's decision on the same account or setting.
-pub fn overtakes(event: &ControlEvent, me: MemberKey, command: &StaffCommand) -> bool {
+pub fn overtakes(fold: &Fold, event: &ControlEvent, me: MemberKey, command: &StaffCommand) -> bool {
     let (action, is_mine) = (event.action(), event.signer() == me);
     // Short lists may share an event. A long one is signed in full batches, all at once.
     let is_batch_of = |batch: &[MemberKey], all: &[MemberKey]| {
@@ -261,7 +264,7 @@ pub fn overtakes(event: &ControlEvent, me: MemberKey, command: &StaffCommand) ->
         is_mine && (all.iter().all(|key| batch.contains(key)) || is_part())
     };
     match (command, action) {
-        (StaffCommand::Revoking { removal, .. }, _) => overtakes(event, me, removal),
+        (StaffCommand::Revoking { removal, .. }, _) => overtakes(fold, event, me, removal),
         (
             StaffCommand::Ban { targets, purge, .. },
             Action::Ban { targets: batch, purge: has_purged, .. },
@@ -311,6 +314,10 @@ pub fn overtakes(event: &ControlEvent, me: MemberKey, command: &StaffCommand) ->
         (StaffCommand::AddToChannel { channel, members }, _) => {
             decides_on(action, channel.scope(), members)
         }
+        // It would have taken a closed role too.
+        (StaffCommand::GiveRole { role, members }, Action::Demote { target }) => {
+            members.contains(target) && !roles::is_open(&fold.authority, *role)
+        }
         (StaffCommand::GiveRole { role, members }, _) => decides_on(action, role.scope(), members),
         _ => false,
     }
@@ -320,10 +327,8 @@ pub fn overtakes(event: &ControlEvent, me: MemberKey, command: &StaffCommand) ->
 fn decides_on(action: &Action, scope: Scope, accounts: &[MemberKey]) -> bool {
     let any_of = |targets: &[MemberKey]| targets.iter().any(|target| accounts.contains(target));
     match action {
-        Action::Grant { to, .. } => scope == Scope::Community && accounts.contains(to),
-        // It would have taken a closed role too.
-        Action::Demote { target } => {
-            (scope == Scope::Community || scope.role().is_some()) && accounts.contains(target)
+        Action::Grant { to: target, .. } | Action::Demote { target } => {
+            scope == Scope::Community && accounts.contains(target)
         }
         Action::Admit { scope: admitted_to, members, .. } => {
             *admitted_to == scope && members.iter().any(|each| accounts.contains(&each.member))

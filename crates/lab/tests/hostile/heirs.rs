@@ -1,7 +1,8 @@
 //! What a new owner is told beforehand, and what she can put right afterwards.
 
 use folkmoot_client::{Command, InviteTerms, Outcome, Setting, StaffCommand, Succession, Theft};
-use folkmoot_protocol::control::Field;
+use folkmoot_protocol::control::{Action, Admission, Draft, Field, Rank};
+use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::invite::Invite;
 use folkmoot_session::{audit, staff};
 
@@ -125,6 +126,70 @@ fn a_take_bans_nobody_who_would_have_got_in_without_the_thief() {
 }
 
 #[test]
+fn a_later_ban_bans_no_approved_member() {
+    let mut moot = Moot::on(3, true);
+    let Outcome::Invite(invite) = moot.order(MEG, StaffCommand::Invite(Default::default())) else {
+        panic!()
+    };
+    ban_xan(&mut moot, &invite);
+    set_steward(&mut moot, OWNER, false);
+    let (theft, pup) = (theft_from_now(&moot), moot.key(40));
+    moot.order(OWNER, crate::old_decisions::grant(pup, Rank::MODERATOR));
+    let nina = moot.arrive(&invite);
+    moot.wait(5);
+    moot.order(MEG, StaffCommand::Approve(vec![moot.key(nina)]));
+    make_yul_the_owner(&mut moot, YUL, Some(theft));
+    moot.ban(MEG, pup);
+    moot.order(YUL, StaffCommand::Demote(moot.key(ANN)));
+    moot.wait(20);
+    assert!(!moot.fold(ANN).is_banned(moot.key(nina)));
+}
+
+#[test]
+fn a_second_take_bans_nobody_whom_the_heir_let_in() {
+    let mut moot = Moot::on(3, true);
+    let terms = InviteTerms { max_uses: None, ..InviteTerms::default() };
+    let Outcome::Invite(invite) = moot.order(MEG, StaffCommand::Invite(terms)) else { panic!() };
+    lockdown(&mut moot, true);
+    let theft = theft_from_now(&moot);
+    make_yul_the_owner(&mut moot, YUL, Some(theft.clone()));
+    moot.set(YUL, Field::Lockdown, Setting::Number(0));
+    moot.wait(2);
+    let nina = moot.arrive(&invite);
+    stop(&mut moot, [YUL]);
+    set_steward(&mut moot, MEG, true);
+    moot.wait(10);
+    make_yul_the_owner(&mut moot, YUL, Some(theft));
+    assert!(view(&moot, ANN).member(moot.key(nina)).is_some());
+}
+
+/// Her first run signs something after the admission and bans nobody, as an older program's did.
+#[test]
+fn a_later_run_bans_only_the_guests_that_the_heir_had_not_seen() {
+    for has_seen in [true, false] {
+        let mut moot = Moot::on(3, true);
+        set_steward(&mut moot, OWNER, false);
+        let (theft, invite, guest) = (theft_from_now(&moot), moot.invite(), moot.key(40));
+        let members = vec![Admission { member: guest, identity: None }];
+        let (scope, invite) = (Scope::Community, Some(invite.id()));
+        let admission = moot.draft(MEG, Action::Admit { scope, invite, members, names: None });
+        make_yul_the_owner(&mut moot, YUL, Some(theft));
+        stop(&mut moot, [YUL]);
+        moot.forge(MEG, admission);
+        moot.wait(5);
+        if has_seen {
+            let (fold, merge) = (moot.fold(ANN), moot.draft(YUL, Action::Merge { packed: false }));
+            let (under, parents) = (fold.succession().map(|it| it.id()), fold.heads().collect());
+            moot.forge(YUL, Draft { under, parents, ..merge });
+        }
+        moot.wait(5);
+        moot.restart_with_records(YUL);
+        moot.wait(20);
+        assert_eq!(moot.fold(ANN).is_banned(guest), !has_seen);
+    }
+}
+
+#[test]
 fn a_take_keeps_no_guest_who_was_once_a_member() {
     let mut moot = Moot::on(3, true);
     moot.command(XAN, Command::Leave);
@@ -210,5 +275,37 @@ fn a_hand_over_drops_no_wake_up() {
         crate::old_decisions::set_steward(&mut moot, ANN, true);
         moot.wait(30);
         assert_eq!(moot.members[YUL].client.status().hold, None);
+    }
+}
+
+#[test]
+fn a_take_bans_nobody_who_was_approved_at_a_closed_invite() {
+    let mut moot = Moot::on(3, true);
+    let Outcome::Invite(invite) = moot.order(MEG, StaffCommand::Invite(Default::default())) else {
+        panic!()
+    };
+    set_steward(&mut moot, OWNER, false);
+    let theft = theft_from_now(&moot);
+    reopen(&mut moot, &invite);
+    moot.ban(MEG, moot.key(XAN));
+    let nina = moot.arrive(&invite);
+    moot.wait(5);
+    moot.order(MEG, StaffCommand::Approve(vec![moot.key(nina)]));
+    make_yul_the_owner(&mut moot, YUL, Some(theft));
+    assert!(view(&moot, ANN).member(moot.key(nina)).is_some());
+}
+
+#[test]
+fn a_take_with_the_right_entry_gives_back_the_role_that_too_early_a_one_took() {
+    let mut moot = Moot::on(3, true);
+    let fans = role(&mut moot, "Fans", false);
+    set_steward(&mut moot, OWNER, false);
+    let too_early = theft_from_now(&moot);
+    moot.set(OWNER, Field::RoleOpen(fans), Setting::Flag(true));
+    let right = theft_from_now(&moot);
+    give(&mut moot, ANN, fans, &[XAN]);
+    for (theft, holds) in [(too_early, false), (right, true)] {
+        make_yul_the_owner(&mut moot, YUL, Some(theft));
+        assert_eq!(view(&moot, ANN).holds(moot.key(XAN), fans), holds);
     }
 }

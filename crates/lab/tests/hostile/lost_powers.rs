@@ -211,6 +211,16 @@ fn a_queued_role_does_not_outlive_a_demotion() {
 }
 
 #[test]
+fn a_demotion_sets_no_gift_of_an_open_role_aside() {
+    let mut moot = Moot::on(3, true);
+    let (fans, meg) = (role(&mut moot, "Fans", true), moot.key(MEG));
+    queue_as_ann(&mut moot, StaffCommand::GiveRole { role: fans, members: vec![meg] }, |moot| {
+        moot.order(OWNER, StaffCommand::Dismiss(meg));
+    });
+    assert!(view(&moot, YUL).holds(meg, fans));
+}
+
+#[test]
 fn a_queued_kick_overrules_no_seniors_approval() {
     for approver in [OWNER, MEG] {
         let mut moot = Moot::on(3, true);
@@ -258,4 +268,14 @@ fn bans_that_revoke_invites_share_their_events() {
     assert_eq!(moot.fold(YUL).banned_count(), 31);
     assert!(view(&moot, YUL).invites()[0].revoked);
     assert!(moot.fold(YUL).events().len() <= before + 3);
+}
+
+#[test]
+fn an_offline_demotion_takes_the_role_that_was_queued_ahead_of_it() {
+    let (mut moot, council, _) = with_a_council();
+    let meg = moot.key(MEG);
+    let gift = StaffCommand::GiveRole { role: council, members: vec![meg] };
+    queue(&mut moot, [gift, StaffCommand::Dismiss(meg)].map(Command::Staff));
+    assert_eq!(moot.fold(YUL).admissions(council.scope(), meg).len(), 1);
+    assert!(!view(&moot, YUL).holds(meg, council));
 }

@@ -262,7 +262,11 @@ fn a_newcomer_misses_no_post_if_the_last_steward_stops_just_as_she_is_let_in() {
         moot.wait(away_s);
         moot.restart_with_records(OWNER);
         moot.wait(30);
-        readable_by(&moot, nina) == ["welcome"]
+        let general = moot.general();
+        say(&mut moot, YUL, general, "later");
+        let readable = readable_by(&moot, nina);
+        assert!(readable.contains(&"later".into()) && !readable.contains(&"before".into()));
+        readable.contains(&"welcome".into())
     };
     assert!(reads_the_welcome(8));
     known_bug("newcomer-misses-posts-before-her-rotation", reads_the_welcome(60));

@@ -746,3 +746,24 @@ fn a_long_burst_hides_no_lock_out() {
         assert!(matches!(sealed_under(&moot, YUL)[..], [used] if used != old), "{count}");
     }
 }
+
+/// Her periodic searches bring the whole heap each time, and a ban that meets one of them waits behind it.
+#[test]
+fn a_heap_of_junk_is_not_fetched_again() {
+    let later_bytes = |count| {
+        let mut moot = Moot::on(8, false);
+        only_run(&mut moot, &[OWNER]);
+        moot.members[OWNER].line = Some(125_000);
+        junk_dated_ahead(&moot, count, 45_000).iter().for_each(|junk| everywhere(&mut moot, junk));
+        let [before, after] = [300, 900].map(|seconds| {
+            for _ in 0..seconds {
+                moot.wait(1);
+                moot.drop_frames_of_closed_links(OWNER);
+            }
+            moot.members[OWNER].received_bytes
+        });
+        after - before
+    };
+    assert!(later_bytes(0) < 1 << 20);
+    known_bug("junk-is-fetched-again", later_bytes(16) < 1 << 20);
+}

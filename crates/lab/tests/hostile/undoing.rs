@@ -362,6 +362,9 @@ fn an_undo_takes_the_opened_role_that_a_demotion_missed() {
     give(&mut moot, OWNER, council, &[ANN, MEG, YUL]);
     moot.set(ANN, Field::RoleOpen(council), Setting::Flag(true));
     moot.order(OWNER, StaffCommand::Dismiss(moot.key(ANN)));
+    moot.order(MEG, StaffCommand::Resign);
+    moot.wait(20);
+    assert_eq!(moot.fold(OWNER).rank(moot.key(MEG)), Rank::MEMBER);
     let opening = moot.fold(OWNER).edition(Field::RoleOpen(council)).unwrap().1;
     let undo = audit::undo_entry(&view(&moot, OWNER), opening).unwrap();
     carry_out(&mut moot, undo);
@@ -396,4 +399,21 @@ fn an_undo_revives_no_lifted_ban() {
     let undo = audit::undo_entry(&view(&moot, OWNER), second).unwrap();
     carry_out(&mut moot, undo);
     assert_eq!(Vec::from_iter(moot.fold(OWNER).banned()), [both[1]]);
+}
+
+#[test]
+fn an_undo_takes_a_role_that_was_opened_and_deleted() {
+    let mut moot = Moot::on(3, true);
+    let council = role(&mut moot, "Council", false);
+    give(&mut moot, OWNER, council, &[ANN, YUL]);
+    moot.wait(2);
+    let since = moot.unix_s();
+    for field in [Field::RoleOpen(council), Field::RoleDeleted(council)] {
+        moot.set(ANN, field, Setting::Flag(true));
+    }
+    moot.order(OWNER, StaffCommand::Dismiss(moot.key(ANN)));
+    let undo = audit::undo(&view(&moot, OWNER), moot.key(ANN), since, Late::Offered);
+    carry_out(&mut moot, undo);
+    let holds = |member| view(&moot, OWNER).holds(moot.key(member), council);
+    assert_eq!([ANN, YUL].map(holds), [false, true]);
 }

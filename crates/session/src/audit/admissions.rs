@@ -52,11 +52,19 @@ pub(super) fn came_while_opened_by(
             is_open && before.find(|(id, _)| !undone.contains(id)).is_none_or(|(_, opens)| !opens)
         };
         let was_demoted_then = |key| {
+            // A resignation takes only the roles that its signer gave herself.
+            let is_own_gift =
+                log.admissions(role.scope(), key).last().is_some_and(|it| it.signer() == key);
+            let answers_resignation = |ending| {
+                log.events_by(&[key])
+                    .any(|it| *it.action() == Action::Resign && log.in_past(it.id(), ending))
+            };
+            let mut endings = log.term_endings(key).flatten().filter(was_opened_for);
             log.terms(key).is_empty()
-                && log.term_endings(key).flatten().any(|id| was_opened_for(&id))
+                && endings.any(|ending| is_own_gift || !answers_resignation(ending))
         };
         keys.retain(|&key| {
-            view.holds(key, role)
+            log.is_member(role.scope(), key)
                 && view.may_take(role, key)
                 && (was_demoted_then(key)
                     || since_last_removal(log, role.scope(), key).iter().all(was_opened_for))

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use folkmoot_protocol::codec::{Codec, DecodeError};
-use folkmoot_protocol::control::{ControlEvent, Field};
+use folkmoot_protocol::control::{Action, ControlEvent, Field};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::invite::Invite;
@@ -458,8 +458,19 @@ impl StaffQueue {
     fn note_own_events(&mut self, core: &mut Core, fold: &Fold, events: &[EventId]) {
         let (authority, me) = (fold.authority.clone(), core.key());
         for event in events.iter().filter_map(|&id| authority.event(id)) {
+            // A demotion, a lowering or the change of a staff role may take a member role among its steps.
+            let gives_a_role =
+                matches!(event.action(), Action::Admit { scope, .. } if scope.role().is_some());
             let bears_on = |command: &StaffCommand| {
-                overtakes(event, me, command) || !reconsidered(event, me, command).is_empty()
+                gives_a_role
+                    && matches!(
+                        command,
+                        StaffCommand::Dismiss(_)
+                            | StaffCommand::Grant { .. }
+                            | StaffCommand::Edit(_)
+                    )
+                    || overtakes(fold, event, me, command)
+                    || !reconsidered(event, me, command).is_empty()
             };
             for job in self.jobs.iter_mut().filter(|job| bears_on(&job.order.command)) {
                 job.order.known.add_own(event.id());
