@@ -12,6 +12,9 @@ Breaking ties by date in the fold would change what stored communities fold to, 
 **What is left.** The old decision holds until such a device is online. Another person's old demotion or ban is left standing on purpose: the newer decision was made without knowing its reason, and no program should hand out powers over it.
 A list of relays or servers is not set again, since what they hold has to move with it.
 
+**A bug of the first fix,** found by a model that tried to break it. A ban was repeated though its signer had lifted it, and a grant though its holder had resigned, since those events had fallen too
+(`pardoned-is-banned-again`, `resigned-is-admin-again`). Void second thoughts count as well. The test is `a_pardoned_member_is_not_banned_again`.
+
 **A wrong guess.** We also wrote a remedy for a ban that an old grant had shielded. But only a rank as high as the banner's shields, so she could never sign it again.
 
 **Tests.** Those of `hostile::old_decisions` with `on_one_relay` in their names, and `nothing_is_signed_again`. `while_its_signer_is_away` is expected to fail.

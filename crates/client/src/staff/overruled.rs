@@ -5,9 +5,9 @@
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Edit, Field};
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
-use super::Known;
+use super::{Known, removals};
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::{DECISIONS_UPHELD, RESUME_SLACK_S};
@@ -88,6 +88,7 @@ fn remedies(core: &Core, fold: &Fold, keys: &Keys) -> Vec<StaffCommand> {
                 let mut known = Known::by_signer_of([event]);
                 to.iter().for_each(|&older| known.add_own(older));
                 let command = View::of(core, fold, &keys.keyring).command_for(action);
+                let command = command.and_then(|it| less_second_thoughts(authority, event, it));
                 remedies.extend(command.filter(|command| {
                     !known.is_overtaken(core, fold, command)
                         && check(core, fold, keys, command).is_ok()
@@ -96,6 +97,33 @@ fn remedies(core: &Core, fold: &Fold, keys: &Keys) -> Vec<StaffCommand> {
         }
     }
     remedies
+}
+
+/// What is left of the `command` that repeats `event`, after the pardons, admissions and resignations that followed it. Those may
+/// have fallen with the same term, and still say what was wanted last.
+fn less_second_thoughts(
+    authority: &Authority,
+    event: &ControlEvent,
+    command: StaffCommand,
+) -> Option<StaffCommand> {
+    let later = || authority.events().filter(|each| authority.in_past(event.id(), each.id()));
+    let lets_back = |action: &Action, scope: Scope, target: &MemberKey| match action {
+        Action::Unban { targets } => targets.contains(target),
+        _ => action
+            .admitted()
+            .is_some_and(|(to, mut keys)| to == scope && keys.any(|key| key == *target)),
+    };
+    let scope = match command {
+        StaffCommand::Grant { to, .. } => {
+            let has_resigned =
+                later().any(|it| it.signer() == to && *it.action() == Action::Resign);
+            return (!has_resigned).then_some(command);
+        }
+        StaffCommand::Kick { scope, .. } => scope,
+        StaffCommand::Ban { .. } => Scope::Community,
+        _ => return Some(command),
+    };
+    removals::only(&command, |target| !later().any(|it| lets_back(it.action(), scope, target)))
 }
 
 /// The kicks and bans that fell with the term which `grant` began.

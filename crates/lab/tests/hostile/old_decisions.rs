@@ -367,6 +367,24 @@ fn an_old_demotion_on_one_relay_voids_no_later_ban_by_its_target() {
 }
 
 #[test]
+fn a_pardoned_member_is_not_banned_again_nor_one_who_resigned_appointed() {
+    let mut moot = Moot::on(3, true);
+    let [meg, xan, stranger] = [MEG, XAN, 40].map(|member| moot.key(member));
+    moot.members[OWNER].is_steward = false;
+    on_one_relay(&mut moot, OWNER, StaffCommand::Demote(meg), |moot| {
+        moot.order(OWNER, grant(meg, Rank::ADMIN));
+        moot.order(
+            MEG,
+            StaffCommand::Ban { targets: vec![xan, stranger], purge: true, reason: String::new() },
+        );
+        moot.order(MEG, StaffCommand::Unban(vec![xan]));
+        moot.order(MEG, StaffCommand::Resign);
+    });
+    assert_eq!(Vec::from_iter(moot.fold(YUL).banned()), [stranger]);
+    assert_eq!(moot.fold(YUL).rank(meg), Rank::MEMBER);
+}
+
+#[test]
 fn a_delayed_demotion_voids_no_ban() {
     for feeds in BOTH_KINDS {
         let mut moot = Moot::on(3, feeds);
