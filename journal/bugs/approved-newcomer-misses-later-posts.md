@@ -28,3 +28,4 @@
 **Cost.** Such an admission, and whatever its signer signs next, is kept back for up to 3 s. Everyone's sends wait for the rest of the rotation, or for all of it after a greeter's admission.
 
 **What is left.** The wait ends 15 s after the admission. If the last steward stops just then, later posts are closed to her until one is back. `a_newcomer_misses_no_post_if_the_last_steward_stops` is expected to fail.
+A steward of an older program does not rotate for a greeter's admission, so beside one, senders wait those 15 s in vain, once in an epoch (`newcomer-holds-beside-an-old-steward`). Its announcements do not say how old it is.

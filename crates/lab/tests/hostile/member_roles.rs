@@ -440,9 +440,7 @@ fn a_demotion_takes_the_closed_roles_and_an_undo_brings_back_a_deleted_one_whole
     assert_eq!([YUL, ANN].map(|each| readable_by(&moot, each, crew).len()), [1, 0]);
 }
 
-/// Each whole tree is stored on every relay under the steward's key.
-#[test]
-fn members_who_keep_picking_an_open_role_cannot_have_a_steward_store_tree_after_tree() {
+fn after_ten_large_deals() -> (Moot, RoleId) {
     let mut moot = Moot::on(3, true);
     let crew = role(&mut moot, "Crew", true);
     channel(&mut moot, "deck", crew);
@@ -466,5 +464,23 @@ fn members_who_keep_picking_an_open_role_cannot_have_a_steward_store_tree_after_
         moot.ask(dealer, Ask::LargeDeal { deal, pieces });
         moot.wait(15);
     }
+    (moot, crew)
+}
+
+/// Each whole tree is stored on every relay under the steward's key.
+#[test]
+fn members_who_keep_picking_an_open_role_cannot_have_a_steward_store_tree_after_tree() {
+    let (moot, crew) = after_ten_large_deals();
     assert_eq!(moot.fold(OWNER).rotations(crew.scope()).count(), 1 + 3);
+}
+
+#[test]
+fn nor_can_they_keep_a_new_holder_from_its_key() {
+    let (mut moot, crew) = after_ten_large_deals();
+    pick(&mut moot, MEG, crew, true);
+    moot.wait(120);
+    assert!(view(&moot, MEG).holds(moot.key(MEG), crew));
+    let epoch = moot.fold(OWNER).epoch(crew.scope()).unwrap();
+    let has_key = view(&moot, MEG).keyring().secret(epoch).is_some();
+    crate::known_bug::known_bug("large-deals-run-out", has_key);
 }

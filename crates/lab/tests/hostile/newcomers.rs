@@ -289,3 +289,16 @@ fn a_newcomer_does_not_wait_for_keys_that_are_withheld() {
         Event::Finished { result: Ok(Outcome::History { locked: 1, lacks_key: false, .. }), .. }
     )));
 }
+
+/// The steward of an older program is online, and does not rotate for another's admission. To a sender that looks like this.
+#[test]
+fn no_send_waits_for_a_newcomers_rotation_that_does_not_come() {
+    let (mut moot, nina) = with_a_greeter_and_an_applicant(false);
+    stop(&mut moot, [OWNER, nina]);
+    moot.order(XAN, StaffCommand::Approve(vec![moot.key(nina)]));
+    moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("soon") });
+    moot.wait(5);
+    known_bug("newcomer-holds-beside-an-old-steward", moot.shown(MEG).contains(&"soon"));
+    moot.wait(11);
+    assert!(moot.shown(MEG).contains(&"soon"));
+}

@@ -165,3 +165,22 @@ fn a_move_drops_no_retraction_of_what_a_relay_that_stays_has() {
     assert!(moot.fold(OWNER).is_member(Scope::Community, moot.key(YUL)));
     assert_eq!(moot.members[OWNER].client.applicants().len(), 0);
 }
+
+#[test]
+fn a_raid_of_any_size_buries_no_applicant() {
+    let is_listed = |bytes: usize| {
+        let mut moot = Moot::on(1, true);
+        applicant(&mut moot);
+        stop(&mut moot, OWNER..=YUL);
+        let epochs = vec![moot.epoch(); folkmoot_protocol::limits::MAX_EPOCHS_ASKED];
+        for _ in 0..bytes / size_of_val(&epochs[..]) {
+            moot.ask(XAN, Ask::Keys { epochs: epochs.clone(), rubbish: false });
+            moot.tick();
+        }
+        moot.restart(OWNER);
+        moot.wait(60);
+        moot.members[OWNER].client.applicants().len() == 1
+    };
+    assert!(is_listed(1 << 20));
+    crate::known_bug::known_bug("raid-buries-an-applicant", is_listed(64 << 20));
+}

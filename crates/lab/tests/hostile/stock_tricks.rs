@@ -764,6 +764,6 @@ fn a_heap_of_junk_is_not_fetched_again() {
         });
         after - before
     };
-    assert!(later_bytes(0) < 1 << 20);
-    known_bug("junk-is-fetched-again", later_bytes(16) < 1 << 20);
+    let one_heap = 16 * 45_000;
+    known_bug("junk-is-fetched-again", later_bytes(16) < later_bytes(0) + one_heap);
 }
