@@ -8,7 +8,7 @@
 
 **Fix.** Such a mention is stored as waiting. The store's writer lets it count, and announces it, once all may post in its channel again. That includes one from the second in which the lockdown began.
 
-An upgrade lists the unread marked posts. The rows do not say why they were marked, so the log decides: one that names the member waits likewise if its author is still in, and a lockdown but no timeout came after it. Mentions of a role are not recovered.
+An upgrade lists the unread marked posts. The rows do not say why they were marked, so the log decides: one that names the member waits likewise if its author is still in, and a lockdown but no timeout came after it. So does one that names a role of the member.
 
 **Tests.** `e2e::shown::a_mention_from_before_a_lockdown` and `so_does_one_that_an_earlier_version_swallowed`.
 

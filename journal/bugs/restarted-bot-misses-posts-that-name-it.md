@@ -21,6 +21,6 @@ At first a resumed conversation had its `direct` events again (`app/following-re
 
 An `unfollow` between the note and the push dropped that push. It waits for it, and the push goes out before the reply.
 
-**Tests.** The stories `app/restarted-bot-misses-posts-that-name-it` and `app/command-takes-a-followers-posts`, and `store::tests::unseen::a_post_that_was_stored_and_not_pushed`.
+**Tests.** `app/command-eats-a-mention` is expected to fail: such a post has no `mention` event. The stories `app/restarted-bot-misses-posts-that-name-it` and `app/command-takes-a-followers-posts`, and `store::tests::unseen::a_post_that_was_stored_and_not_pushed`.
 
 **Cost.** Each batch of new posts, at most 20 a second, waits for one more commit without a sync: about 10 ms. A follow scans its channel's index back to the first follow.

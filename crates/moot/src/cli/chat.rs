@@ -216,9 +216,12 @@ async fn post_with(
 ) -> Result<Body> {
     // A shell turns `--file *.txt` into `--file a.txt b.txt`.
     if let Some(path) = text.as_deref().filter(|text| *text != "-").map(Path::new) {
-        let is_attached = attach.files.iter().any(|file| file.ends_with(path));
+        let is_attached =
+            attach.files.iter().any(|file| file.canonicalize().ok() == path.canonicalize().ok());
+        // A folder's bare name is likelier to be a word.
+        let is_path = path.is_file() || path.components().count() > 1 && path.exists();
         ensure!(
-            attach.files.is_empty() || is_attached || !path.is_file(),
+            attach.files.is_empty() || is_attached || !is_path,
             "{} is a file too. Give --file before each file, or to post its name as text, give - and write it to standard input",
             path.display()
         );

@@ -112,6 +112,9 @@ fn a_glob_posts_no_local_path() {
     let [a, b] = ["a.txt", "b.txt"].map(|name| folder.path().join(name).display().to_string());
     [&a, &b].iter().for_each(|path| std::fs::write(path, path).unwrap());
     world.owner.fails(["send", "general", "--file", &a, &b], "is a file too");
+    world
+        .owner
+        .fails(["send", "general", "--file", &a, folder.path().to_str().unwrap()], "is a file too");
     assert!(world.owner.read().is_empty());
     world.owner.start(["send", "general", "--file", &a, "-"]).input(&b).exits(0);
     world.owner.ok(["send", "general", "--file", &a, &a]);

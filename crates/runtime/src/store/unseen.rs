@@ -11,6 +11,7 @@ use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, PublicKey};
 use folkmoot_protocol::limits::MAX_MENTIONS;
 use folkmoot_protocol::message::Body;
+use folkmoot_protocol::roles::Crowd;
 use folkmoot_session::names;
 use rusqlite::{OptionalExtension, params};
 
@@ -51,12 +52,23 @@ impl Archive {
         }
         let transaction = self.database.unchecked_transaction()?;
         let sql =
-            "SELECT serial, author, channel, at_ms FROM swallowed CROSS JOIN posts USING (serial)
-            WHERE instr(mentions, ?1) AND author != ?1 AND NOT deleted";
+            "SELECT serial, author, channel, at_ms, mentions FROM swallowed CROSS JOIN posts USING (serial)
+            WHERE author != ?1 AND NOT deleted";
         let mut statement = self.database.prepare(sql)?;
-        for row in statement.query_map([self.me.0], |row| <(u64, _, _, _)>::try_from(row))? {
-            let (serial, author, channel, at_ms) = row?;
-            if view.preceded_staff_only(PublicKey(author), ChannelId(channel), at_ms) {
+        for row in
+            statement.query_map([self.me.0], |row| <(u64, _, _, _, Vec<u8>)>::try_from(row))?
+        {
+            let (serial, author, channel, at_ms, mentions) = row?;
+            let author = PublicKey(author);
+            let names_me = |key| match Crowd::of(key) {
+                Some(crowd @ Crowd::Holders(role)) => {
+                    view.holds(self.me, role) && view.may_mention(author, crowd)
+                }
+                _ => key == self.me,
+            };
+            if Vec::from_bytes(&mentions)?.into_iter().any(names_me)
+                && view.preceded_staff_only(author, ChannelId(channel), at_ms)
+            {
                 let sql = "INSERT OR IGNORE INTO unseen SELECT id, author, channel, at_ms, 2, NULL FROM posts WHERE serial = ?";
                 self.run(sql, [serial])?;
             }
