@@ -38,6 +38,7 @@ That costs one search for each such page, and nothing while no chat is lacking. 
 An attestation has room for 45,000 bytes of events, so a padded grant did not fit beside its rotation. Its signer deleted it, and a reader took the rotation for a stranger's.
 
 **Fix.** Nothing is sent under a key whose grants do not fit (`log/padding.rs`). Stewards replace it, and whoever holds such a term makes no keys. Honest grants come to a hundredth of that.
+Readers took at most 8 grants, so at first an honest chain of ten held sends too (`long-chain`). They take 24.
 
 **An attempt that failed.** The sender gave the stock relays a copy of the grant in an envelope of her own. But readers do not search for the grants of strangers, or any member could keep them searching.
 

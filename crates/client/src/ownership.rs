@@ -167,6 +167,7 @@ impl Client {
             let term = authority.succession().map(|succession| succession.id());
             let mut own = authority.events_by(&[self.core.key()]);
             let judged = own.find(|it| it.under() == term && it.at() < since).map(|it| it.id());
+            let judged = judged.or(term);
             let targets = Vec::from_iter(thiefs_guests::members(&authority, judged));
             if !targets.is_empty() {
                 let reason = "came by an invite that a stolen key had made or opened".into();

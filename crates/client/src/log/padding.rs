@@ -8,7 +8,7 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_CONTROL_EVENT_BYTES;
 
 use super::rules::with_grants;
-use crate::limits::{HONEST_ROTATION_BYTES, RANK_TIERS};
+use crate::limits::{ATTESTED_GRANTS, HONEST_ROTATION_BYTES};
 
 /// Whether the current epoch's grants do not fit an attestation of it.
 pub fn is_unattestable(authority: &Authority, scope: Scope) -> bool {
@@ -28,6 +28,6 @@ fn fits(authority: &Authority, grant: EventId, rotation_bytes: usize) -> bool {
     let grants = with_grants(authority, grant).filter_map(|id| authority.event(id));
     let deletable = grants.filter(|grant| authority.event_rank(grant.id()) < Some(Rank::OWNER));
     let sizes = Vec::from_iter(deletable.map(|grant| grant.size()));
-    sizes.len() <= RANK_TIERS.into()
+    sizes.len() <= ATTESTED_GRANTS
         && rotation_bytes + sizes.iter().sum::<usize>() <= MAX_CONTROL_EVENT_BYTES
 }

@@ -309,3 +309,17 @@ fn a_take_with_the_right_entry_gives_back_the_role_that_too_early_a_one_took() {
         assert_eq!(view(&moot, ANN).holds(moot.key(XAN), fans), holds);
     }
 }
+
+#[test]
+fn a_hand_over_does_not_strip_the_heir_who_gives_it() {
+    let mut moot = Moot::on(3, true);
+    let fans = role(&mut moot, "Fans", false);
+    set_steward(&mut moot, OWNER, false);
+    let theft = theft_from_now(&moot);
+    moot.set(OWNER, Field::RoleOpen(fans), Setting::Flag(true));
+    give(&mut moot, ANN, fans, &[YUL]);
+    make_yul_the_owner(&mut moot, YUL, Some(theft));
+    let gift = Succession { paper: paper(&moot), heir: moot.key(ANN), theft: None };
+    try_to_succeed(&mut moot, YUL, gift).unwrap();
+    assert!(view(&moot, ANN).holds(moot.key(YUL), fans));
+}

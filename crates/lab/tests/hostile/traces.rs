@@ -793,3 +793,19 @@ fn a_steward_replaces_a_key_under_a_padded_grant_and_its_holder_makes_no_more() 
     moot.wait(60);
     assert_eq!(moot.fold(MEG).rotation_count(Scope::Community), 3);
 }
+
+#[test]
+fn a_long_chain_of_honest_grants_holds_no_message() {
+    let mut moot = Moot::on(3, false);
+    let chain = Vec::from_iter([ANN].into_iter().chain(10..33).chain([XAN]));
+    for (pair, rank) in chain.windows(2).zip((1..50).rev()) {
+        let (to, rank, permissions) = (moot.key(pair[1]), Rank(rank), Permissions::ADMIN);
+        let grant = Action::Grant { to, rank, permissions, role: None, request_key: [].into() };
+        moot.forge(pair[0], moot.draft(pair[0], grant));
+        moot.wait(2);
+    }
+    stop(&mut moot, [OWNER]);
+    moot.order(XAN, StaffCommand::Rotate(Scope::Community));
+    say(&mut moot, MEG, "said");
+    assert_eq!(moot.shown(YUL), ["said"]);
+}
