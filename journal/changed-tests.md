@@ -383,7 +383,7 @@ Tests of open bugs that only lost their mark, and helpers that only gained an ar
 | `prompt_catch_up` counts a stored post only if the disk held it when the returner stopped | Stricter | It had counted whatever she stored by the end of the run. A new self-test shows that |
 | Seeds from 13000 also search, export and read pins, and `old_pages` shares its rule with those | Stricter | It adds load and checks, and takes none away. Those seeds do not play quite what they did |
 | `scripts/roll-back` touches `manifest`, and the store's fixture writes it again | As strict | The relay had come to notice these rollbacks, which would have spared the clients. It cannot notice a real snapshot |
-| `a_newcomer_without_history_misses_no_post` sends in the tick of the admission, and its open case is a test of its own | Stricter, but for one assertion | It has five cases for one. The old open case is refused, which a new test requires. It no longer asserts that she reads later posts after a steward was away for 60 s |
+| `a_newcomer_without_history_misses_no_post` sends in the tick of the admission, and its open case is a test of its own | Stricter, once mended | It has five cases for one. The old open case is refused, which a new test requires. It had dropped the assertion that she reads later posts after a steward was away for 60 s, and that is back |
 | `a_welcome_waits_for_a_key` has a greeter approve, and waits 20 s more | As strict | An admin's admission comes with its rotation, which took away the case. The wait outlasts the new hold, so that the hold cannot pass the test |
 | `one_entry_is_undone_alone` requires the same fingerprint, and not an empty plan | As strict | Signing nothing was `two-undos-leave-a-ban`. The undo is carried out, and the ban must stay |
 | `padded_grants_lose_no_message` forges its rotation | Stricter | An honest client refuses to make it. There are three paddings, and at the largest the message must be held and then read |
@@ -401,4 +401,10 @@ Tests of open bugs that only lost their mark, and helpers that only gained an ar
 | `undoing_a_ban_lists` expects a longer line | As strict | It is still compared whole |
 | `files.spec.ts` requires a later text to be saved before a post whose file was refused | As strict | It had asserted `refused-file-holds-texts`. Both must still be saved |
 | `unseen.spec.ts` lets 60 s pass before First unread is pressed | Stricter | The assertions are the same |
-| `stock_tricks::nor_does_a_larger_heap` is unchanged | **Passes by its timing** | One more random draw in the owner's client made it fail. That is the open bug `junk-is-fetched-again` |
+| `stock_tricks::nor_does_a_larger_heap` is unchanged | **Passes by its timing** | One more random draw in the owner's client made it fail. That is the open bug `junk-is-fetched-again`, which has an expected failure of its own |
+| `costs::thirty_direct_conversations` is unchanged | **Passes by its seed** | With more random draws in the client it counted 132 against a limit of 130, as [a fix](bugs/old-device-misses-conversations.md) found |
+| `a_missing_folder_sends_nothing` requires a refusal after `forget`, and the send after `use` | Stricter | It had asserted `forget-redirects` |
+| The test of an earlier run's link in `untrue.spec.ts` is an expected failure | As strict | It had asserted `open-tab-gives-the-passphrase`, unmarked |
+| `markup.spec.ts` has three more texts | Stricter | It only adds cases |
+| The new `e2e::read_at_random` gives each seed four kinds of read until its end | Accepted | Reads that fetch everything had mended what the others missed. The judge is the same, but the seeds play other steps |
+| The new `and_an_ordinary_members` leaves a stranger's junk out of its count, and `an_undo_takes_the_opened_role` has a holder resign | Stricter | Each keeps its assertion and gains a case |

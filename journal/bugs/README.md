@@ -108,6 +108,10 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [One missing key marked the results of every channel](search-is-marked-by-one-key.md)
 - [A page showed the later of two rival posts under slow mode](slow-mode-at-a-pages-end.md)
 - [A thread with no replies lacked its root](thread-without-replies-lacks-its-root.md)
+- [A follow just after a page left a gap](follow-after-a-page-leaves-a-gap.md)
+- [`read --follow` prints more old posts than its limit](follow-prints-old-lines.md)
+- [A wipe marks a former channel](wipe-marks-a-former-channel.md)
+- [Four alarms that were not traced](untraced-false-alarms.md)
 
 ## The relay's disk
 
@@ -285,6 +289,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [On relays that tell no time, an answer can precede its question](order-without-date.md)
 - [A post that was sent twice was listed after its answers](resent-post-follows-its-answer.md)
 - [The order of arrival decided which edits a post was judged by](sixteen-lists-of-posters.md)
+- [Small surprises of the command line and of search](command-line-oddities.md)
+- [A post for a reply's thread was in no thread that is shown](nested-thread.md)
+- [Search missed some words, and confused others](search-splits-other-scripts.md)
 
 ## Joining and leaving
 
@@ -298,6 +305,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [An invite without history opened it by turning void](void-invite-opens-history.md)
 - [A void member's key opened a private channel's later topic](void-member-reads-a-private-topic.md)
 - [A steward granted a request that had been taken back](withdrawn-request-is-granted.md)
+- [A leave or a block overtook accepted messages](leave-overtakes-a-goodbye.md)
 
 ## Direct messages
 
@@ -320,6 +328,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A request is listed though requests are off](requests-off.md)
 - [A link into a new conversation was refused](their-conversation.md)
 - [A second device's block showed what the first had hidden](two-devices-block-twice.md)
+- [`moot dms` is incomplete after leaving](dms-after-leaving.md)
 
 ## Homes and devices
 
@@ -348,6 +357,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Drafts lay in the clear in the browser's profile](unsent-words-lie-bare-on-disk.md)
 - [A private channel that 0.1.0 queued is set aside](upgrade-mishandles-queued-private-channels.md)
 - [Commands on a second device kept the old name](renamed-on-one-device.md)
+- [After a `forget`, commands went to another community](forget-redirects.md)
+- [A pipe lost the recovery key](piped-create.md)
+- [A running app of 0fc936e stops once its home is upgraded](old-app-stops-after-an-upgrade.md)
 
 ## Clusters
 
@@ -400,6 +412,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Asterisks, leading numbers and escapes in links were not shown as typed](text-is-not-shown-as-typed.md)
 - [The up arrow edited a cancelled post](up-arrow-after-cancel-loses-the-text.md)
 - [A tab that woke showed old text, and hid a hole](woken-tab-shows-a-deleted-post.md)
+- [Faces lost their underscores](faces-lose-their-underscores.md)
+- [Pasted code loses its indentation](pasted-code-loses-indentation.md)
 
 ## Staff decisions, roles and owners
 
