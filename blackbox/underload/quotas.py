@@ -152,23 +152,13 @@ def refusals(f: Facts) -> Iterator[Any]:
     return (line for line in f.lines["no_room"] if not meets(f.down[line.relay], line.t - 1, line.t))
 
 
-def last_listed(f: Facts, relay: int) -> float:
-    """The record does not say when a relay that goes became a former one, but from then on none of those was sent anything."""
-    for start, _, move in f.moves:
-        if relay not in move.to:
-            return max([start, *(x.t for x in f.lines["stored"] + f.lines["no_room"] if x.relay not in move.to)])
-    return f.end.t
-
-
 def listing_comes(f: Facts) -> Cases:
-    """A listed relay that does not know the community learns it within 15 s of the owner's being in its reach."""
+    """A relay that does not know the community learns it within 15 s of the owner's being in its reach."""
     outages = f.spans("relay_down", "relay_up", lambda line: [line.relay])
     for relay, spans in f.spans("unlisted", "listed", lambda line: [line.relay]).items():
         troubles = [*outages[relay], *f.cut["olive", relay], *f.lying[relay], *f.busy]
         for start, end, _ in spans:
-            chances = (
-                (t, t + PATIENCE) for t in range(int(start) + 1, int(min(end, last_listed(f, relay))) - PATIENCE)
-            )
+            chances = ((t, t + PATIENCE) for t in range(int(start) + 1, int(min(end, f.end.t)) - PATIENCE))
             missed = [span for span in chances if f.is_running("olive", *span) and not meets(troubles, *span)]
             yield missed and f"relay {relay} had no listing from {start:.1f} to {end:.1f} s"
 

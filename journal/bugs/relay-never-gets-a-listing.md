@@ -1,9 +1,15 @@
-# A relay that had left the list was expected to get a listing
+# A former relay was shown no pass
 
-Found by the check under load, in seed 731216. The fault was the check's.
+Found by the check under load, in seeds 731216 and 13051.
 
-**How it showed.** `listing_comes` said that relay 2 had no listing from 51 s on, in a move of all eight relays.
+**How it showed.** In a move of all eight relays, wiped ones never got the community's listing, and refused what the owner sent them.
 
-**Cause.** The record shows that no old relay was sent anything after 44.7 s, when they became former ones. Relay 2 was wiped at 50 s. Clients show passes only to listed relays, and what a former one is offered is the owner's, which needs none.
+**Cause.** They were former relays by then, and clients showed passes only to listed ones. In seed 13051 the owner was cut off from three just as the move began, which makes those former at once. But stewards give a former relay the move and its past, for members who still wait there, and other staff's events need the listing.
 
-**Fix.** The check judges a relay that goes only until the last envelope that any such relay took or refused. The record then holds, and the self-test of `listing_comes` still shows a listed relay that gets none.
+**Fix.** Former relays are shown passes too.
+
+**A wrong guess.** This was first taken for a fault of the check, which was narrowed. Playing seed 13051 again showed the refusals, and the check is as it was.
+
+**Test.** The end of `hostile::passes::a_change_of_relays_hands_no_pass`.
+
+**Cost.** A former relay that takes passes sees the staff's keys and ranks until it is retired.

@@ -21,8 +21,9 @@ impl Net {
         now_s.checked_sub(*kept.get(self.majority() - 1)?)
     }
 
+    /// With the former relays, which are given the move and its past.
     pub fn taking_passes(&self) -> RelaySet {
-        self.takes_passes & self.listed
+        self.takes_passes
     }
 
     /// The relays that something is on its way to.

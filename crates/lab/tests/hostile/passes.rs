@@ -34,5 +34,14 @@ fn a_change_of_relays_hands_no_pass_to_another_relay() {
     let urls = Vec::from_iter((0..4).map(|relay| format!("ws://{relay}")));
     moot.set(OWNER, Field::Relays, Setting::Text(urls.join("\n")));
     moot.wait(30);
+    assert_eq!(shown.take(), urls.iter().cloned().enumerate().collect());
+
+    // A former relay gets its own too.
+    let list = folkmoot_client::RelayList::new(urls[1..].to_vec(), urls[..1].to_vec());
+    moot.set(OWNER, Field::Relays, Setting::Text(list.to_text()));
+    moot.wait(30);
+    shown.take();
+    moot.wake(OWNER);
+    moot.wait(30);
     assert_eq!(shown.take(), urls.into_iter().enumerate().collect());
 }
