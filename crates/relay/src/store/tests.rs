@@ -386,5 +386,15 @@ fn nor_does_such_a_copy_that_lost_its_dates() {
     known_bug::known_bug("copy-restored-in-place-keeps-its-name", name.is_none());
 }
 
+#[test]
+fn a_copy_by_hard_links_leaves_the_original_its_name() {
+    let folder = Folder::new();
+    // The file system's clock has to move on.
+    std::thread::sleep(Duration::from_millis(50));
+    fs::hard_link(folder.data.join(ORIGIN), folder.root.path().join(ORIGIN)).unwrap();
+    let name = Store::open(&folder.data).unwrap().tables().unwrap().name().unwrap();
+    known_bug::known_bug("hard-link-renames-the-store", name == folder.name);
+}
+
 #[path = "../../../lab/tests/hostile/known_bug.rs"]
 mod known_bug;
