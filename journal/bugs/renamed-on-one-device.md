@@ -15,3 +15,5 @@
 **Considered.** Reading the record in every command costs a second connection to each relay.
 
 **What a first fix broke**, found by a model that tested it from outside. It made that name the home's own. The app took that for a new choice, and overruled a newer name on every device (`old-name-comes-back`). A change back was never followed (`name-taken-back-sticks`), nor an upgraded home's first change (`upgraded-home-keeps-name`). The tests are beside the one above.
+
+**Still open.** A command that posts before any has read the new name uses the old one, as does an upgraded home whose first command comes after the change. And a message cannot say whether its name was chosen, so a stand-in that was given to `init --import` is followed too (`placeholder-name-spreads`). Both end with `moot name`. The fix stays, since posting under a name that was given up is the worse fault. The expected failures are in `e2e::direct::commands_use_the_name_that_she_last_chose`.

@@ -11,3 +11,5 @@
 **Test.** `hostile::direct_lists::two_devices_block_twice`.
 
 **Cost.** One small record for each blocked member.
+
+**Still open.** `stale-block-hides-talk`, found by a model that tested this fix. A device that never gets the lifting between two blocks joins them, and hides what came between until the next unblocking. A block therefore goes out with its lifting, but 0fc936e carries only its last choice through a move. The fix stays, since showing a blocked sender's words is worse. The expected failure has that name.

@@ -49,6 +49,7 @@ test("offline-file-is-never-sent, closed-tab-loses-post and text-overtakes-an-up
   await Promise.all(down.map((relay) => relay.kill()));
   await pick(ada, [given("regretted.txt", "nothing was decided")]);
   await expect(tray(ada)).toContainText("The file needs 3 of the servers, and 2 took it");
+  await expect(ada.page.locator("input[type=file]"), "unsent-file-bare").toHaveValue("");
   await ada.inspect("files-failed");
   await ada.page.setViewportSize({ width: 390, height: 780 });
   await ada.inspect("files-failed-phone");

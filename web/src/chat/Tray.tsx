@@ -1,7 +1,7 @@
 // Attaching files in the composer: by picking, dropping or pasting them.
 
 import { Clock, FileIcon, Paperclip, X } from "lucide-react";
-import { use, useEffect, useState } from "react";
+import { use, useEffect, useRef, useState } from "react";
 import { FileTrigger } from "react-aria-components";
 import { useShallow } from "zustand/shallow";
 import { CommunityId } from "../state/community";
@@ -14,8 +14,14 @@ export const useStaged = (draft: string) => useUploads(useShallow(({ all }) => a
 
 export function AttachButton({ draft }: { draft: string }) {
   const community = use(CommunityId);
+  const input = useRef<HTMLInputElement>(null);
+  const onSelect = (files: FileList | null) => {
+    attach(community, draft, files ?? []);
+    // A browser writes what a form holds to its disk, unencrypted.
+    if (input.current) input.current.value = "";
+  };
   return (
-    <FileTrigger allowsMultiple onSelect={(files) => attach(community, draft, files ?? [])}>
+    <FileTrigger ref={input} allowsMultiple onSelect={onSelect}>
       <IconButton icon={Paperclip} label="Attach files" />
     </FileTrigger>
   );

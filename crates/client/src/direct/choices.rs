@@ -270,6 +270,15 @@ impl Choices {
                     if let Some(short) = seal_short(core, choice, &lasting) {
                         core.net.post(Priority::Admission, short, core.net.all(), expires);
                     }
+                    // An unblocking may have been overruled before it went out, and it says where this block begins.
+                    let earlier =
+                        fold.conversations.with(peer).into_iter().flat_map(|it| &it.before_block);
+                    for &lifting in
+                        earlier.filter(|it| it.stance != Stance::Blocked && it.at_ms > 0)
+                    {
+                        let [lifting] = seal(core, [None], lifting);
+                        core.net.post(Priority::Admission, lifting, core.net.all(), expires);
+                    }
                     // It goes first, so a relay that has acknowledged the other has been offered this.
                     core.net.post(Priority::Admission, lasting, core.net.all(), expires);
                     (core.net.publish(Priority::Admission, prompt), expires)

@@ -262,3 +262,36 @@ fn a_block_does_not_take_back_the_last_word_before_it() {
     assert!(got(&moot, XAN).contains(&"stop writing"));
     assert_eq!(state(&moot, YUL, XAN), Some(Blocked));
 }
+
+#[test]
+fn stale_block_hides_talk() {
+    let is_hidden = |is_lifting_lost: bool| {
+        let mut moot = in_conversation();
+        decide(&mut moot, YUL, XAN, Stance::Blocked);
+        let laptop = moot.second_device(YUL);
+        moot.wait(15);
+        stop(&mut moot, [YUL, laptop]);
+        decide(&mut moot, laptop, XAN, Stance::Open);
+        let between_ms = moot.now().unix_ms;
+        moot.wait(10);
+        if is_lifting_lost {
+            moot.restart(laptop);
+        }
+        decide(&mut moot, laptop, XAN, Stance::Blocked);
+        [laptop, YUL].into_iter().for_each(|device| come_back(&mut moot, device));
+        hides_from_yul(&mut moot, between_ms)
+    };
+    assert!(!is_hidden(false));
+    known_bug("stale-block-hides-talk", !is_hidden(true));
+}
+
+#[test]
+fn old_close_new_answer() {
+    let mut moot = in_conversation();
+    decide(&mut moot, YUL, XAN, Stance::Closed);
+    let events = moot.relays[0].as_ref().unwrap().events().map(|it| Received::parse(it).unwrap());
+    let mut choices = events.filter_map(|it| Choice::open(&it.content, &moot.secret_key(YUL)).ok());
+    let old_devices_read_it =
+        choices.any(|it| it == Choice::new(it.peer, Stance::Closed, it.at_ms));
+    known_bug("old-close-new-answer", old_devices_read_it);
+}

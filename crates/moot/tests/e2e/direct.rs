@@ -1,6 +1,7 @@
 //! Direct messages, between homes that are online only for the length of a command.
 
 use crate::harness::{Kind, World, until};
+use crate::operating::known_bug::known_bug;
 
 #[test]
 fn a_conversation_has_requests_edits_files_and_blocks_and_a_ban_ends_it() {
@@ -179,4 +180,24 @@ fn old_name_comes_back_and_name_taken_back_sticks() {
         assert_eq!(desktop.field(["whoami"], "name"), "ana");
     }
     assert_eq!(world.owner.list(["read", "general"], "name"), ["Joke", "Joke", "ana", "ana"]);
+}
+
+#[test]
+fn commands_use_the_name_that_she_last_chose() {
+    let world = World::on(Kind::Ours, 1);
+    let [laptop] = world.admit(["ana"]);
+    let mut placeholder = laptop.clone();
+    placeholder.name = "backup".into();
+    let desktop = placeholder.second_device("desktop");
+    desktop.ok(["recover", &world.owner.field(["address"], "address")]);
+    desktop.say("one");
+    laptop.read();
+    laptop.say("two");
+    laptop.ok(["name", "Annika"]);
+    laptop.say("three");
+    desktop.say("four");
+    let names = world.owner.list(["read", "general"], "name");
+    assert_eq!(names[2], "Annika");
+    known_bug("placeholder-name-spreads", names[1] == "ana");
+    known_bug("renamed-on-one-device", names[3] == "Annika");
 }
