@@ -81,13 +81,3 @@ impl Names {
         Ok(())
     }
 }
-
-impl super::Reader {
-    /// The name on a member's latest message, and a Unix millisecond at which it was in use.
-    pub fn latest_name(&self, member: MemberKey) -> Result<Option<(String, u64)>> {
-        let sql = "SELECT name, at_ms FROM names WHERE member = ?";
-        let row: Option<(String, i64)> =
-            self.archive.database.query_row(sql, [member.0], |row| row.try_into()).optional()?;
-        Ok(row.map(|(name, at_ms)| (name, at_ms.try_into().unwrap_or(0))))
-    }
-}
