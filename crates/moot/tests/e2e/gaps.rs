@@ -116,6 +116,7 @@ fn what_was_read_while_the_relays_ran_on_temporary_folders_is_read_again() {
     let mut world = World::on(Kind::Ours, 1);
     let (olive, [bo]) = (world.owner.clone(), world.admit(["bo"]));
     olive.say("a kraken");
+    (0..3).for_each(|_| bury(&olive));
     let (folder, aside) = (world.relays[0].data().to_owned(), world.home("aside").home);
     world.only([]);
     std::fs::rename(&folder, &aside).unwrap();

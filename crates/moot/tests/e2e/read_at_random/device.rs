@@ -122,6 +122,10 @@ impl Device {
         self.app = None;
     }
 
+    pub fn awaits_upgrade(&self) -> bool {
+        self.earlier_program.is_some()
+    }
+
     pub fn upgrade(&mut self) {
         self.kill();
         if self.earlier_program.take().is_none() && std::env::var_os("READ_PROGRAM").is_none() {

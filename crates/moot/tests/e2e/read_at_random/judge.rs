@@ -101,6 +101,10 @@ impl Judge<'_> {
         let began = Instant::now();
         loop {
             let Some(answer) = self.ask(read, place, about) else { return Answer::default() };
+            // The earlier program's faults are wanted only for what they leave on its disk.
+            if self.device.awaits_upgrade() {
+                return answer;
+            }
             let Err(fault) = self.check(&answer, |it| self.is_owed(read, place, about, it)) else {
                 return answer;
             };
