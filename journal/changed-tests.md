@@ -377,8 +377,8 @@ Tests of open bugs that only lost their mark, and helpers that only gained an ar
 
 | Change | Verdict | Reason |
 | --- | --- | --- |
-| `scripts/faults` passes a scenario that breaks only what `scenarios/open.txt` lists for it | **Weaker** | These are expected failures of overload scenarios, which CI does not play. But such a run also passes if it misses a limit, and nothing says when one holds |
-| `listing_comes` judges a relay that goes in a move only until the last envelope that any such relay took or refused | Narrower, accepted | It had demanded a listing on a relay that was no longer listed, which nothing promises. Relays that stay are judged as before. The end comes from what clients did, so it would miss clients that left all the old relays too early |
+| `scripts/faults` passes a scenario that breaks only what `scenarios/open.txt` lists for it | **Weaker, so mended** | These are expected failures of overload scenarios, which CI does not play. At first such a run also passed if it missed a limit, and a fixed bug was listed. Unlike `known_bug`, it does not fail when one holds, since some break only in some runs |
+| `listing_comes` judged a relay that goes in a move only until the last envelope that any such relay took or refused | **Weaker, so restored** | This review had accepted it, wrongly. It hid [a real bug](bugs/relay-never-gets-a-listing.md), which its author then found and fixed. The check is as it was |
 | `restrictions_hold` excuses the device that has itself signed the end of the lockdown | Narrower, accepted | For that device it is over, though no relay has the event yet. Every other is judged as before. The excuse has no self-test |
 | `prompt_catch_up` counts a stored post only if the disk held it when the returner stopped | Stricter | It had counted whatever she stored by the end of the run. A new self-test shows that |
 | Seeds from 13000 also search, export and read pins, and `old_pages` shares its rule with those | Stricter | It adds load and checks, and takes none away. Those seeds do not play quite what they did |
@@ -408,3 +408,7 @@ Tests of open bugs that only lost their mark, and helpers that only gained an ar
 | `markup.spec.ts` has three more texts | Stricter | It only adds cases |
 | The new `e2e::read_at_random` gives each seed four kinds of read until its end | Accepted | Reads that fetch everything had mended what the others missed. The judge is the same, but the seeds play other steps |
 | The new `and_an_ordinary_members` leaves a stranger's junk out of its count, and `an_undo_takes_the_opened_role` has a holder resign | Stricter | Each keeps its assertion and gains a case |
+| The new tests of `renamed-on-one-device` became one expected failure | Accepted | Their fix was undone, and the bug is listed again |
+| The new `e2e::read_at_random` does not judge an earlier program's answers before the upgrade | Accepted | That program is there for what it leaves on the disk. This one's answers are all judged |
+| The new `what_was_read_while_the_relays_ran_on_temporary_folders` buries its post deeper | Stricter | It had passed without its fix |
+| `a_change_of_relays_hands_no_pass` also has a former relay, and `files.spec.ts` requires an empty picker | Stricter | They only add assertions |

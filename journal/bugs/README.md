@@ -479,6 +479,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A proxy's 404 or a portal's redirect destroyed a queued file](proxys-404-destroys-a-queued-file.md)
 - [A refused file held later texts in the tab](refused-file-holds-texts.md)
 - [A text was refused as a video](text-is-refused-as-a-video.md)
+- [A queued file's name lay bare in the browser's profile](unsent-file-bare.md)
 
 ## Found by attacking those fixes
 

@@ -17,3 +17,5 @@ The first fix also had search and export try to fetch such channels, which left 
 **The third fix.** The gap had stayed because the reader looked for a key only among the channels that the member is in, and a page then called that key missing. The reader now opens whatever epoch the keyring has,
 and search and export fetch a former channel up to the member's removal. A model that tried to break this found that a key from while the member was offline was never opened, so a page tries her own wraps of those, and reports a gap if that fails. A former channel of which the home has no post is not exported.
 The tests are `e2e::export::an_export_fetches_the_rest_of_a_former_channel` and `a_former_channel_makes_no_search_or_export_incomplete`.
+
+That model also saw an export bring a post from 1 s after its reader had dropped the role. The fetch allows 3 s for clocks, and such a member [can read until the next key](../../docs/reference/roles.md#keys) anyway.

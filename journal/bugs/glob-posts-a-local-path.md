@@ -9,3 +9,5 @@ Found by a model that tested the clients from outside.
 **Fix.** A text that is the path of a file which is not attached is refused, with the way to do either. Attaching it instead could send a file that a caption only named.
 
 **Test.** `e2e::sending::a_glob`.
+
+**Still open.** A folder's bare name is sent as text, as a model found that tested this fix.

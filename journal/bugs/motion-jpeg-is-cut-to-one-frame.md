@@ -13,3 +13,5 @@ Cleaning and keeping every picture was rejected: a phone's portrait can have the
 **Test.** `a_bare_motion_jpeg_is_not_cut_to_its_first_frame`.
 
 **Cost.** Up to two more pictures are read.
+
+**Still open.** A model that tested this fix found that one whose first frame has XMP is still cut, since XMP can list a photo's other pictures. No fix has been tried.

@@ -24,3 +24,5 @@ An `unfollow` between the note and the push dropped that push. It waits for it, 
 **Tests.** `app/command-eats-a-mention` is expected to fail: such a post has no `mention` event. The stories `app/restarted-bot-misses-posts-that-name-it` and `app/command-takes-a-followers-posts`, and `store::tests::unseen::a_post_that_was_stored_and_not_pushed`.
 
 **Cost.** Each batch of new posts, at most 20 a second, waits for one more commit without a sync: about 10 ms. A follow scans its channel's index back to the first follow.
+
+**A large backlog.** Of 700 posts, one to four were never pushed, since a full batch drops them. The caller gets `stale`, as documented, and no fix has been tried.

@@ -33,3 +33,5 @@ The thief's side had made void rotations of the community, and the next two were
 **Test.** `hostile::successions::a_void_community_key_is_passed_on`.
 
 **Cost.** That rotation.
+
+**Still open,** from reading the code. A move does not copy a member's delivery, so a device that is new after one is warned again.
