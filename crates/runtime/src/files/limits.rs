@@ -68,7 +68,8 @@ pub const REMEMBERED_UPLOADS: usize = 200;
 /// Files that are remembered to have gone into a post. That must outlast the above, also for those that are uploaded later.
 pub const REMEMBERED_ATTACHMENTS: usize = 2 * (REMEMBERED_UPLOADS + UNSENT_PARCELS);
 /// What a process keeps on the disk of its last uploads: a post's worth, or one file of any size.
-pub const FILES_AT_HAND: usize = 10;
+/// A page never sends a file twice, and a browser's storage is scarce.
+pub const FILES_AT_HAND: usize = if cfg!(target_family = "wasm") { 0 } else { 10 };
 pub const BYTES_AT_HAND: u64 = folkmoot_protocol::limits::MAX_FILE_BYTES as u64;
 
 /// Files that are copied to other servers at once.
