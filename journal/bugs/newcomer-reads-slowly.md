@@ -2,7 +2,7 @@
 
 **Found by** a model that tested staff work from outside, on real processes.
 
-**How it showed.** If the channel had one post from before her time, `moot read` took 4 to 6 s. With `--timeout 3s` it called the page incomplete.
+**How it showed.** If the channel had one post from before her time, `moot read` took 4 to 6 s. With `--timeout 3s` it called the page incomplete. A member who had been out of a private channel for a while met the same (`slow-after-return`).
 
 **Cause.** The page waited for a steward to deliver that post's key, which none would.
 

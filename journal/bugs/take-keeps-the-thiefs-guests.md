@@ -27,7 +27,7 @@ Roles are taken back, and the dry run lists their holders as `stripped`.
 | Story | Cause | Mend |
 | --- | --- | --- |
 | `later-ban-bans-an-approved-member` | Any void grant to an account that was banned later passed for a pardon | He must have lifted the very bans that had closed the invite |
-| `upgrade-bans-after-an-old-take` | The owner's client searched at every start, so wider rules reached back to old takes | It leaves the admissions that she had cited before this run, or that preceded a hand-over |
+| `upgrade-bans-after-an-old-take`, `handover-strips-the-heir` | The owner's client searched at every start, so wider rules reached back to old takes | It leaves the admissions that she had cited before this run, or that preceded a hand-over |
 | `second-take-bans-newcomers` | A second take undoes the heir's own edits, which then passed for the thief's | Hers and her appointees' are left out |
 | `take-bans-one-approved-at-a-closed-invite` | An honest ban had closed the invite again after his reopening | Every closing ban must be one that he got past |
 | `early-entry-bans-for-good` | A second take repeated the first one's taking of a role | It judges those afresh |

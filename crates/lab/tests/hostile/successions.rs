@@ -547,8 +547,8 @@ fn reads_whole(moot: &mut Moot, reader: usize, channel: ChannelId) -> bool {
     }
 }
 
-#[test]
-fn a_void_channel_key_is_passed_on_to_a_newcomer() {
+/// Gives a member who was added to the vault after a theft, during which its key had left out all its staff.
+fn with_a_newcomer_after_a_void_channel_key() -> (Moot, usize) {
     let mut moot = vault(true, true);
     remove(&mut moot, ANN, MEG);
     moot.wait(15);
@@ -565,6 +565,29 @@ fn a_void_channel_key_is_passed_on_to_a_newcomer() {
     let nina = moot.arrive(&invite);
     moot.wait(30);
     moot.order(ANN, StaffCommand::AddToChannel { channel: VAULT, members: vec![moot.key(nina)] });
+    (moot, nina)
+}
+
+/// A refill copies the same deliveries as a move does.
+#[test]
+fn a_void_channel_key_is_still_passed_on_once_the_relays_are_replaced() {
+    let (mut moot, nina) = with_a_newcomer_after_a_void_channel_key();
+    assert!(reads_whole(&mut moot, nina, VAULT));
+    crate::traces::wipe_each_relay(&mut moot, ANN);
+    let device = moot.second_device(nina);
+    reads_whole(&mut moot, device, VAULT);
+    crate::known_bug::known_bug(
+        "void-channel-key-is-not-passed-on",
+        moot.shown(device) == ["during"],
+    );
+    let holders_device = moot.second_device(XAN);
+    reads_whole(&mut moot, holders_device, VAULT);
+    assert_eq!(moot.shown(holders_device), ["during"]);
+}
+
+#[test]
+fn a_void_channel_key_is_passed_on_to_a_newcomer() {
+    let (mut moot, nina) = with_a_newcomer_after_a_void_channel_key();
     assert!(reads_whole(&mut moot, nina, VAULT));
     let device = moot.second_device(nina);
     stop(&mut moot, OWNER..=nina);
