@@ -377,7 +377,7 @@ Tests of open bugs that only lost their mark, and helpers that only gained an ar
 
 | Change | Verdict | Reason |
 | --- | --- | --- |
-| `scripts/faults` passes a scenario that breaks only what `scenarios/open.txt` lists for it | **Weaker, so mended** | These are expected failures of overload scenarios, which CI does not play. At first such a run also passed if it missed a limit, and a fixed bug was listed. Unlike `known_bug`, it does not fail when one holds, since some break only in some runs |
+| `scripts/faults` passes a scenario that breaks only what `scripts/open-scenarios.txt` lists for it | **Weaker, so mended** | These are expected failures of overload scenarios, which CI does not play. At first such a run also passed if it missed a limit, and a fixed bug was listed. Unlike `known_bug`, it does not fail when one holds, since some break only in some runs |
 | `listing_comes` judged a relay that goes in a move only until the last envelope that any such relay took or refused | **Weaker, so restored** | This review had accepted it, wrongly. It hid [a real bug](bugs/relay-never-gets-a-listing.md), which its author then found and fixed. The check is as it was |
 | `restrictions_hold` excuses the device that has itself signed the end of the lockdown | Narrower, accepted | For that device it is over, though no relay has the event yet. Every other is judged as before. The excuse has no self-test |
 | `prompt_catch_up` counts a stored post only if the disk held it when the returner stopped | Stricter | It had counted whatever she stored by the end of the run. A new self-test shows that |
