@@ -11,5 +11,3 @@
 **Test.** `hostile::newcomers::a_newcomer_does_not_wait_for_keys_that_are_withheld`.
 
 **Cost.** None.
-
-The same fix ends the wait of someone who was taken out and added again (`slow-after-return`).

@@ -12,7 +12,7 @@
 
 **Cost.** One write at each start that finds a new request, and then at most one in ten minutes. A new or upgraded device of the staff downloads up to 48 MiB of requests, once.
 
-**What is left.** Beyond 48 MiB between two runs of a device, older requests are not read, and only a warning says so. Relays that expire chat expire requests too. Either way the applicant asks again when her client next runs. No test shows it. Three tries with 80 to 150 MB of requests that do not open, from one key and from many, all listed the applicant.
+**What is left.** Beyond 48 MiB between two runs of a device, older requests are not read, and only a warning says so. Relays that expire chat expire requests too. Either way the applicant asks again when her client next runs. `a_raid_of_any_size` is expected to fail. Three earlier tries with 80 to 150 MB of requests that do not open, from one key and from many, all listed the applicant.
 
 Reading the rest in a later run was designed and not built. That run has forgotten the newer retractions, so it would grant joins and leaves that were taken back. It needs the retractions stored too, which a flood can make as many as it likes.
 

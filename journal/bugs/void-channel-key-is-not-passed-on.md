@@ -34,4 +34,4 @@ The thief's side had made void rotations of the community, and the next two were
 
 **Cost.** That rotation.
 
-**Still open,** from reading the code. A move does not copy a member's delivery, so a device that is new after one is warned again.
+**Still open.** A move or a refill does not copy a member's delivery, so a device that is new after one is warned again. `hostile::successions::a_void_channel_key_is_still_passed_on` is expected to fail.
