@@ -29,3 +29,6 @@ The same move was played on eight lines, from 55 to 80 KB/s:
 - A copy waited behind refills on each connection, and after 60 s its sources were called stalled. That time does not count.
 
 With the first two mended, seven of eight lines from 50 to 75 KB/s left nothing owed, and with all three every one did, in 11 to 34 minutes. The test is `a_move_between_sixteen_relays`. A move that fails beside relays that keep reconnecting can take three times as long to say so.
+
+**Tokens.** The owner also left [a token](outage-during-a-refill.md) on each new relay, which has lost nothing. `nor_from_a_line_that_is_half_as_fast` then took 847 s against 840. Without those it takes 814.
+That is within the spread of the table above, so the gain may be chance, and an unrelated change can still make that test fail.

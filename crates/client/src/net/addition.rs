@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{Net, RelaySet};
+use super::{Net, RelayId, RelaySet};
 
 #[derive(Debug, Clone, Copy)]
 pub struct Addition {
@@ -22,6 +22,11 @@ impl Net {
     /// It lasts until the next list.
     pub fn note_addition(&mut self, addition: Addition) {
         self.addition = Some(addition);
+    }
+
+    /// Whether we saw the present list bring this relay.
+    pub fn was_just_added(&self, relay: RelayId) -> bool {
+        self.addition.is_some_and(|addition| !addition.old.contains(relay))
     }
 
     /// Whether `relays` leave no majority, of either list, that could have saved something which they lack.
