@@ -412,3 +412,5 @@ Tests of open bugs that only lost their mark, and helpers that only gained an ar
 | The new `e2e::read_at_random` does not judge an earlier program's answers before the upgrade | Accepted | That program is there for what it leaves on the disk. This one's answers are all judged |
 | The new `what_was_read_while_the_relays_ran_on_temporary_folders` buries its post deeper | Stricter | It had passed without its fix |
 | `a_change_of_relays_hands_no_pass` also has a former relay, and `files.spec.ts` requires an empty picker | Stricter | They only add assertions |
+| `slow_moves::nor_from_a_line_that_is_half_as_fast` keeps its limit | **Passes narrowly** | It took 847 s against 840, and 814 after [a change to the client](bugs/slow-line-drags-out-a-move.md) whose gain may be chance |
+| The story `disk/restored_refused_by_void_ban` is unchanged | **Fails now and then** | In 3 of 181 runs, through the open bug [`void-ban-keeps-catching-up`](bugs/void-ban-keeps-catching-up.md) |

@@ -574,6 +574,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Slow lines and small pages on stock relays make a client miss deadlines](slow-stock-relays-miss-deadlines.md)
 - [A newcomer whose admission turns out void stops asking](void-admission-drops-the-request.md)
 - [A connection that began without the relay's document never learned its terms](no-pass-after-a-restart.md)
+- [After a void ban, the app can go on catching up](void-ban-keeps-catching-up.md)
 
 ## Tests and checks
 
