@@ -10,3 +10,5 @@ Found by a model that tested the clients from outside.
 A message that cannot go holds the leave up until it is cancelled.
 
 **Test.** `hostile::slow_mode::a_leave_waits`, `e2e::bad_day::a_leave_does_not` and `hostile::direct_lists::a_block_does_not_take_back`.
+
+**Still open.** A model that tried to break this found that it holds only within one process. A `leave` in the app overtakes a post that a command holds, and any command sends a `leave` that the app is holding back. By reading, `leave_awaits_messages` counts only its own outbox. No fix has been tried, and no test shows it.

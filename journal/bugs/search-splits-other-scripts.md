@@ -8,4 +8,6 @@ Found by a model that tested the clients from outside.
 
 **Fix.** `words::spaced` handles each. The first search after upgrading builds the index again.
 
-**Test.** `e2e::sending::words_are_found`.
+At first it kept every sign, and a model that tried to break it found that தமிழ் no longer found தமிழில், nor हां हाँ. Viramas, nuktas and nasal signs are left out.
+
+**Test.** `e2e::sending::words_are_found` and `words::tests::indic_words`.

@@ -368,3 +368,4 @@ did not. Two or three stock relays among ours did no harm at a quarter and a ten
 The two bold runs miss the limit of 250 ms. The host was busier in both, but as busy in the third run of 0fc936e, so this does not rule out a slowdown.
 One run of 9124ba18, which has them all, kept every promise and limit with a p99 of 178 ms, and waited 16 s for the host.
 One of ccd3d219, with the single record of gaps and most later fixes, did too, with 135 ms and a wait of 6 s.
+So did one of 3fe35494, with 117 ms and a wait of 6 s.

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use unicode_normalization::UnicodeNormalization;
-use unicode_normalization::char::is_combining_mark;
+use unicode_normalization::char::{canonical_combining_class, is_combining_mark};
 
 /// How far back from an `@` a web address is looked for, so that a text full of them takes linear time.
 const ADDRESS_REACH: usize = 256;
@@ -44,6 +44,16 @@ fn is_optional(c: char) -> bool {
     )
 }
 
+/// Nasal signs and the nukta, which spellings differ in, and the virama, which an ending replaces.
+fn varies_in_indic(c: char) -> bool {
+    const NUKTA: u8 = 7;
+    const VIRAMA: u8 = 9;
+    // Each of these scripts has 128 places, with its nasal signs in the same two.
+    matches!(c, '\u{0900}'..='\u{0d7f}')
+        && (matches!(u32::from(c) % 128, 1 | 2)
+            || matches!(canonical_combining_class(c), NUKTA | VIRAMA))
+}
+
 /// The index drops accents from Latin letters alone, and knows only one small I.
 fn plainer(c: char) -> char {
     match c {
@@ -70,7 +80,8 @@ pub fn spaced(text: &str) -> String {
     let mut spaced = String::with_capacity(text.len());
     // Otherwise it would become the last two letters of its word.
     let text = text.replace('™', " ™ ");
-    let mut chars = text.nfkc().filter(|&c| !is_optional(c)).map(plainer).peekable();
+    let mut chars =
+        text.nfkc().filter(|&c| !is_optional(c) && !varies_in_indic(c)).map(plainer).peekable();
     while let Some(c) = chars.next() {
         let is_half_a_flag = |c: &char| matches!(c, '🇦'..='🇿');
         if is_unspaced(c) {
@@ -127,4 +138,18 @@ pub(crate) fn ends_in_web_address(text: &str) -> bool {
     let word = &text[text.len() - length..];
     word.contains("://")
         || word.split_once('/').is_some_and(|(host, _)| host.contains('.') && !host.contains('@'))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn indic_words_are_found_in_each_spelling_and_with_their_endings() {
+        for (query, text) in [("தமிழ்", "தமிழில்"), ("हां", "हाँ"), ("फ़िल्म", "फिल्म")]
+        {
+            assert!(spaced(text).starts_with(&spaced(query)), "{query}");
+        }
+        assert!(!spaced("कीमा").starts_with(&spaced("काम")));
+    }
 }

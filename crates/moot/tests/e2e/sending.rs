@@ -160,3 +160,15 @@ fn a_mistaken_option_is_not_sent_as_text() {
     assert!(send.args(["send", "general", "--", "--force"]).output().unwrap().status.success());
     assert_eq!(world.owner.read(), ["--force"]);
 }
+
+#[test]
+fn a_glob_posts_no_folders_name() {
+    let (world, folder) = (World::on(Kind::Ours, 1), tempfile::tempdir().unwrap());
+    std::fs::write(folder.path().join("a.txt"), "words").unwrap();
+    std::fs::create_dir(folder.path().join("drafts")).unwrap();
+    let mut send = std::process::Command::new(crate::harness::MOOT);
+    send.env_clear().current_dir(&folder).arg("--home").arg(&world.owner.home);
+    send.args(["send", "general", "--file", "a.txt", "drafts"]).output().unwrap();
+    let is_posted = world.owner.read() == ["drafts"];
+    crate::operating::known_bug::known_bug("glob-posts-a-local-path", !is_posted);
+}

@@ -324,3 +324,9 @@ fn a_bare_motion_jpeg_is_not_cut_to_its_first_frame() {
         assert!(cleaned(&parts.concat()).unwrap() == cleaned(parts[0]).unwrap());
     }
 }
+
+#[test]
+fn nor_is_one_whose_frames_have_xmp() {
+    let video = jpeg()[..jpeg().len() - SECRET.len()].repeat(3);
+    crate::known_bug::known_bug("motion-jpeg-is-cut-to-one-frame", is_refused(&video));
+}
