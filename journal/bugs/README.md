@@ -332,6 +332,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## Homes and devices
 
+- [Two devices that write together overwrite each other](devices-overwrite-each-other.md)
 - [`forget` in the app dropped queued work and the recovery key](api-forget-drops-queue-and-recovery-key.md)
 - [The app ignored the passphrase for a new home](app-ignores-the-passphrase-of-a-new-home.md)
 - [A site whose data was cleared called a message kept](cleared-site-calls-a-message-kept.md)

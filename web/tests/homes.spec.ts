@@ -56,10 +56,10 @@ test("offline-forget-unlists-for-good", NATIVE, async ({ world }) => {
   await expect.poll(() => ready(phone)?.communities).toContain(second);
   await phone.call("forget", { target: second });
   await phone.call("prefer", { key: "theme", value: "dark" });
+  // The laptop's own writes can replace the phone's, which then comes with the phone's next round.
   await expect
     .poll(() =>
-      laptop
-        .call("syncDevices", {})
+      Promise.all([laptop, phone].map((each) => each.call("syncDevices", {})))
         .then(() => laptop.call("prefer", { key: "n", value: `${Date.now()}` }))
         .then(() => ready(laptop)?.settings.theme),
     )
