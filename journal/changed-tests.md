@@ -414,3 +414,4 @@ Tests of open bugs that only lost their mark, and helpers that only gained an ar
 | `a_change_of_relays_hands_no_pass` also has a former relay, and `files.spec.ts` requires an empty picker | Stricter | They only add assertions |
 | `slow_moves::nor_from_a_line_that_is_half_as_fast` keeps its limit | **Passes narrowly** | It took 847 s against 840, and 814 after [a change to the client](bugs/slow-line-drags-out-a-move.md) whose gain may be chance |
 | The story `disk/restored_refused_by_void_ban` is unchanged | **Fails now and then** | In 3 of 181 runs, through the open bug [`void-ban-keeps-catching-up`](bugs/void-ban-keeps-catching-up.md) |
+| `offline-forget-unlists-for-good` also asks the phone for rounds while it waits for the theme | Accepted | By reading, it is as strict about its bug: a wrong unlisting would come with the theme, and the last assertion is the same. It no longer checks that a changed setting starts a round at once, which other tests in `homes.spec.ts` rely on. It now avoids the open bug [`devices-overwrite-each-other`](bugs/devices-overwrite-each-other.md), which has no test |
