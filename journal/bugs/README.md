@@ -295,6 +295,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## Joining and leaving
 
+- [Joining again within the second of an admission failed](rejoining-within-a-second.md)
 - [Someone added to a private channel could never read what followed](added-member-misses-later-posts.md)
 - [A newcomer without history could never read what followed her approval](approved-newcomer-misses-later-posts.md)
 - [An heir was told that nobody was waiting](heir-never-sees-earlier-requests.md)

@@ -123,6 +123,8 @@ impl Standing {
             Some(Wish::Retract(retraction)) if !retraction.stays => {
                 core.io.unix_s().max(declined.max(retraction.at).saturating_add(1))
             }
+            // She may be out without knowing it yet.
+            None => core.io.unix_s().max(declined.max(admitted.unwrap_or(0)).saturating_add(1)),
             _ => core.io.unix_s().max(declined.saturating_add(1)),
         };
         self.made = Some(core.io.now);
