@@ -8,6 +8,8 @@ Found by a model that tested the clients from outside.
 
 **Fix.** A text that is the path of a file which is not attached is refused, with the way to do either. Attaching it instead could send a file that a caption only named.
 
-**Test.** `e2e::sending::a_glob`.
+At first a folder's bare name was let through, as likelier to be a word. A model that tested the fix showed that `--file *` then posts it, so it is refused too.
 
-**Still open.** A folder's bare name is sent as text, as a model found that tested this fix.
+**Tests.** `e2e::sending::a_glob`.
+
+**Cost.** A caption of one word that names a folder beside the command must come by standard input.

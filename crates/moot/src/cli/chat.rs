@@ -218,10 +218,8 @@ async fn post_with(
     if let Some(path) = text.as_deref().filter(|text| *text != "-").map(Path::new) {
         let is_attached =
             attach.files.iter().any(|file| file.canonicalize().ok() == path.canonicalize().ok());
-        // A folder's bare name is likelier to be a word.
-        let is_path = path.is_file() || path.components().count() > 1 && path.exists();
         ensure!(
-            attach.files.is_empty() || is_attached || !is_path,
+            attach.files.is_empty() || is_attached || !path.exists(),
             "{} is a file too. Give --file before each file, or to post its name as text, give - and write it to standard input",
             path.display()
         );

@@ -168,7 +168,7 @@ fn a_glob_posts_no_folders_name() {
     std::fs::create_dir(folder.path().join("drafts")).unwrap();
     let mut send = std::process::Command::new(crate::harness::MOOT);
     send.env_clear().current_dir(&folder).arg("--home").arg(&world.owner.home);
-    send.args(["send", "general", "--file", "a.txt", "drafts"]).output().unwrap();
-    let is_posted = world.owner.read() == ["drafts"];
-    crate::operating::known_bug::known_bug("glob-posts-a-local-path", !is_posted);
+    let sent = send.args(["send", "general", "--file", "a.txt", "drafts"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&sent.stderr).contains("drafts is a file too"), "{sent:?}");
+    assert!(!sent.status.success() && world.owner.read().is_empty());
 }
