@@ -14,4 +14,4 @@ Cleaning and keeping every picture was rejected: a phone's portrait can have the
 
 **Cost.** Up to two more pictures are read.
 
-**Still open.** A model that tested this fix found that one whose first frame has XMP is still cut, since XMP can list a photo's other pictures. No fix has been tried.
+**A first fix fell short.** It took any XMP for a list of pictures, so a video whose first frame had XMP was still cut, as a model found that tested it. XMP now counts as a list only if it names the namespace of Google's containers, which portraits and motion photos use. The test is `nor_is_one_whose_frames_have_xmp`. A photo with an unlisted twin of its own size is refused until its sender keeps its metadata.

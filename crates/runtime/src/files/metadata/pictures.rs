@@ -8,8 +8,8 @@ struct Jpeg {
     end: u64,
     /// Its height and width.
     size: Option<[u8; 4]>,
-    /// It has an index of pictures, or XMP, which can serve as one.
-    may_list_others: bool,
+    /// It has an index of pictures, in a segment of its own or in its XMP.
+    lists_others: bool,
 }
 
 /// Whatever follows the picture goes too: phones put a second picture or a video there, with metadata of its own.
@@ -17,7 +17,7 @@ struct Jpeg {
 pub fn jpeg(scan: &mut Scan<'_>) -> Option<()> {
     let first = jpeg_at(scan, 0)?;
     let edits = scan.edits.len();
-    let is_video = !first.may_list_others
+    let is_video = !first.lists_others
         && next_frame(scan, &first).is_some_and(|second| {
             after_padding(scan, second.end) == scan.size() || next_frame(scan, &second).is_some()
         });
@@ -62,8 +62,8 @@ fn jpeg_at(scan: &mut Scan<'_>, start: u64) -> Option<Jpeg> {
         let (body, end) = (at + 4, at + 2 + scan.number(at + 2, 2)?);
         match marker {
             0xc0..=0xc2 => found.size = scan.array(body + 1),
-            0xe1 => found.may_list_others |= scan.has(body, b"http://ns.adobe.com/xap/"),
-            0xe2 => found.may_list_others |= scan.has(body, b"MPF\0"),
+            0xe1 => found.lists_others |= names_a_container(scan, body, end),
+            0xe2 => found.lists_others |= scan.has(body, b"MPF\0"),
             _ => {}
         }
         let stays = match marker {
@@ -83,6 +83,15 @@ fn jpeg_at(scan: &mut Scan<'_>, start: u64) -> Option<Jpeg> {
         }
         at = end;
     }
+}
+
+/// Whether a segment has the namespace in which XMP lists the parts of a portrait or a motion photo.
+fn names_a_container(scan: &mut Scan<'_>, body: u64, end: u64) -> bool {
+    const NAMESPACE: &[u8] = b"ns.google.com/photos/";
+    let length = end.saturating_sub(body);
+    scan.from(body, length).is_some_and(|bytes| {
+        bytes[..length as usize].windows(NAMESPACE.len()).any(|some| some == NAMESPACE)
+    })
 }
 
 pub fn png(scan: &mut Scan<'_>) -> Option<()> {

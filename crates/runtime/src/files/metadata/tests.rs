@@ -317,7 +317,8 @@ fn a_bare_motion_jpeg_is_not_cut_to_its_first_frame() {
     // Photos with a second picture: a preview, one that their XMP lists, and one before a map of depths.
     let mut preview = Cursor::new(Vec::new());
     RgbImage::new(9, 7).write_to(&mut preview, ImageFormat::Jpeg).unwrap();
-    let listing = &jpeg()[..jpeg().len() - SECRET.len()];
+    let xmp = b"http://ns.adobe.com/xap/1.0/\0 xmlns:Container='http://ns.google.com/photos/dd/1.0/container/'";
+    let listing = &[&frame[..2], &[0xff, 0xe1, 0, xmp.len() as u8 + 2], xmp, &frame[2..]].concat();
     for parts in
         [[&frame[..], preview.get_ref(), &[]], [listing, &frame, &[]], [&frame, &frame, SECRET]]
     {
@@ -327,6 +328,7 @@ fn a_bare_motion_jpeg_is_not_cut_to_its_first_frame() {
 
 #[test]
 fn nor_is_one_whose_frames_have_xmp() {
-    let video = jpeg()[..jpeg().len() - SECRET.len()].repeat(3);
-    crate::known_bug::known_bug("motion-jpeg-is-cut-to-one-frame", is_refused(&video));
+    let (tagged, plain) = (&jpeg()[..jpeg().len() - SECRET.len()], encoded(ImageFormat::Jpeg));
+    assert!(is_refused(&tagged.repeat(3)));
+    assert!(is_refused(&[tagged, &plain, &plain].concat()));
 }
