@@ -91,6 +91,15 @@ test("reversed-link-shows-another-host", async ({ world }) => {
   await expect(hosts).toHaveText(["(evil.example)"]);
 });
 
+test("pasted-code-loses-indentation", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  const code = "  def greet(name):\n      if name:\n\tprint(name)\n\n      return  name";
+  await ada.box.fill(`\n${code}\n`);
+  await ada.box.press("Enter");
+  await expect(ada.post("def greet")).toContainText("Saved on");
+  expect(await ada.post("def greet").locator(".markdown").innerText()).toBe(code);
+});
+
 test("half-an-emoji-loses-the-message", async ({ world }) => {
   const [ada] = await world.community("Ada");
   await expect(ada.bot.say("Cut \ud83d")).rejects.toThrow("JSON");

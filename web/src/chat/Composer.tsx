@@ -124,7 +124,8 @@ function Editor({ channel, feed, onIntent }: Props) {
     insert(`${chosen.name} `, query?.length, "key" in chosen ? chosen : undefined);
 
   const send = () => {
-    const said = text.trim();
+    // The first of several lines keeps its indentation, as the others do.
+    const said = text.trim().includes("\n") ? text.trimEnd().replace(/^\s*\n/, "") : text.trim();
     if (isEmpty) return;
     const edited = () => feed.store.getState().posts.find(({ id }) => id === editing?.id);
     const isUnsaved = ({ change, progress }: Delivery) => change?.post === editing?.id && progress.state !== "saved";

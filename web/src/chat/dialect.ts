@@ -37,6 +37,22 @@ for (const [name, opening] of Object.entries(OPENINGS)) {
   );
 }
 
+/** Markdown drops the spaces that begin each line of a paragraph, which pasted code cannot do without. */
+parser.inline.ruler.at("newline", (state: StateInline, silent: boolean) => {
+  if (state.src[state.pos] !== "\n") return false;
+  if (!silent) state.push("softbreak", "br", 0);
+  state.pos += 1;
+  return true;
+});
+parser.core.ruler.after("block", "indentation", ({ src, tokens }) => {
+  const lines = src.split("\n");
+  for (const [at, { type, level, map }] of tokens.entries()) {
+    const words = tokens[at + 1];
+    if (type === "paragraph_open" && level === 0 && map && words)
+      words.content = /^[ \t]*/.exec(lines[map[0]] ?? "")?.[0] + words.content;
+  }
+});
+
 /** A backslash stops the next mark from formatting, and both are shown. `__init__` is a name. */
 const LITERAL = /\\[\\`*_~[\]]|__[a-z]+__/y;
 const RUN = /\*+|_+/y;
