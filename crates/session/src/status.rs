@@ -61,8 +61,7 @@ pub fn obstacle(status: &Status) -> String {
 /// If half of the relays have refused something, that is likely to be the real cause of a wait. Otherwise it is empty.
 fn common_refusal(status: &Status) -> String {
     let connected = status.relays.iter().filter(|relay| relay.connected);
-    let refusals = connected.filter_map(|relay| relay.refusal.as_deref());
-    let refusals = Vec::from_iter(refusals.filter(|why| !why.starts_with("rate-limited:")));
+    let refusals = Vec::from_iter(connected.filter_map(|relay| relay.refusal.as_deref()));
     let (count, all) = (refusals.len(), status.relays.len());
     refusals.first().filter(|_| 2 * count >= all).map_or(String::new(), |why| {
         let (words, advice) = (quote_refusal(why), clock_advice(why));

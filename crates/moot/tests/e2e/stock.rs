@@ -1,6 +1,7 @@
 //! Relays that others wrote, and the check of new ones. `make test-nostr-rs-relay` plays the first test on nostr-rs-relay.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use serde_json::{Value, json};
@@ -171,4 +172,33 @@ fn history_that_a_forced_move_leaves_behind_is_said_to_be_gone() {
     let phone = ana.second_device("phone");
     phone.ok(["recover", &olive.field(["address"], "address")]);
     assert_eq!(phone.read_partly(), ["new"]);
+}
+
+#[test]
+fn a_limit_that_comes_later_is_named_and_its_hold_ends_with_it() {
+    type Refusal = fn(&Value) -> Vec<Value>;
+    let refusals: [(&str, Refusal); 4] = [
+        ("auth-required", |id| vec![json!(["AUTH", "x"]), json!(["CLOSED", id, "auth-required:"])]),
+        ("slow down", |id| vec![json!(["CLOSED", id, "rate-limited: slow down"])]),
+        ("concurrent REQs", |_| vec![json!(["NOTICE", "ERROR: too many concurrent REQs"])]),
+        ("too large", |_| vec![json!(["NOTICE", "ERROR: bad req: total filter items too large"])]),
+    ];
+    let play = |(words, refusal): (&str, Refusal)| {
+        let (world, refusing) = (World::empty(Kind::Ours, 1), Arc::new(AtomicBool::new(false)));
+        let (olive, is_on) = (&world.owner, refusing.clone());
+        let front = Front::before(&world.relays[0], move |frame| match is_on.load(Relaxed) {
+            true if frame[0] == "REQ" => Passage::Answered(refusal(&frame[1])),
+            _ => Passage::On(frame),
+        });
+        olive.ok(["create", "Commons", "--relay", &front.url]);
+        refusing.store(true, Relaxed);
+        let read = olive.start(["read", "general", "--timeout", "5"]).exits(4).errors();
+        assert!(read.contains(words), "{read}");
+        let sending = olive.start(["send", "general", "at last", "--timeout", "10m"]);
+        sending.prints(words);
+        refusing.store(false, Relaxed);
+        sending.exits(0);
+        assert_eq!(olive.read(), ["at last"]);
+    };
+    std::thread::scope(|scope| _ = refusals.map(|each| scope.spawn(move || play(each))));
 }
