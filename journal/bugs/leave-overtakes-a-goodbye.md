@@ -6,9 +6,12 @@ Found by a model that tested the clients from outside.
 
 **Cause.** The request to leave never looked at the outbox, and a queued message was judged by the present block.
 
-**Fix.** The request waits while any message is unsaved, and `moot leave` exits with 3 meanwhile. It first waits for the messages of other processes, and fails if they keep them. A block stops only what is written after it.
+**Fix.** The request waits while any message is unsaved, and `moot leave` exits with 3 meanwhile. A block stops only what is written after it.
 A message that cannot go holds the leave up until it is cancelled.
 
 **Test.** `hostile::slow_mode::a_leave_waits`, `e2e::bad_day::a_leave_does_not` and `hostile::direct_lists::a_block_does_not_take_back`.
 
-**Still open.** A model that tried to break this found that it holds only within one process. A `leave` in the app overtakes a post that a command holds, and any command sends a `leave` that the app is holding back. By reading, `leave_awaits_messages` counts only its own outbox. No fix has been tried, and no test shows it.
+**Too narrow at first.** A model that tried to break this found that it held only within one process. The wish is shared by all processes on a home, but each counted only its own outbox, and only `moot leave` looked at the others'.
+Now every client is told whether another holds messages: at its start, before a leave, and each second. The command's own wait is gone. `runtime/tests/leaving.rs` shows it.
+
+**Cost.** One indexed query a second. A leave can go a second after the last message.

@@ -367,7 +367,7 @@ impl Client {
     /// Nothing can be sent once the member has left.
     fn leave_awaits_messages(&self) -> bool {
         matches!(self.standing.wish, Some(crate::membership::Wish::Leave { .. }))
-            && self.outbox.unsaved_count() > 0
+            && (self.outbox.unsaved_count() > 0 || self.standing.has_messages_elsewhere)
     }
 
     fn drive_steward(&mut self, pass: &mut Pass) {

@@ -47,6 +47,8 @@ pub struct Standing {
     /// See [`Key::Granted`].
     pub granted: Option<(Wish, u32)>,
     pub membership: Membership,
+    /// Another process on this disk has messages to send.
+    pub has_messages_elsewhere: bool,
     /// The genesis has shown that the link we started from is forged.
     link_is_forged: bool,
     asks: u32,
@@ -72,6 +74,7 @@ impl Standing {
             joined_by: None,
             granted: None,
             membership: Membership::Unknown,
+            has_messages_elsewhere: false,
             link_is_forged: false,
             asks: 0,
             ask_at: Duration::ZERO,

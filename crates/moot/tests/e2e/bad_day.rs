@@ -91,7 +91,7 @@ fn a_leave_does_not_overtake_a_message_of_another_process() {
     ana.say("one");
     let sender = ana.start(["send", "general", "goodbye", "--timeout", "1h"]);
     sender.prints("waiting for slow mode");
-    ana.fails(["leave", "--timeout", "1"], "has messages queued");
+    assert!(ana.start(["leave"]).exits(3).errors().contains("earlier messages go first"));
     drop(sender);
     assert!(ana.start(["leave"]).exits(3).errors().contains("earlier messages go first"));
     assert_eq!(world.owner.roster(), ["olive", "ana"]);
