@@ -21,8 +21,10 @@ At first a resumed conversation had its `direct` events again (`app/following-re
 
 An `unfollow` between the note and the push dropped that push. It waits for it, and the push goes out before the reply.
 
-**Tests.** `app/command-eats-a-mention` is expected to fail: such a post has no `mention` event. The stories `app/restarted-bot-misses-posts-that-name-it` and `app/command-takes-a-followers-posts`, and `store::tests::unseen::a_post_that_was_stored_and_not_pushed`.
+Such a post still had no `mention` or `direct` event, nor had one that came before the first connection. The connections are now one more audience in the same tables (`seat/notices.rs`). They are given what they are owed once the backlog, with any deletion, has come.
 
-**Cost.** Each batch of new posts, at most 20 a second, waits for one more commit without a sync: about 10 ms. A follow scans its channel's index back to the first follow.
+**Tests.** The stories `app/command-eats-a-mention`, `app/notices-wait-for-a-connection`, `app/restarted-bot-misses-posts-that-name-it` and `app/command-takes-a-followers-posts`, and `store::tests::unseen::a_post_that_was_stored_and_not_pushed`.
 
-**A large backlog.** Of 700 posts, one to four were never pushed, since a full batch drops them. The caller gets `stale`, as documented, and no fix has been tried.
+**Cost.** Each batch of new posts, at most 20 a second, waits for one more commit without a sync: about 10 ms. A follow scans its channel's index back to the first follow, and a start the posts since the last mention or start.
+
+**A large backlog.** Of 700 posts, one to four were never pushed, since a full batch dropped them. A full batch now takes no more updates until it is pushed (`app/long-backlog-loses-posts`). Only a caller whose app is 8,192 updates behind gets `stale` for that.

@@ -31,6 +31,10 @@ impl Pushes {
         mailbox
     }
 
+    pub fn has_subscribers(&self) -> bool {
+        lock(&self.0).iter().any(|mailbox| mailbox.strong_count() > 0)
+    }
+
     pub fn send(&self, push: Push) {
         let push = Arc::new(push);
         lock(&self.0).retain(|mailbox| mailbox.upgrade().inspect(|it| it.put(&push)).is_some());

@@ -3,10 +3,11 @@
 //! The store announces a post once, and nobody may be following its channel then. Mentions come unasked, a page or another process
 //! can fetch anything, and the app may stop before it has pushed what it stored. So `told` has the last serial that was
 //! given to a follower of each channel. When following resumes, the later posts wait in `untold` until their changes have come.
+//! The same goes for mentions and direct messages, while the app has no connection.
 
 use std::collections::BTreeMap;
 
-use folkmoot_client::RESUME_SLACK_S;
+use folkmoot_client::{RESUME_SLACK_S, View};
 use folkmoot_protocol::ids::ChannelId;
 use rusqlite::params;
 
@@ -27,6 +28,24 @@ pub(super) const BY_SERIAL: &str = "
     DROP TABLE untold;
     CREATE TABLE untold (channel BLOB NOT NULL, serial INTEGER NOT NULL, PRIMARY KEY (channel, serial)) WITHOUT ROWID";
 
+/// Whom the app gives posts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Audience {
+    Followers(ChannelId),
+    /// Every connection, which gets the mentions and the direct messages.
+    Notified,
+}
+
+impl Audience {
+    /// What it has in the column `channel`.
+    pub(super) fn key(&self) -> &[u8] {
+        match self {
+            Self::Followers(channel) => &channel.0,
+            Self::Notified => b"notified",
+        }
+    }
+}
+
 impl Archive {
     /// For the first follower of a channel that had none, at this Unix millisecond.
     pub(super) fn resume_telling(&self, channel: ChannelId, now_ms: u64) -> Result<()> {
@@ -39,17 +58,33 @@ impl Archive {
             WHERE told.channel = ?1 AND p.channel = ?1 AND at_ms >= from_ms - ?2 AND p.serial > told.serial
             AND (at_ms >= from_ms OR live)";
         self.run(owe, params![channel.0, RESUME_SLACK_S * 1000])?;
-        let pass =
-            "UPDATE told SET serial = (SELECT ifnull(max(serial), 0) FROM posts) WHERE channel = ?";
-        self.run(pass, [channel.0]).map(drop)
+        self.pass_all(Audience::Followers(channel))
     }
 
-    pub(super) fn note_told(&self, serials: &BTreeMap<ChannelId, Vec<u64>>) -> Result<()> {
-        for (channel, serials) in serials {
+    /// For an app that starts, or has nobody to notify.
+    pub(super) fn owe_notices(&self, view: Option<&View>) -> Result<()> {
+        let owe = "INSERT OR IGNORE INTO untold SELECT ?1, p.serial FROM told CROSS JOIN posts AS p NOT INDEXED
+            WHERE told.channel = ?1 AND p.serial > told.serial AND live AND NOT unverified AND author != ?2
+            AND (mentions_me OR p.channel IN (SELECT unhex(value) FROM json_each(?3)))";
+        let conversations = view.iter().flat_map(|view| view.conversations());
+        let conversations = Vec::from_iter(conversations.map(|it| it.channel.to_string()));
+        let conversations = serde_json::json!(conversations).to_string();
+        self.run(owe, params![Audience::Notified.key(), self.me.0, conversations])?;
+        self.pass_all(Audience::Notified)
+    }
+
+    fn pass_all(&self, audience: Audience) -> Result<()> {
+        let pass = "INSERT INTO told VALUES (?, 0, (SELECT ifnull(max(serial), 0) FROM posts))
+            ON CONFLICT DO UPDATE SET serial = excluded.serial";
+        self.run(pass, [audience.key()]).map(drop)
+    }
+
+    pub(super) fn note_told(&self, serials: &BTreeMap<Audience, Vec<u64>>) -> Result<()> {
+        for (audience, serials) in serials {
             let pass = "UPDATE told SET serial = ?2 WHERE channel = ?1 AND serial < ?2";
-            self.run(pass, params![channel.0, serials.iter().max()])?;
+            self.run(pass, params![audience.key(), serials.iter().max()])?;
             let clear = "DELETE FROM untold WHERE channel = ? AND serial IN (SELECT value FROM json_each(?))";
-            self.run(clear, params![channel.0, serde_json::json!(serials).to_string()])?;
+            self.run(clear, params![audience.key(), serde_json::json!(serials).to_string()])?;
         }
         Ok(())
     }

@@ -23,6 +23,8 @@ pub struct Batch {
     pub channels: HashMap<ChannelId, ChannelNews>,
     pub mentions: Vec<Post>,
     pub deliveries: Vec<(MessageId, ChannelId, Progress)>,
+    /// One more post might be dropped.
+    pub is_full: bool,
 }
 
 impl Batch {
@@ -42,7 +44,9 @@ impl Batch {
                 {
                     self.mentions.push(Post::clone(&post));
                 }
-                !keep(&mut self.channels.entry(post.channel).or_default().new, post)
+                let new = &mut self.channels.entry(post.channel).or_default().new;
+                self.is_full |= new.len() + 1 >= MAX_PUSHED_POSTS;
+                !keep(new, post)
             }
             Update::Changed(post) | Update::Moved(post) => {
                 if post.adds_mention {

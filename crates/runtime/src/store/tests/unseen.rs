@@ -94,19 +94,20 @@ async fn a_rebuilt_store_asks_for_its_mentions_again() {
 async fn a_post_that_was_stored_and_not_pushed_is_owed_after_a_restart() {
     let folder = tempdir().unwrap();
     let mut app = Process::open(folder.path());
+    let followers = crate::Audience::Followers(HALL);
     app.keep([post(99_000, "before following")]).await;
     app.store.message_writer.send(Job::ResumeTelling(HALL, 100_000));
     let history = Arrival { live: false, ..post(98_000, "history") };
     app.keep([post(101_000, "pushed"), post(102_000, "only stored"), history]).await;
-    app.store.message_writer.send(Job::Told([(HALL, vec![2])].into()));
+    app.store.message_writer.send(Job::Told([(followers, vec![2])].into()));
     app.store.close().unwrap();
     for owed in [&["only stored"][..], &[]] {
         let app = Process::open(folder.path());
         app.store.message_writer.store(Job::ResumeTelling(HALL, 200_000)).await.unwrap();
-        let untold = app.reader.untold(HALL, 9).unwrap();
+        let untold = app.reader.untold(followers, 9).unwrap();
         assert_eq!(Vec::from_iter(untold.iter().map(|post| &*post.text)), owed);
         let serials = untold.iter().map(|post| post.serial).collect();
-        app.store.message_writer.send(Job::Told([(HALL, serials)].into()));
+        app.store.message_writer.send(Job::Told([(followers, serials)].into()));
         app.store.close().unwrap();
     }
 }

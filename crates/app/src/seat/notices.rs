@@ -1,0 +1,64 @@
+//! Gives each mention and direct message its push, also if it was stored while the app was stopped or had no connection.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use folkmoot_runtime::{Audience, Snapshot};
+use folkmoot_session::timeline::Post;
+
+use super::Seat;
+use crate::limits::UNTOLD_AT_ONCE;
+
+#[derive(Default)]
+pub struct Notices {
+    pub mentions: Vec<Post>,
+    pub directs: Vec<Post>,
+}
+
+pub struct Notifier {
+    /// The store may have some that nobody was given.
+    pub owes: bool,
+    /// The serials of those that were read from there. The store's own word of them may still be on its way.
+    repaid: BTreeSet<u64>,
+}
+
+impl Notifier {
+    pub fn new(seat: &Seat) -> Self {
+        seat.community.owe_notices();
+        Self { owes: true, repaid: BTreeSet::new() }
+    }
+
+    /// Leaves in `new` what is to be pushed now, and gives the serials to note as told.
+    pub fn sift(&mut self, seat: &Seat, new: &mut Notices) -> Vec<u64> {
+        for posts in [&mut new.mentions, &mut new.directs] {
+            posts.retain(|post| !self.repaid.contains(&post.serial));
+        }
+        let serials = Vec::from_iter(new.mentions.iter().chain(&new.directs).map(|it| it.serial));
+        if serials.is_empty() || seat.pushes.has_subscribers() {
+            return serials;
+        }
+        (*self, *new) = (Self::new(seat), Notices::default());
+        Vec::new()
+    }
+
+    /// Puts the next that are owed before `new`, once their edits and deletions have had time to come. Gives their serials.
+    pub async fn repay(&mut self, seat: &Seat, new: &mut Notices) -> Result<Vec<u64>> {
+        let Snapshot { status, view, .. } = seat.community.stored_snapshot().await?;
+        if !status.caught_up || status.has_backlog || !seat.pushes.has_subscribers() {
+            return Ok(Vec::new());
+        }
+        let mut owed = seat.community.untold(Audience::Notified, UNTOLD_AT_ONCE).await?;
+        let serials = Vec::from_iter(owed.iter().map(|post| post.serial));
+        self.owes = owed.len() == UNTOLD_AT_ONCE;
+        owed.retain(|post| {
+            self.repaid.insert(post.serial)
+                && !(post.deleted || post.unverified || view.silences(post.author, post.channel))
+                && new.mentions.iter().chain(&new.directs).all(|it| it.id != post.id)
+        });
+        owed.sort_by_key(Post::cursor);
+        new.mentions.splice(..0, owed.iter().filter(|post| post.mentions_me).cloned());
+        owed.retain(|post| view.conversation(post.channel).is_some());
+        new.directs.splice(..0, owed);
+        Ok(serials)
+    }
+}
