@@ -333,7 +333,6 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## Homes and devices
 
-- [Two devices that write together overwrite each other](devices-overwrite-each-other.md)
 - [`forget` in the app dropped queued work and the recovery key](api-forget-drops-queue-and-recovery-key.md)
 - [The app ignored the passphrase for a new home](app-ignores-the-passphrase-of-a-new-home.md)
 - [A site whose data was cleared called a message kept](cleared-site-calls-a-message-kept.md)
@@ -358,6 +357,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A running app missed what commands did in its home](running-app-misses-a-join.md)
 - [Drafts lay in the clear in the browser's profile](unsent-words-lie-bare-on-disk.md)
 - [A private channel that 0.1.0 queued is set aside](upgrade-mishandles-queued-private-channels.md)
+- [Two devices that wrote together overwrote each other](devices-overwrite-each-other.md)
 - [Commands on a second device kept the old name](renamed-on-one-device.md)
 - [After a `forget`, commands went to another community](forget-redirects.md)
 - [A pipe lost the recovery key](piped-create.md)

@@ -6,8 +6,12 @@
 
 **Cause.** A device asked for the others' marks only when the member came to it.
 
-**Fix.** One with an unread mention asks after 8 s, and then at doubling gaps of up to 10 minutes. One that shows a mention tells the relays within about 5 s.
+**Fix.** One with an unread mention asks after 4 s, and then at doubling gaps of up to 10 minutes. One that shows a mention tells the relays within about 2 s.
 
 **Test.** `homes.spec.ts`.
 
-**Cost.** For a member with several devices, about eight rounds in the first quarter of an hour of an unread mention, each a connection to every relay. A member with one device makes none, so a device that has yet to hear of the other tells it nothing until its next round.
+**Cost.** For a member with several devices, about nine rounds in the first quarter of an hour of an unread mention, each a connection to every relay.
+
+**Too narrow at first.** A device that had yet to hear of the other told it nothing. Now one that knows of no other makes a round when the member reads a mention there, or comes to it while one is unread. That costs at most one more round in 10 minutes.
+
+**What is left.** While such a device is idle it keeps the mention. If it asked, one `@everyone` would have every idle app connect to every relay. The test "on the newer of two" is expected to fail at that.

@@ -1,4 +1,4 @@
-# Commands on a second device keep the old name (open)
+# Commands on a second device kept the old name (partly fixed)
 
 **Found by** a model that tried everyday use of two devices.
 
@@ -15,4 +15,11 @@
 
 A message cannot say whether or when its name was chosen.
 
-**Still open.** `moot name` could write to the devices' record, and commands that post could read it. That costs each a second connection to every relay. The expected failure is `e2e::direct::renamed_on_one_device`.
+**Fix.** Such a message is only a reason to look. A command that posts then settles the name by the devices' record, which also publishes its own. So does every post from a home that knows of another device.
+The profile keeps the date of the choice, and a name that is taken up keeps its date. So neither passes for a new choice when the app next starts.
+
+**Tests.** `e2e::direct::renamed_on_one_device` and `notes::tests::a_name_that_the_app_notices_late`.
+
+**Cost.** A second connection to each relay and two round trips for those commands, at most 3 s. A member with one device pays that once after each change.
+
+**Still open.** A device that has no reason to look posts under the old name, which the first test's last line is expected to show. Looking every time would double the connections of every member's every `send`.

@@ -56,10 +56,10 @@ test("offline-forget-unlists-for-good", NATIVE, async ({ world }) => {
   await expect.poll(() => ready(phone)?.communities).toContain(second);
   await phone.call("forget", { target: second });
   await phone.call("prefer", { key: "theme", value: "dark" });
-  // The laptop's own writes can replace the phone's, which then comes with the phone's next round.
   await expect
     .poll(() =>
-      Promise.all([laptop, phone].map((each) => each.call("syncDevices", {})))
+      laptop
+        .call("syncDevices", {})
         .then(() => laptop.call("prefer", { key: "n", value: `${Date.now()}` }))
         .then(() => ready(laptop)?.settings.theme),
     )
@@ -154,6 +154,31 @@ test("read-on-one-device", NATIVE, async ({ world }) => {
   await mentionBoth(ada, [laptop, phone]);
   await expect.poll(() => phone.unread).toEqual([]);
 });
+
+for (const reader of ["older", "newer"])
+  test(`read-on-one-device, on the ${reader} of two that have just met`, NATIVE, async ({ world }) => {
+    const [{ bot: ada }, { bot: laptop }] = [await device(world, "Ada"), await device(world, "Bede")];
+    const id = await found(world, ada, 0);
+    await laptop.call("join", { link: await invite(ada) });
+    await expect.poll(() => laptop.community?.hold).toBeNull();
+    const backup = await backUp(laptop);
+    await expect.poll(() => ready(laptop)?.restorable).toEqual([id]);
+    // The laptop's first rounds are over by then.
+    await new Promise((resolve) => setTimeout(resolve, 5000));
+    const phone = await restore(world, backup);
+    await expect.poll(() => ready(phone)?.otherDevices).toBe(1);
+    if (reader === "older") {
+      await mentionBoth(ada, [laptop, phone]);
+      return expect.poll(() => phone.unread).toEqual([]);
+    }
+    await mentionBoth(ada, [phone, laptop]);
+    await new Promise((resolve) => setTimeout(resolve, 10_000));
+    const whileIdle = laptop.unread;
+    await laptop.call("syncDevices", {});
+    await expect.poll(() => laptop.unread).toEqual([]);
+    test.fail();
+    expect(whileIdle).toEqual([]);
+  });
 
 test("copied-home-shares-no-read-marks", NATIVE, async ({ world }) => {
   const [{ bot: ada }, first] = [await device(world, "Ada"), await device(world, "Bede")];

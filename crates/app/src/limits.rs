@@ -70,10 +70,19 @@ pub const MARKS_ROUND_GAP: Duration = Duration::from_secs(60);
 pub const ASKED_ROUND_GAP: Duration = Duration::from_secs(5);
 pub const ALONE_ROUND_GAP: Duration = Duration::from_secs(600);
 /// The first wait before asking whether an unread mention has been read on another device. They double, up to the one above.
-pub const MENTION_ROUND_GAP: Duration = Duration::from_secs(8);
+pub const MENTION_ROUND_GAP: Duration = Duration::from_secs(4);
+/// The least time from the last round to one that tells of a mention that has been read.
+pub const READ_MENTION_ROUND_GAP: Duration = Duration::from_secs(2);
 
 /// The first wait after a round in which none of a community's relays took the record. Each is twice the last.
 pub const FAILED_ROUND_GAP: Duration = Duration::from_secs(10);
+
+/// How often one visit to a relay writes again because another device has written too. After that the visit has failed.
+pub const WRITES_IN_A_VISIT: usize = 4;
+
+/// How long a command's post waits for the name in the devices' record, and for further relays once one has answered.
+pub const NAME_PATIENCE: Duration = Duration::from_secs(3);
+pub const NAME_STRAGGLER_WAIT: Duration = Duration::from_millis(200);
 
 /// A device that has not been used for this long no longer counts as one.
 pub const DEVICE_FORGOTTEN_DAYS: u64 = 60;

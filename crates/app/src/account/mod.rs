@@ -246,7 +246,7 @@ impl Account {
     /// Takes on what another device has done.
     pub(crate) async fn adopt(
         &self,
-        name: Option<String>,
+        name: Option<(String, u64)>,
         communities: Vec<Address>,
     ) -> Result<()> {
         let _turn = self.turn.lock().await;
@@ -260,8 +260,9 @@ impl Account {
                 outcome = outcome.and(self.join(Link::Address(address)).await.map(drop));
             }
         }
-        if let Some(name) = name {
-            outcome = outcome.and(self.rename(&name).await);
+        if let Some((name, named_ms)) = name {
+            let adopted = self.home()?.adopt_name(&name, named_ms).map_err(Into::into);
+            outcome = outcome.and(adopted).and(self.reread_profile().await);
         }
         self.push_summary();
         outcome

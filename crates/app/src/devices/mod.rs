@@ -3,8 +3,11 @@
 //! A round connects to each relay once, takes in what it holds, and leaves the merged result there.
 
 mod linking;
+mod name;
 mod notes;
 mod rounds;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -21,9 +24,10 @@ use folkmoot_session::timeline::ThreadShown;
 use tokio::sync::Notify;
 
 pub use self::linking::{Grant, Linking};
+pub use self::name::settle_name;
 use self::notes::Notes;
 pub use self::rounds::keep_in_step;
-use crate::limits::{MAX_SETTING_BYTES, MAX_SETTINGS};
+use crate::limits::{MAX_SETTING_BYTES, MAX_SETTINGS, WRITES_IN_A_VISIT};
 use crate::{blocking, lock, now_ms};
 
 /// The slot of the account's record. Each community's marks are in one that has its id for a name.
@@ -188,39 +192,69 @@ impl Devices {
 
     /// Takes in what one relay holds.
     async fn take(&self, url: &str, communities: &[CommunityId]) -> Result<Shelf, ShelfError> {
-        let shelf = self.home.open_shelf(url, self.correction_ms()).await?;
-        let mut notes = lock(&self.notes);
-        for page in (0..).map_while(|page| shelf.get(&account_slot(page))) {
-            notes.account.merge(&page);
-        }
-        for id in communities {
-            if let Some(marks) = shelf.get::<Record>(&id.to_string()) {
-                notes.marks.entry(*id).or_default().merge(&marks);
-            }
-        }
+        let mut shelf = self.home.open_shelf(url, self.correction_ms()).await?;
+        self.merge(&mut shelf, communities);
         Ok(shelf)
     }
 
+    /// Says whether the shelf had anything that had not been taken from it.
+    fn merge(&self, shelf: &mut Shelf, communities: &[CommunityId]) -> bool {
+        let (mut notes, mut had_any) = (lock(&self.notes), false);
+        let slots = (0..).map(account_slot).take_while(|slot| shelf.get::<Record>(slot).is_some());
+        for page in Vec::from_iter(slots).iter().flat_map(|slot| shelf.take_news(slot)) {
+            notes.account.merge(&page);
+            had_any = true;
+        }
+        for id in communities {
+            for marks in shelf.take_news(&id.to_string()) {
+                notes.marks.entry(*id).or_default().merge(&marks);
+                had_any = true;
+            }
+        }
+        had_any
+    }
+
     /// Leaves the account's record on a relay that has just been read, and the marks of the communities that use it.
+    /// If another device has written meanwhile, one of the two events is gone, so both are merged and written again.
     async fn give(
         &self,
         url: &str,
         mut shelf: Shelf,
         communities: &[CommunityId],
     ) -> Result<(), ShelfError> {
-        let account = lock(&self.notes).account.clone();
+        for _ in 0..WRITES_IN_A_VISIT {
+            let outcome = match self.write(url, &mut shelf, communities).await {
+                outcome @ (Ok(true) | Err(ShelfError::Refused(_))) => outcome,
+                outcome => return outcome.map(drop),
+            };
+            shelf.read().await?;
+            if !self.merge(&mut shelf, communities) {
+                return outcome.map(drop);
+            }
+        }
+        Err(ShelfError::Dropped)
+    }
+
+    /// Says whether the relay lacked anything.
+    async fn write(
+        &self,
+        url: &str,
+        shelf: &mut Shelf,
+        communities: &[CommunityId],
+    ) -> Result<bool, ShelfError> {
+        let (account, mut has_written) = (lock(&self.notes).account.clone(), false);
         // Entries move to later pages as they age, so in this order none is ever missing from the relay.
         for (number, page) in account.pages().iter().enumerate().rev() {
-            shelf.put(&account_slot(number), page).await?;
+            has_written |= shelf.put(&account_slot(number), page).await?;
         }
         let listed = notes::addresses(&account).map(|address| address.community).collect();
         lock(&self.notes).listed.insert(url.into(), listed);
         for id in communities {
             let marks = lock(&self.notes).marks.get(id).map(Record::fitted);
             if let Some(marks) = marks {
-                shelf.put(&id.to_string(), &marks).await?;
+                has_written |= shelf.put(&id.to_string(), &marks).await?;
             }
         }
-        Ok(())
+        Ok(has_written)
     }
 }

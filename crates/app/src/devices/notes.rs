@@ -73,14 +73,20 @@ impl Notes {
     }
 
     /// Returns whether the member has changed it since.
-    pub fn note_name(&mut self, name: String, now_ms: u64) -> bool {
-        std::mem::replace(&mut self.name, name.clone()) != name
-            && self.account.set(NAME.into(), json!(name), now_ms)
+    pub fn note_name(&mut self, (name, named_ms): (String, Option<u64>), now_ms: u64) -> bool {
+        let is_changed = std::mem::replace(&mut self.name, name.clone()) != name
+            && self.account.set(NAME.into(), json!(name), named_ms.unwrap_or(now_ms));
+        // It may have been chosen before these notes were begun, or chosen again.
+        let mut chosen = Record::default();
+        if let Some(named_ms) = named_ms {
+            chosen.set(NAME.into(), json!(name), named_ms);
+        }
+        self.account.merge(&chosen) || is_changed
     }
 
-    /// The name that another device has chosen, if the home lacks it.
-    pub fn new_name(&self) -> Option<String> {
-        self.account.get(NAME).filter(|name| *name != self.name)
+    /// The name that another device has chosen, and when, if the home lacks it.
+    pub fn new_name(&self) -> Option<(String, u64)> {
+        self.account.get(NAME).filter(|name| *name != self.name).zip(self.account.date_of(NAME))
     }
 
     pub fn settings(&self) -> BTreeMap<String, String> {
@@ -312,11 +318,20 @@ mod tests {
     #[test]
     fn a_name_follows_the_member_only_once_they_have_changed_it() {
         let (mut laptop, mut phone) = (Notes::new("Ada".into()), Notes::new("ada".into()));
-        assert!(!phone.note_name("ada".into(), 1));
-        assert!(laptop.note_name("Adelaide".into(), 2));
+        assert!(!phone.note_name(("ada".into(), None), 1));
+        assert!(laptop.note_name(("Adelaide".into(), Some(2)), 2));
         phone.account.merge(&laptop.account);
-        assert_eq!(phone.new_name().as_deref(), Some("Adelaide"));
-        assert!(!phone.note_name("Adelaide".into(), 3));
+        assert_eq!(phone.new_name(), Some(("Adelaide".into(), 2)));
+        assert!(!phone.note_name(("Adelaide".into(), Some(2)), 3));
         assert_eq!(phone.new_name(), None);
+    }
+
+    #[test]
+    fn a_name_that_the_app_notices_late_does_not_overrule_a_newer_one() {
+        let (mut laptop, mut phone) = (Notes::new("Ada".into()), Notes::new("Ada".into()));
+        phone.note_name(("Newer".into(), Some(20)), 20);
+        laptop.note_name(("Older".into(), Some(10)), 30);
+        laptop.account.merge(&phone.account);
+        assert_eq!(laptop.new_name(), Some(("Newer".into(), 20)));
     }
 }

@@ -19,7 +19,7 @@ use futures_util::stream::FuturesUnordered;
 use super::{ACCOUNT, Devices, Wishes, notes};
 use crate::limits::{
     ALONE_ROUND_GAP, ASKED_ROUND_GAP, DEVICES_POLL, FAILED_ROUND_GAP, MARKS_ROUND_GAP,
-    MENTION_ROUND_GAP, RELIST_AFTER,
+    MENTION_ROUND_GAP, READ_MENTION_ROUND_GAP, RELIST_AFTER,
 };
 use crate::seat::Seat;
 use crate::{Account, lock, now_ms};
@@ -39,13 +39,23 @@ struct Rounds {
     /// The unread mentions, and when their number last rose. The member may read them on another device.
     mentions: usize,
     mentioned: Instant,
+    /// When a mention last began a round though no other device was known.
+    guessed: Option<Instant>,
 }
 
 /// Runs for as long as the account is open.
 pub async fn keep_in_step(account: Weak<Account>, devices: Arc<Devices>) {
     let (last, visited, followed) = (Instant::now(), BTreeSet::new(), BTreeSet::new());
-    let mut rounds =
-        Rounds { devices, last, visited, retry: None, followed, mentions: 0, mentioned: last };
+    let mut rounds = Rounds {
+        devices,
+        last,
+        visited,
+        retry: None,
+        followed,
+        mentions: 0,
+        mentioned: last,
+        guessed: None,
+    };
     let mut reported = None;
     while let Some(account) = account.upgrade().filter(|account| !account.is_closed()) {
         let trouble = rounds.step(&account).await.err().map(|error| format!("{error:#}"));
@@ -75,7 +85,7 @@ impl Rounds {
     }
 
     /// The part of `tour` that is due now. A member with one device is spared nearly every round.
-    fn due(&self, mut tour: Tour) -> Option<Tour> {
+    fn due(&mut self, mut tour: Tour) -> Option<Tour> {
         let since = self.last.elapsed();
         let is_alone = self.devices.others() == 0
             && !self.devices.has_granted.load(Ordering::Relaxed)
@@ -85,7 +95,15 @@ impl Rounds {
             && self.mentions > 0
             && since.min(unread_for) >= (unread_for / 2).clamp(MENTION_ROUND_GAP, ALONE_ROUND_GAP);
         let mut wishes = lock(&self.devices.wishes);
+        // A device may have been added since the last round. That matters once the member deals with a mention here.
+        let guesses = is_alone
+            && (wishes.has_read_a_mention || wishes.is_asked && self.mentions > 0)
+            && self.guessed.is_none_or(|at| at.elapsed() >= ALONE_ROUND_GAP);
+        if guesses {
+            self.guessed = Some(Instant::now());
+        }
         let is_all_due = wishes.is_changed
+            || guesses
             || may_be_read
             || tour.keys().any(|url| !self.visited.contains(url))
             || self.retry.is_some_and(|pause| since >= pause)
@@ -94,7 +112,7 @@ impl Rounds {
             *wishes = Wishes::default();
             return Some(tour);
         }
-        let gap = if wishes.has_read_a_mention { ASKED_ROUND_GAP } else { MARKS_ROUND_GAP };
+        let gap = if wishes.has_read_a_mention { READ_MENTION_ROUND_GAP } else { MARKS_ROUND_GAP };
         (!is_alone && !wishes.read.is_empty() && since >= gap).then(|| {
             wishes.has_read_a_mention = false;
             let read = std::mem::take(&mut wishes.read);
@@ -158,7 +176,7 @@ impl Devices {
         // A backup will look for the list on the relays that it names, however old.
         let named = self.home.backed_up_relays().into_values().flatten();
         let mut tour = Tour::from_iter(named.map(|url| (url, Vec::new())));
-        let mut is_changed = lock(&self.notes).note_name(self.home.name(), now_ms());
+        let mut is_changed = lock(&self.notes).note_name(self.home.dated_name(), now_ms());
         let (mut disputed, mut corrections) = (BTreeMap::new(), Vec::new());
         for seat in account.seats() {
             let Ok(Snapshot { status, view, address }) = seat.community.stored_snapshot().await
@@ -219,13 +237,13 @@ impl Devices {
     pub async fn apply(&self, account: &Account) -> Result<()> {
         let (name, lacking) = {
             let mut notes = lock(&self.notes);
-            lock(&self.wishes).is_changed |= notes.note_name(self.home.name(), now_ms());
+            lock(&self.wishes).is_changed |= notes.note_name(self.home.dated_name(), now_ms());
             let listed = notes::addresses(&notes.account);
             let lacking = listed.filter(|address| !notes.has_held(address.community));
             (notes.new_name(), Vec::from_iter(lacking))
         };
         let mut outcome = account.adopt(name.clone(), lacking).await;
-        if let Some(name) = name.filter(|name| *name == self.home.name()) {
+        if let Some((name, _)) = name.filter(|(name, _)| *name == self.home.name()) {
             lock(&self.notes).name = name;
         }
         for seat in account.seats() {

@@ -103,6 +103,9 @@ pub enum Command {
 
 impl Command {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
+        if let Err(error) = folkmoot_app::settle_name(&session.home, &session.community).await {
+            note(format_args!("warning: cannot take up the name from your other devices: {error}"));
+        }
         let (channel, body) = match self {
             Self::Send { channel, words } => {
                 let channel = session.channel(&channel).await?.id;

@@ -154,7 +154,17 @@ fn renamed_on_one_device() {
     laptop.say("one");
     desktop.read();
     desktop.say("two");
+    // A stand-in does not spread, and a change back does.
+    let tablet = laptop.second_device("tablet");
+    tablet.ok(["recover", &world.owner.field(["address"], "address")]);
+    tablet.read();
+    tablet.say("three");
+    desktop.ok(["name", "ana"]);
+    desktop.say("four");
+    laptop.read();
+    laptop.say("five");
+    tablet.say("before reading");
     let names = world.owner.list(["read", "general"], "name");
-    assert_eq!(names[0], "Annika");
-    known_bug("renamed-on-one-device", names[1] == "Annika");
+    assert_eq!(names[..5], ["Annika", "Annika", "Annika", "ana", "ana"]);
+    known_bug("renamed-on-one-device", names[5] == "ana");
 }

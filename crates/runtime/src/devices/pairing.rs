@@ -263,7 +263,11 @@ impl Request {
     /// Call it once the account is on the disk.
     pub async fn acknowledge(&self) -> Result<()> {
         let mut shelf = self.meeting.shelf().await?;
-        shelf.put(RECEIPT, &self.bond.receipt()).await.map_err(|error| self.meeting.blame(error))
+        shelf
+            .put(RECEIPT, &self.bond.receipt())
+            .await
+            .map(drop)
+            .map_err(|error| self.meeting.blame(error))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Encrypted slots on one relay (NIP-78). Each relay sees another author, so none can look for a member on the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::io;
 
@@ -39,6 +39,10 @@ struct Slot {
     json: Vec<u8>,
 }
 
+/// The subscription that stays open, so that nothing is replaced unseen.
+const WATCH: &str = "shelf";
+const REREAD: &str = "shelf-again";
+
 /// A connection to one relay, and what it held when it was last read.
 pub struct Shelf {
     socket: WebSocket,
@@ -48,6 +52,8 @@ pub struct Shelf {
     correction_ms: i64,
     /// By their `d` tags.
     slots: BTreeMap<String, Slot>,
+    /// The tags and contents for [`Self::take_news`].
+    news: BTreeSet<(String, Vec<u8>)>,
 }
 
 impl Shelf {
@@ -66,13 +72,21 @@ impl Shelf {
         let ours = SystemClock::default().now().unix_ms;
         let correction_ms =
             info.unix_ms.map_or(correction_ms, |theirs| theirs as i64 - ours as i64);
-        let mut shelf = Self { socket, secret, signer, correction_ms, slots: BTreeMap::new() };
-        shelf.read().await?;
+        let (slots, news) = Default::default();
+        let mut shelf = Self { socket, secret, signer, correction_ms, slots, news };
+        patiently(shelf.list(SubscriptionId::new(WATCH))).await?;
         Ok(shelf)
     }
 
     pub fn get<T: DeserializeOwned>(&self, slot: &str) -> Option<T> {
         serde_json::from_slice(&self.slots.get(&self.tag(slot))?.json).ok()
+    }
+
+    /// Every value that others have given a slot, as far as it was seen since the last call. Some may have been replaced.
+    pub fn take_news<T: DeserializeOwned>(&mut self, slot: &str) -> Vec<T> {
+        let tag = self.tag(slot);
+        let news = self.news.extract_if(.., |(of, _)| *of == tag);
+        news.filter_map(|(_, json)| serde_json::from_slice(&json).ok()).collect()
     }
 
     /// When a slot was written, less the time by our clock.
@@ -82,32 +96,35 @@ impl Shelf {
     }
 
     pub async fn read(&mut self) -> Result<()> {
-        let id = SubscriptionId::new("shelf");
-        let filter = Filter::new().kind(Kind::ApplicationSpecificData).limit(MAX_SLOTS);
-        let filter = filter.author(self.signer.public_key());
+        let id = SubscriptionId::new(REREAD);
         patiently(async {
-            self.send(ClientMessage::req(id.clone(), filter)).await?;
-            loop {
-                match self.receive().await? {
-                    RelayMessage::Event { event, .. } => _ = self.take(&event),
-                    RelayMessage::EndOfStoredEvents(_) => break,
-                    RelayMessage::Closed { message, .. } => {
-                        return Err(ShelfError::Refused(message.into()));
-                    }
-                    _ => {}
-                }
-            }
+            self.list(id.clone()).await?;
             self.send(ClientMessage::close(id)).await
         })
         .await
     }
 
-    /// Replaces what the slot holds, unless that is `value` already.
-    pub async fn put(&mut self, slot: &str, value: &impl Serialize) -> Result<()> {
+    async fn list(&mut self, id: SubscriptionId) -> Result<()> {
+        let filter = Filter::new().kind(Kind::ApplicationSpecificData).limit(MAX_SLOTS);
+        self.send(ClientMessage::req(id.clone(), filter.author(self.signer.public_key()))).await?;
+        loop {
+            match self.receive().await? {
+                RelayMessage::Event { event, .. } => _ = self.take(&event),
+                RelayMessage::EndOfStoredEvents(ended) if *ended == id => return Ok(()),
+                RelayMessage::Closed { subscription_id, message } if *subscription_id == id => {
+                    return Err(ShelfError::Refused(message.into()));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Replaces what the slot holds, unless that is `value` already. Says whether it did.
+    pub async fn put(&mut self, slot: &str, value: &impl Serialize) -> Result<bool> {
         let (tag, json) = (self.tag(slot), serde_json::to_vec(value).expect("it is JSON"));
         let old = self.slots.get(&tag);
         if old.is_some_and(|old| old.json == json) {
-            return Ok(());
+            return Ok(false);
         }
         let now_ms = SystemClock::default().now().unix_ms.saturating_add_signed(self.correction_ms);
         let created_at = old.map_or(0, |old| old.created_at.saturating_add(1)).max(now_ms / 1000);
@@ -122,16 +139,20 @@ impl Shelf {
         patiently(async {
             self.send(ClientMessage::event(event)).await?;
             loop {
-                if let RelayMessage::Ok { event_id, status, message } = self.receive().await?
-                    && event_id == id
-                {
-                    return status.then_some(()).ok_or_else(|| ShelfError::Refused(message.into()));
+                match self.receive().await? {
+                    RelayMessage::Event { event, .. } if event.id != id => _ = self.take(&event),
+                    RelayMessage::Ok { event_id, status, message } if event_id == id => {
+                        return status
+                            .then_some(())
+                            .ok_or_else(|| ShelfError::Refused(message.into()));
+                    }
+                    _ => {}
                 }
             }
         })
         .await?;
         self.slots.insert(tag, Slot { created_at, json });
-        Ok(())
+        Ok(true)
     }
 
     fn tag(&self, slot: &str) -> String {
@@ -143,7 +164,12 @@ impl Shelf {
         let (tag, created_at) = (event.tags.identifier()?, event.created_at.as_secs());
         let sealed = STANDARD.decode_to_vec(&event.content).ok()?;
         let json = unpad(&self.secret.open(&sealed, tag.as_bytes()).ok()?).ok()?.to_vec();
-        if self.slots.get(tag).is_none_or(|held| held.created_at < created_at) {
+        let held = self.slots.get(tag);
+        if held.is_none_or(|held| held.json != json) && self.news.len() < 2 * MAX_SLOTS {
+            self.news.insert((tag.into(), json.clone()));
+        }
+        // Of two with one date, the relay lists the one that it has kept.
+        if held.is_none_or(|held| held.created_at <= created_at) {
             self.slots.insert(tag.into(), Slot { created_at, json });
         }
         Some(())

@@ -1,0 +1,41 @@
+//! The name, for a program that makes no rounds.
+
+use anyhow::Result;
+use folkmoot_client::Membership;
+use folkmoot_runtime::host::timeout;
+use folkmoot_runtime::{Community, Home};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+
+use super::Devices;
+use crate::limits::{NAME_PATIENCE, NAME_STRAGGLER_WAIT};
+use crate::{lock, now_ms};
+
+/// Call it before posting. If the name may have changed, here or on another device, it is settled by the devices' record.
+///
+/// A message under another name is only a reason to look, since it cannot say whether or when that name was chosen.
+pub async fn settle_name(home: &Home, community: &Community) -> Result<()> {
+    // Its notes are never stored, since a running app owns that file.
+    let devices = Devices::open(home.clone());
+    if devices.others() == 0 && community.last_used_name().await? == home.name() {
+        return Ok(());
+    }
+    let status = community.status().await?;
+    if status.membership != Membership::Member {
+        return Ok(());
+    }
+    lock(&devices.notes).note_name(home.dated_name(), now_ms());
+    let visit = async |url: String| devices.give(&url, devices.take(&url, &[]).await?, &[]).await;
+    let in_reach = status.relays.into_iter().filter(|relay| relay.connected);
+    let mut visits = FuturesUnordered::from_iter(in_reach.map(|relay| visit(relay.url)));
+    _ = timeout(NAME_PATIENCE, async {
+        while let Some(Err(error)) = visits.next().await {
+            tracing::debug!(%error, "no record");
+        }
+        timeout(NAME_STRAGGLER_WAIT, visits.count()).await
+    })
+    .await;
+    let Some((name, named_ms)) = lock(&devices.notes).new_name() else { return Ok(()) };
+    home.adopt_name(&name, named_ms)?;
+    Ok(community.set_name(&home.name()).await?)
+}
