@@ -197,7 +197,7 @@ async fn release(community: &Community) -> Result<()> {
         community.recovery_key().await?.is_none(),
         "you have not saved its recovery key, which would be lost"
     );
-    Ok(())
+    Ok(community.finish_deleting_files().await?)
 }
 
 /// Closes a community whose files may be about to go.

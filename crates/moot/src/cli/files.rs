@@ -232,12 +232,15 @@ pub fn warn_if_given_up(gave_up: bool) {
 /// Does at the end of a command what a client that stays online does unasked, and says what is left.
 pub async fn tend(session: &Session<'_>) {
     let (community, patience) = (&session.community, session.patience().min(TENDING));
-    if !community.status().await.is_ok_and(|status| status.caught_up && status.hold.is_none()) {
+    let Some(status) = community.status().await.ok().filter(|status| status.caught_up) else {
         return;
-    }
+    };
     // It needs a moment even to find that nothing was deleted.
     let deleting = timeout(patience.max(LEAST_TENDING), community.discard_deleted_files());
-    let carrying = timeout(patience, community.follow_file_servers());
+    let carrying = timeout(patience, async {
+        // Unlike a deletion, an upload needs the present key.
+        if status.hold.is_none() { community.follow_file_servers().await } else { Ok(()) }
+    });
     let repeating = timeout(patience, community.repeat_deletions());
     let (deleted, carried, _goes_on_later) = join3(deleting, carrying, repeating).await;
     // Trouble with the disk is reported when the community is closed.

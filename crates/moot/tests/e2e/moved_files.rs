@@ -151,6 +151,26 @@ fn queued_deletion_leaves_the_file() {
 }
 
 #[test]
+fn leave_keeps_a_deleted_file() {
+    let mut world = World::on(Kind::Ours, 3);
+    let [ann] = world.admit(["ann"]);
+    let id = post(&ann, ["send", "general"]);
+    let down = world.relays.iter().position(|relay| relay.files() > 0).unwrap();
+    let files = |world: &World| world.relays.iter().map(|relay| relay.files()).sum::<usize>();
+    world.only([]);
+    ann.start(["delete", &id, "--timeout", "1"]).exits(3);
+    world.only((0..3).filter(|&relay| relay != down));
+    let _steward = world.owner.steward();
+    assert_eq!(ann.field(["leave", "--timeout", "60"], "state"), "left");
+    assert_eq!(files(&world), 1);
+    let name = ann.list(["communities"], "name").remove(0);
+    ann.fails(["forget", &name], "would not be asked again");
+    world.only(0..3);
+    ann.ok(["forget", &name]);
+    assert_eq!(files(&world), 0);
+}
+
+#[test]
 fn download_replaces_a_pipe() {
     let world = World::on(Kind::Ours, 1);
     let (olive, pipe) = (&world.owner, world.owner.home.with_file_name("pipe"));

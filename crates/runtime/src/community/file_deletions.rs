@@ -8,10 +8,10 @@ use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 use futures_util::future::{join, join_all};
 
 use super::Community;
-use crate::files::{COPIERS_TRIED, Deletion, Server, Signer, TIDYING_PATIENCE};
+use crate::files::{COPIERS_TRIED, Deletion, SERVER_PATIENCE, Server, Signer, TIDYING_PATIENCE};
 use crate::host::timeout;
 use crate::store::{DeletedPost, Job, Reader};
-use crate::{Result, lock};
+use crate::{Error, Result, lock};
 
 impl Community {
     /// Has the servers delete what this member uploaded and will not send, unless a post has it. Says whether all did.
@@ -42,6 +42,17 @@ impl Community {
             is_done &= worst <= if is_own { Deletion::Gone } else { Deletion::Forbidden };
         }
         Ok(is_done)
+    }
+
+    /// Call it before forgetting the community. It fails while a server has yet to answer such a deletion.
+    pub async fn finish_deleting_files(&self) -> Result<()> {
+        timeout(SERVER_PATIENCE, self.discard_deleted_files()).await.ok().transpose()?;
+        match self.read_stored(Reader::own_deleted_files).await?.is_empty() {
+            true => Ok(()),
+            false => Err(Error::invalid(
+                "a server that may have a deleted message's files does not answer, and would not be asked again",
+            )),
+        }
     }
 
     pub(super) async fn abandoned_uploads(&self) -> Result<BTreeMap<MessageId, Vec<Attachment>>> {
