@@ -100,6 +100,23 @@ test("closed-tab-loses-post, while its file is being read", NATIVE, async ({ wor
   await expect(ada.post("The minutes")).toBeVisible({ timeout: 3000 });
 });
 
+test("leave-in-the-tab-drops-sent-posts", NATIVE, async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  let release = () => {};
+  const released = new Promise<void>((resolve) => {
+    release = resolve;
+  });
+  await bede.page.route("**/files/**", (route) => released.then(() => route.continue()));
+  await pick(bede, [given("minutes.txt", "nothing was decided")]);
+  await bede.say("Goodbye");
+  await bede.menu("Leave community");
+  await bede.page.getByRole("button", { name: "Leave", exact: true }).click();
+  await expect(bede.page.getByText("still waiting for its files")).toBeVisible();
+  release();
+  await expect(ada.post("Goodbye")).toBeVisible();
+  await bede.submit("Leave");
+});
+
 test("a forged, oversized or removed member's file does no harm", NATIVE, async ({ world }) => {
   const [ada, xan] = await world.community("Ada", "Xan");
   const [community, channel] = [ada.bot.community?.id ?? "", ada.bot.channel("general")];

@@ -150,3 +150,9 @@ export function takeBack(message: Outgoing) {
 }
 
 export const waitingTexts = () => messages().map(({ text }) => text);
+
+/** Call it before anything after which a community, or one channel of it, takes no more messages. */
+export function ensureNoneWaits(community: string, channel = "") {
+  if (all().some((one) => one.message && one.community === community && one.draft.includes(channel)))
+    throw new Error("A message of yours is still waiting for its files. Wait for it, or take it back");
+}

@@ -1,7 +1,8 @@
 import { Ban, Check, Undo2, X } from "lucide-react";
 import { use } from "react";
 import type { Conversation, Person, Stance } from "../api/types";
-import { CommunityId, useAsk } from "../state/community";
+import { ensureNoneWaits } from "../chat/uploads";
+import { CommunityId, useAsk, useSeat } from "../state/community";
 import { openDialog } from "../state/overlays";
 import { go } from "../state/route";
 import { Button } from "../ui/Button";
@@ -12,7 +13,9 @@ import { DIRECT_PAGE, nameOf } from "./conversations";
 export function useDecide({ key }: Person) {
   const ask = useAsk();
   const community = use(CommunityId);
+  const channel = useSeat((seat) => seat.conversations.all.find((each) => each.with.key === key)?.channel);
   return async (stance: Stance) => {
+    if (channel && stance !== "open") ensureNoneWaits(community, channel);
     await ask("converse", { member: key, stance });
     if (stance !== "open") go(community, DIRECT_PAGE);
   };

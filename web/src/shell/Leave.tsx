@@ -1,13 +1,18 @@
 import { useState } from "react";
 import { call } from "../api/connection";
+import { ensureNoneWaits } from "../chat/uploads";
 import { useAsk, useCommunity } from "../state/community";
 import { FormDialog } from "../ui/Overlay";
 
 export function LeaveDialog() {
-  const { name } = useCommunity();
+  const { id, name } = useCommunity();
   const ask = useAsk();
+  const leave = async () => {
+    ensureNoneWaits(id);
+    await ask("leave", {});
+  };
   return (
-    <FormDialog title={`Leave ${name}?`} submit="Leave" tone="danger" onSubmit={() => ask("leave", {})}>
+    <FormDialog title={`Leave ${name}?`} submit="Leave" tone="danger" onSubmit={leave}>
       <p>You will need a new invite to come back. What you have posted stays.</p>
     </FormDialog>
   );
