@@ -306,6 +306,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [An invite without history opened it by turning void](void-invite-opens-history.md)
 - [A void member's key opened a private channel's later topic](void-member-reads-a-private-topic.md)
 - [A steward granted a request that had been taken back](withdrawn-request-is-granted.md)
+- [A deleted file stayed on its servers after a leave](leave-keeps-a-deleted-file.md)
+- [A resumed follower missed edits and deletions](resumed-follower-misses-changes.md)
+- [Leaving in the web app dropped posts that waited for their files](leave-in-the-tab-drops-sent-posts.md)
 - [A leave or a block overtook accepted messages](leave-overtakes-a-goodbye.md)
 
 ## Direct messages

@@ -169,6 +169,7 @@ class Api:
     def __init__(self, socket):
         self.socket, self.replies, self.account, self.state, self.channels = socket, [], None, {}, {}
         self.heard, self.mentions, self.directs, self.unread = [], [], [], set()
+        self.changed = []
 
     async def listen(self):
         try:
@@ -183,6 +184,7 @@ class Api:
                         self.state = frame["community"]
                     case "posts":
                         self.heard += [post["text"] for post in frame["new"]]
+                        self.changed += [post["text"] for post in frame["changed"]]
                     case "mention":
                         self.mentions.append(frame["post"]["text"])
                     case "direct":

@@ -58,6 +58,9 @@ pub struct Post {
     /// In an [`Update::Changed`]: this change has made it mention the member.
     #[serde(skip)]
     pub adds_mention: bool,
+    /// If it is told of for an edit, a deletion or a reaction: the serial up to which those are told of with it. Otherwise 0.
+    #[serde(skip)]
+    pub change: u64,
 }
 
 impl Post {
@@ -296,6 +299,7 @@ impl Post {
             live: false,
             was_missed: false,
             adds_mention: false,
+            change: 0,
         }
     }
 }

@@ -32,16 +32,19 @@ pub(super) const BY_SERIAL: &str = "
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Audience {
     Followers(ChannelId),
+    /// The same, for the posts that have changed. Its serials are those of amendments.
+    Changes(ChannelId),
     /// Every connection, which gets the mentions and the direct messages.
     Notified,
 }
 
 impl Audience {
     /// What it has in the column `channel`.
-    pub(super) fn key(&self) -> &[u8] {
+    pub(super) fn key(&self) -> Vec<u8> {
         match self {
-            Self::Followers(channel) => &channel.0,
-            Self::Notified => b"notified",
+            Self::Followers(channel) => channel.0.into(),
+            Self::Changes(channel) => [&channel.0[..], b"changes"].concat(),
+            Self::Notified => b"notified".into(),
         }
     }
 }
@@ -58,6 +61,14 @@ impl Archive {
             WHERE told.channel = ?1 AND p.channel = ?1 AND at_ms >= from_ms - ?2 AND p.serial > told.serial
             AND (at_ms >= from_ms OR live)";
         self.run(owe, params![channel.0, RESUME_SLACK_S * 1000])?;
+        // A later post is given as it now is.
+        let owe_changes = "INSERT OR IGNORE INTO untold SELECT ?2, max(a.serial)
+            FROM told CROSS JOIN amendments AS a NOT INDEXED CROSS JOIN posts AS p
+            WHERE told.channel = ?2 AND a.serial > told.serial AND a.channel = ?1
+            AND substr(p.id, 17) = substr(target, 17) AND p.id = target AND +p.channel = ?1
+            AND +p.serial <= (SELECT serial FROM told WHERE channel = ?1) GROUP BY p.serial";
+        self.run(owe_changes, params![channel.0, Audience::Changes(channel).key()])?;
+        self.pass_all(Audience::Changes(channel))?;
         self.pass_all(Audience::Followers(channel))
     }
 
@@ -74,9 +85,12 @@ impl Archive {
     }
 
     fn pass_all(&self, audience: Audience) -> Result<()> {
-        let pass = "INSERT INTO told VALUES (?, 0, (SELECT ifnull(max(serial), 0) FROM posts))
-            ON CONFLICT DO UPDATE SET serial = excluded.serial";
-        self.run(pass, [audience.key()]).map(drop)
+        let table = if matches!(audience, Audience::Changes(_)) { "amendments" } else { "posts" };
+        let pass = format!(
+            "INSERT INTO told VALUES (?, 0, (SELECT ifnull(max(serial), 0) FROM {table}))
+            ON CONFLICT DO UPDATE SET serial = excluded.serial"
+        );
+        self.run(&pass, [audience.key()]).map(drop)
     }
 
     pub(super) fn note_told(&self, serials: &BTreeMap<Audience, Vec<u64>>) -> Result<()> {
