@@ -74,6 +74,9 @@ test("asterisks-vanish, leading-number-loses-digits and link-is-not-shown-as-typ
     ">_< sorry >_<",
     "^_^ thanks ^_^",
     "* * * * * backup.sh",
+    `'_' to '_', "*" or "*"`,
+    "[*] a [*] b",
+    "*_*",
   ];
   for (const text of [...code, "9500. That is my offer", "007. Bond", "https://a.example/a%20b%22c"])
     expect(plain(text)).toBe(text);
