@@ -453,6 +453,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Queued staff work misjudged three other decisions](queued-work-misjudges-later-decisions.md)
 - [Taking a community back left some of the thief's guests in](take-keeps-the-thiefs-guests.md)
 - [An undo missed what its target had opened](undo-misses-what-was-opened.md)
+- [A second take lifted the first one's bans](second-take-lifts-the-first-takes-bans.md)
+- [Undos and takes ignored a withdrawn ban](undo-ignores-a-withdrawal.md)
 
 ## Files
 

@@ -28,7 +28,7 @@ pub struct Fallout {
     pub thiefs_relays: Vec<String>,
     /// Those of `banned` whom the succession names, in the order of their keys.
     pub(crate) named: Vec<MemberKey>,
-    /// What the heir does afterwards: she bans the others, takes those roles, repeats her own kicks and demotions that fall, and lists those relays.
+    /// What the heir does afterwards: she bans the others, takes those roles, repeats her own removals that fall, lifts bans that have no grounds left, and lists those relays.
     pub(crate) follow_up: Vec<StaffCommand>,
 }
 
@@ -165,9 +165,12 @@ impl Theft {
         });
         let picks = thiefs_guests::picks(&after, None);
         let stripped = Vec::from_iter(BTreeSet::from_iter(picks.values().flatten().copied()));
-        let follow_up = Vec::from_iter(
-            ban.into_iter().chain(thiefs_guests::take_back(picks)).chain(repeated).chain(listing),
-        );
+        let is_hers = |key| before.unlifted_bans(key).any(|ban| ban.signer() == heir);
+        let freed = groundless(&after, &undone).into_iter();
+        let freed = Vec::from_iter(freed.filter(|&key| !seen.contains(&key) && !is_hers(key)));
+        let pardon = (!freed.is_empty()).then(|| StaffCommand::Unban(freed.clone()));
+        let removals = ban.into_iter().chain(thiefs_guests::take_back(picks)).chain(repeated);
+        let follow_up = Vec::from_iter(removals.chain(pardon).chain(listing));
         for command in &follow_up {
             match command {
                 StaffCommand::Demote(target) => _ = seen.insert(*target),
@@ -193,6 +196,7 @@ impl Theft {
         let restored = everyone
             .filter(is_restored)
             .chain(back_in_a_channel.flatten())
+            .chain(freed)
             .filter(|&key| seen.insert(key))
             .collect();
         Ok(Fallout { undone, banned, restored, stripped, thiefs_relays, named, follow_up })
@@ -224,17 +228,47 @@ pub(crate) fn unlisted_thiefs_relays(authority: &Authority, list: &RelayList) ->
     fallen_relays(authority, &Vec::from_iter(fallen.map(|edit| edit.id())), list)
 }
 
-/// Those whom an heir has banned, and who would be let back because she takes the community a second time.
+/// Those whom a second take would let back, though the heir or an earlier take chose to ban them. The guests whom that take
+/// banned are judged afresh.
 fn own_bans(before: &Authority, after: &Authority, heir: MemberKey) -> Vec<MemberKey> {
+    let is_thiefs_doing = thiefs_guests::is_his_doing(before);
+    let was_guest =
+        |key| before.admissions(Scope::Community, key).last().is_some_and(|it| is_thiefs_doing(it));
+    let is_chosen = |key, ban: &ControlEvent| match *ban.action() {
+        Action::Succeed { heir: taker, .. } => {
+            before.has_owned(key) || taker == heir && !was_guest(key)
+        }
+        _ => ban.signer() == heir,
+    };
     let let_back = before.banned().filter(|&key| !after.is_banned(key));
-    let_back.filter(|&key| before.unlifted_bans(key).any(|ban| ban.signer() == heir)).collect()
+    let_back.filter(|&key| before.unlifted_bans(key).any(|ban| is_chosen(key, ban))).collect()
 }
 
-/// The command that does again as much of a fallen kick or demotion as was still in force.
+/// Those whom `undone` events had banned, and whose other bans have all been withdrawn.
+fn groundless(after: &Authority, undone: &[EventId]) -> BTreeSet<MemberKey> {
+    let targets = undone.iter().filter_map(|&id| match after.event(id)?.action() {
+        Action::Ban { targets, .. } => Some(targets),
+        _ => None,
+    });
+    let is_groundless = |&key: &MemberKey| {
+        after.is_banned(key)
+            && after.unlifted_bans(key).all(|ban| rules::withdrawals(after, ban.id()).count() > 0)
+    };
+    targets.flatten().copied().filter(is_groundless).collect()
+}
+
+/// The command that does again as much of a fallen kick, purge or demotion as was still in force.
 fn repeat(before: &Authority, after: &Authority, action: &Action) -> Option<StaffCommand> {
     match *action {
         Action::Demote { target } => {
             (after.rank(target) > before.rank(target)).then_some(StaffCommand::Demote(target))
+        }
+        Action::Ban { ref targets, purge: true, .. } => {
+            let is_shown =
+                |&key: &MemberKey| rules::is_purged(before, key) && !rules::is_purged(after, key);
+            let targets = Vec::from_iter(targets.iter().copied().filter(is_shown));
+            let reason = String::new();
+            (!targets.is_empty()).then_some(StaffCommand::Ban { targets, purge: true, reason })
         }
         Action::Kick { scope, ref targets, left: false, .. } => {
             let is_back =

@@ -12,17 +12,22 @@ use crate::StaffCommand;
 /// The members who are in only by an invite that a thief made or opened, or past a lockdown that he lifted. Admissions in the past
 /// of `judged` stand.
 pub fn members(authority: &Authority, judged: Option<EventId>) -> BTreeSet<MemberKey> {
+    let guests = in_only_by(authority, judged, is_his_doing(authority)).remove(&Scope::Community);
+    guests.unwrap_or_default()
+}
+
+/// Tells whether an event admitted to the community by a way that a thief had opened.
+pub fn is_his_doing(authority: &Authority) -> impl Fn(&ControlEvent) -> bool {
     let is_fallen_pardon = |event: &&ControlEvent| {
         !pardoned_by(event).is_empty() && authority.event_rank(event.id()).is_none()
     };
     let pardons = Vec::from_iter(authority.events().map(AsRef::as_ref).filter(is_fallen_pardon));
-    let is_his_doing = |admission: &ControlEvent| match *admission.action() {
+    move |admission| match *admission.action() {
         Action::Admit { scope: Scope::Community, invite: Some(invite), .. } => {
             Before { authority, admission }.has_opened_invite(invite, &pardons)
         }
         _ => false,
-    };
-    in_only_by(authority, judged, is_his_doing).remove(&Scope::Community).unwrap_or_default()
+    }
 }
 
 /// Those who hold a role only by having got it while a thief had opened it.

@@ -42,7 +42,7 @@ pub fn laptop_that_signed(moot: &mut Moot, member: usize, commands: Vec<Command>
     laptop
 }
 
-fn hand_over(moot: &Moot, heir: usize) -> Succession {
+pub fn hand_over(moot: &Moot, heir: usize) -> Succession {
     Succession { paper: paper(moot), heir: moot.key(heir), theft: None }
 }
 

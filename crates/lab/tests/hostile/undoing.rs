@@ -2,12 +2,13 @@
 
 use folkmoot_client::{Command, InviteTerms, Outcome, Setting, StaffCommand, Succession, Theft};
 use folkmoot_protocol::control::{Action, Edit, Field, Permissions, Rank, Value};
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_session::audit::{self, Late, Undo};
 use folkmoot_session::{names, staff};
 
 use crate::member_roles::{give, role, view};
 use crate::moot::*;
+use crate::old_decisions::hand_over;
 use crate::successions::{last_entry, paper, try_to_succeed};
 
 fn plan(moot: &Moot, by: usize) -> Undo {
@@ -416,4 +417,85 @@ fn an_undo_takes_a_role_that_was_opened_and_deleted() {
     carry_out(&mut moot, undo);
     let holds = |member| view(&moot, OWNER).holds(moot.key(member), council);
     assert_eq!([ANN, YUL].map(holds), [false, true]);
+}
+
+fn undo_one(moot: &mut Moot, by: usize, entry: EventId) {
+    let undo = audit::undo_entry(&view(moot, by), entry).unwrap();
+    undo.commands.into_iter().for_each(|command| _ = moot.order(by, command));
+}
+
+#[test]
+fn an_undo_puts_back_a_ban_that_a_rogue_withdrew() {
+    let mut moot = Moot::on(3, true);
+    let xan = moot.key(XAN);
+    let [first, second] = [(); 2].map(|()| moot.ban(MEG, xan));
+    undo_one(&mut moot, ANN, first);
+    undo_all(&mut moot, ANN);
+    assert_eq!(plan(&moot, ANN).commands, []);
+    undo_one(&mut moot, OWNER, second);
+    assert!(moot.fold(YUL).is_banned(xan));
+    undo_one(&mut moot, OWNER, first);
+    assert!(!moot.fold(YUL).is_banned(xan));
+}
+
+#[test]
+fn an_entry_that_both_unbans_and_withdraws_names_only_real_accounts() {
+    let mut moot = Moot::on(3, true);
+    let (xan, yul) = (moot.key(XAN), moot.key(YUL));
+    let [_, ban, _] = [xan, yul, yul].map(|target| moot.ban(MEG, target));
+    moot.order(OWNER, StaffCommand::Unban(vec![xan, folkmoot_protocol::ids::PublicKey(ban.0)]));
+    let view = view(&moot, OWNER);
+    let entries = audit::entries(&view, &audit::Filter::default(), 0, 100);
+    let entry = entries.into_iter().find(|entry| entry.kind == "unban").unwrap();
+    let who = names::describe(&view, xan);
+    assert_eq!(entry.summary, format!("unbanned {who}, and withdrew the ban in entry {ban:.8}"));
+    assert_eq!(entry.targets, [xan]);
+}
+
+fn take(moot: &mut Moot, heir: usize, last_good: EventId, bans: &[usize]) {
+    let bans = bans.iter().map(|&member| moot.key(member)).collect();
+    let theft = Some(Theft { last_good, bans });
+    try_to_succeed(moot, heir, Succession { theft, ..hand_over(moot, heir) }).unwrap();
+}
+
+/// The owner's last honest entry, and then one of the thief's.
+fn right_and_wrong_entries(moot: &mut Moot) -> [EventId; 2] {
+    ["Ours", "The thief's"].map(|name| {
+        moot.order(OWNER, StaffCommand::Edit(vec![(Field::Name, Setting::Text(name.into()))]));
+        last_entry(moot).unwrap()
+    })
+}
+
+#[test]
+fn a_take_frees_whoever_has_only_a_withdrawn_ban_left() {
+    let mut moot = Moot::on(3, true);
+    let xan = moot.key(XAN);
+    let mistake = moot.ban(ANN, xan);
+    let [right, _] = right_and_wrong_entries(&mut moot);
+    moot.ban(OWNER, xan);
+    undo_one(&mut moot, ANN, mistake);
+    take(&mut moot, YUL, right, &[]);
+    assert!(!moot.fold(MEG).is_banned(xan));
+}
+
+#[test]
+fn a_second_take_keeps_the_bans_that_the_first_was_given_and_the_heirs_purges() {
+    let mut moot = Moot::on(3, true);
+    let ([right, wrong], meg) = (right_and_wrong_entries(&mut moot), moot.key(MEG));
+    take(&mut moot, YUL, wrong, &[XAN]);
+    moot.order(YUL, StaffCommand::Ban { targets: vec![meg], purge: true, reason: String::new() });
+    take(&mut moot, YUL, right, &[]);
+    let fold = moot.fold(ANN);
+    let mut bans = fold.unlifted_bans(meg);
+    let is_purged = bans.any(|ban| matches!(ban.action(), Action::Ban { purge: true, .. }));
+    assert_eq!((fold.is_banned(moot.key(XAN)), is_purged), (true, true));
+}
+
+#[test]
+fn a_second_take_by_another_heir_does_not_let_the_stolen_key_back() {
+    let mut moot = Moot::on(3, true);
+    let [right, wrong] = right_and_wrong_entries(&mut moot);
+    take(&mut moot, XAN, wrong, &[]);
+    take(&mut moot, YUL, right, &[]);
+    assert!(moot.fold(ANN).is_banned(moot.key(OWNER)));
 }

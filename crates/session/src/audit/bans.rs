@@ -10,7 +10,7 @@ use folkmoot_client::{StaffCommand, View};
 use folkmoot_protocol::control::{Action, ControlEvent};
 use folkmoot_protocol::ids::{EventId, MemberKey, PublicKey, Scope};
 
-use super::counts;
+use super::{counts, targets};
 
 const LEAVES: &str = ", which leaves ";
 
@@ -31,16 +31,17 @@ pub(super) fn grounds<'a>(
         }
         let named = named_by(view, ban, &all);
         if named.is_empty() {
-            grounds.push(ban);
+            grounds.extend((!is_withdrawn(view, ban.id(), ban.id(), undone)).then_some(ban));
             continue;
         }
         grounds.retain(|earlier| {
             !log.in_past(earlier.id(), ban.id())
                 || log.event_rank(earlier.id()) > log.event_rank(ban.id())
         });
-        grounds.extend(named.into_iter().filter(|named| !undone.contains(&named.id())));
+        grounds.extend(named.into_iter().filter(|named| {
+            !undone.contains(&named.id()) && !is_withdrawn(view, named.id(), ban.id(), undone)
+        }));
     }
-    grounds.retain(|ban| !is_withdrawn(view, ban.id(), undone));
     grounds
 }
 
@@ -54,20 +55,28 @@ pub(super) fn withdraw(bans: &[EventId]) -> StaffCommand {
     StaffCommand::Unban(bans.iter().map(|ban| PublicKey(ban.0)).collect())
 }
 
-/// The bans that an unban of `targets` withdraws, if that is all that it does.
-pub(super) fn withdrawn_by(view: &View, targets: &[MemberKey]) -> Option<Vec<EventId>> {
-    let ban =
-        |key: &MemberKey| view.authority().event(EventId(key.0)).filter(|it| it.action().is_ban());
-    targets.iter().map(|key| Some(ban(key)?.id())).collect()
+/// Divides the targets of an unban into the accounts that it frees and the bans that it withdraws.
+pub(super) fn freed_and_withdrawn(
+    view: &View,
+    targets: &[MemberKey],
+) -> (Vec<MemberKey>, Vec<EventId>) {
+    let log = view.authority();
+    let is_ban = |key: &MemberKey| log.event(EventId(key.0)).is_some_and(|it| it.action().is_ban());
+    let (bans, accounts): (Vec<_>, _) = targets.iter().copied().partition(is_ban);
+    (accounts, bans.into_iter().map(|key| EventId(key.0)).collect())
 }
 
-fn is_withdrawn(view: &View, ban: EventId, undone: &BTreeSet<EventId>) -> bool {
-    let log = view.authority();
-    log.events().any(|event| {
-        matches!(event.action(), Action::Unban { targets } if targets.binary_search(&PublicKey(ban.0)).is_ok())
-            && !undone.contains(&event.id())
-            && log.event_rank(event.id()) >= log.event_rank(ban)
-    })
+/// The accounts for which a withdrawn `ban` holds again without the events `undone`.
+pub(super) fn revived(view: &View, ban: EventId, undone: &BTreeSet<EventId>) -> Vec<MemberKey> {
+    let holds = |key, undone| grounds(view, key, undone).iter().any(|each| each.id() == ban);
+    let (event, none) = (view.authority().event(ban), BTreeSet::new());
+    let targets = event.into_iter().flat_map(|event| targets(event.action()));
+    targets.filter(|&key| holds(key, undone) && !holds(key, &none)).collect()
+}
+
+/// Whether `ban` was withdrawn after `upheld`, which is itself or its stand-in.
+fn is_withdrawn(view: &View, ban: EventId, upheld: EventId, undone: &BTreeSet<EventId>) -> bool {
+    view.withdrawals(ban).any(|it| !undone.contains(&it) && !view.authority().in_past(it, upheld))
 }
 
 /// Those of `bans` that `ban` stands in for.

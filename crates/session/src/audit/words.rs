@@ -3,9 +3,9 @@
 use folkmoot_client::{Role, Setting, StaffCommand, View};
 use folkmoot_protocol::authority::{Shield, Verdict, Void};
 use folkmoot_protocol::control::{Action, ControlEvent, Edit, Field, Value};
-use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, RoleId, Scope};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
 
-use super::bans::withdrawn_by;
+use super::bans::freed_and_withdrawn;
 use super::{COUNTS, targets};
 use crate::names::{describe, label};
 use crate::staff::{roles, title};
@@ -25,8 +25,15 @@ pub(super) fn accounts(view: &View, keys: &[MemberKey]) -> String {
     list(keys, |key| describe(view, *key))
 }
 
-fn entries(ids: &[EventId]) -> String {
-    list(ids, |id| format!("{id:.8}"))
+/// `verbs` are for the accounts that an unban frees, and for the bans that it withdraws.
+fn pardon(view: &View, targets: &[MemberKey], verbs: [&str; 2]) -> String {
+    let (freed, withdrawn) = freed_and_withdrawn(view, targets);
+    let entries = list(&withdrawn, |id| format!("{id:.8}"));
+    let parts = [
+        (!freed.is_empty()).then(|| format!("{} {}", verbs[0], accounts(view, &freed))),
+        (!withdrawn.is_empty()).then(|| format!("{} the ban in entry {entries}", verbs[1])),
+    ];
+    Vec::from_iter(parts.into_iter().flatten()).join(", and ")
 }
 
 fn text(view: &View, field: Field) -> Option<String> {
@@ -80,10 +87,7 @@ pub(super) fn summary(view: &View, roles: &[Role], action: &Action) -> (&'static
         Action::Kick { scope, .. } => ("kick", format!("kicked {who}{}", place("from", scope))),
         Action::Ban { purge: true, .. } => ("ban", format!("banned {who}, hiding their messages")),
         Action::Ban { .. } => ("ban", format!("banned {who}")),
-        Action::Unban { targets } if let Some(bans) = withdrawn_by(view, targets) => {
-            ("unban", format!("withdrew the ban in entry {}", entries(&bans)))
-        }
-        Action::Unban { .. } => ("unban", format!("unbanned {who}")),
+        Action::Unban { targets } => ("unban", pardon(view, targets, ["unbanned", "withdrew"])),
         Action::Rotate { scope, .. } => {
             ("rotate", format!("rotated the key{}", place("of", scope)))
         }
@@ -143,10 +147,7 @@ pub fn describe_command(view: &View, command: &StaffCommand) -> String {
             format!("remove {} from {}", who(targets), channel(view, *id))
         }
         StaffCommand::Ban { targets, .. } => format!("ban {}", who(targets)),
-        StaffCommand::Unban(targets) if let Some(bans) = withdrawn_by(view, targets) => {
-            format!("withdraw the ban in entry {}", entries(&bans))
-        }
-        StaffCommand::Unban(targets) => format!("unban {}", who(targets)),
+        StaffCommand::Unban(targets) => pardon(view, targets, ["unban", "withdraw"]),
         StaffCommand::Rotate(Scope::Community) => "change the key".into(),
         StaffCommand::Rotate(Scope::Channel(id)) => {
             format!("change the key of {}", channel(view, *id))
