@@ -27,7 +27,7 @@ which here was exactly what they already had. Each mend uncovered the next fault
    no longer counts there. We expected that to be the end of it.
 4. That walk stopped at the first event which the steward had already copied for another reason. It now goes on wherever the signer's own envelope is missing.
 
-The new side then read the mover 11 s after the move, and before it read nothing until the heal. A branch of more than 64 events is not carried across whole.
+The new side then read the mover 11 s after the move, and before it read nothing until the heal. A branch of more than 64 events was not carried across whole, until [it went in packs](bugs/late-adoption-in-a-rift.md).
 Both tests in `hostile/changing_sides.rs` fail without these changes.
 
 ## A former address was left too soon

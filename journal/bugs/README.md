@@ -559,7 +559,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A post from just before many quick rotations came 33 s late](late-post-among-quick-rotations.md)
 - [A raid used up the fetches that cover for a lying primary](raid-spends-the-budget.md)
 - [A crowd that returns adopts a rotation late](crowd-adopts-late.md)
-- [Members adopt a rotation late during a partition](late-adoption-in-a-rift.md)
+- [Members adopted a rotation late during a partition](late-adoption-in-a-rift.md)
+- [A rotation crosses a partition without its past](rotation-crosses-a-partition.md)
 - [Late relays make a page run out of time](late-pages-after-lies.md)
 - [A second that former staff had overfilled marked every page](overfilled-second-marks-pages.md)
 - [Threads waited for keys that never come, and not for those that they needed](thread-reads-hold-each-other.md)

@@ -4,7 +4,6 @@ pub mod picks;
 mod retraction;
 mod wish;
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
@@ -25,6 +24,7 @@ use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::{invites, rules};
 use crate::record::Key;
+use crate::replication::crossing;
 use crate::sync::Readiness;
 use crate::wake::{Change, Part};
 use crate::withdrawals::{self, Name, Picks, Withdrawn};
@@ -588,12 +588,11 @@ fn show_newest(core: &mut Core, fold: &Fold, keys: &Keys) {
         let leads_to = |event, tip| event == tip || authority.in_past(event, tip);
         newest.retain(|event| !leads_to(event.id(), epoch) && !leads_to(event.id(), rival));
         for (tip, other) in [(epoch, rival), (rival, epoch)] {
-            let recent = authority.events().rev().take(PACK_AT_EVENTS);
-            let branch =
-                recent.filter(|each| leads_to(each.id(), tip) && !leads_to(each.id(), other));
-            newest.extend(branch.take(SHOWN_OF_A_BRANCH));
+            for pack in crossing::branch(core, fold, tip, Some(other)) {
+                core.post(Priority::Control, pack);
+            }
+            newest.extend(authority.event(tip));
         }
-        newest.sort_by_key(|event| Reverse(authority.offset(event.id())));
     }
     for event in &newest {
         let envelope = core.anonymously(|publisher, rng| publisher.control_quietly(event, rng));

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use folkmoot_feeds::Priority;
 use folkmoot_feeds::limits::CLOSES_AFTER;
+use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::keys::SignedHeader;
 use folkmoot_protocol::message::{EpochRef, Message, epoch_ref};
 use folkmoot_protocol::roles::Call;
 use folkmoot_protocol::wire::{Envelope, NostrId};
@@ -132,6 +134,15 @@ impl Flight {
     }
 }
 
+/// Whether an epoch of the community has been replaced only by those who could not open it.
+fn is_unlinked(authority: &Authority, epoch: EventId) -> bool {
+    let newest_first = authority.rotations(Scope::Community).rev();
+    let later = newest_first.take_while(|rotation| rotation.event.id() != epoch);
+    let mut headers = later.filter_map(|rotation| SignedHeader::of(rotation.event).ok());
+    authority.epoch(Scope::Community) != Some(epoch)
+        && !headers.any(|signed| signed.header.links.iter().any(|link| link.epoch == epoch))
+}
+
 impl Outbox {
     pub(super) fn watch_lingering(
         &mut self,
@@ -155,8 +166,8 @@ impl Outbox {
 
     /// Some readers never fetch a rotation that turned out void, so what was said under it is said again.
     ///
-    /// So is what was said just before we heard of a rival rotation, under a small quorum. We may have crossed a partition,
-    /// and sent it on the word of the relays behind us to readers who cannot get its key.
+    /// So is what was said just before we heard of a rotation that is not linked to ours, under a small quorum. We may have
+    /// crossed a partition, and sent it on the word of the relays behind us to readers who cannot get its key.
     pub(super) fn recall(&mut self, core: &mut Core, fold: &Fold) {
         let is_void = |scope, named: Option<EpochRef>| {
             let mut rotations = fold.authority.rotations(scope).rev();
@@ -166,14 +177,16 @@ impl Outbox {
                     .is_some_and(|rotation| !rotation.verdict.counts())
             })
         };
-        let has_rival = |named: EpochRef| {
+        let is_from_another_side = |epoch| {
+            rules::rival(&fold.authority, epoch).is_some() || is_unlinked(&fold.authority, epoch)
+        };
+        let has_crossed = |named: EpochRef| {
             let epoch = fold.authority.rotation_starting_with(Scope::Community, &named);
-            core.has_small_quorum()
-                && epoch.is_some_and(|epoch| rules::rival(&fold.authority, epoch).is_some())
+            core.has_small_quorum() && epoch.is_some_and(is_from_another_side)
         };
         let (void, sound): (VecDeque<_>, _) =
             self.saved.drain(..).partition(|SavedLately { at, message, .. }| {
-                (core.io.now <= *at + FRESH && has_rival(message.key.community))
+                (core.io.now <= *at + FRESH && has_crossed(message.key.community))
                     || is_void(Scope::Community, Some(message.key.community))
                     || is_void(fold.scope_of(message.content.channel), message.key.channel)
             });

@@ -121,3 +121,33 @@ fn a_rotation_that_crosses_a_partition_without_its_past_does_not_hold_the_small_
     assert!(sends(false));
     crate::known_bug::known_bug("rotation-crosses-a-partition", sends(true));
 }
+
+/// As in `rift`. Yul has long sought the past of the owner's events in vain, and it reaches her relays just after a new rotation.
+#[test]
+fn a_new_rotation_does_not_wait_for_the_backoff_of_an_old_gap() {
+    for seconds in [40, 50, 60] {
+        let mut moot = Moot::on(8, true);
+        moot.set(OWNER, Field::SendQuorum, Setting::Number(3));
+        moves::stop(&mut moot, ANN..YUL);
+        moot.part(YUL, 3..8);
+        moot.discarding = (0..3).collect();
+        let [lost, shown] = ["Lost", "Shown"].map(|name| {
+            moot.set(OWNER, Field::Name, Setting::Text(name.into()));
+            let fold = moot.fold(OWNER);
+            fold.event(fold.edition(Field::Name).unwrap().1).unwrap().clone()
+        });
+        moot.order(OWNER, StaffCommand::Rotate(folkmoot_protocol::ids::Scope::Community));
+        let rotation = moot.fold(OWNER).event(moot.epoch()).unwrap().clone();
+        moves::stop(&mut moot, [OWNER]);
+        moot.discarding.clear();
+        moot.publish(OWNER, |publisher, rng| publisher.control(&shown, 0, rng));
+        moot.wait(seconds);
+        assert!(moot.fold(YUL).waiting_for().eq([lost.id()]));
+
+        moot.publish(OWNER, |publisher, rng| publisher.control(&rotation, 0, rng));
+        moot.wait(2);
+        moot.publish(OWNER, |publisher, rng| publisher.control_quietly(&lost, rng));
+        moot.wait(5);
+        assert!(moot.fold(YUL).is_placed(moot.epoch()), "after {seconds} s");
+    }
+}

@@ -91,6 +91,9 @@ pub struct CatchUp {
     /// The last pass found nothing, though it may not have reached a quorum.
     pub stalled: bool,
     next_pass: Duration,
+    /// The rotations by staff that wait for their past, and until when the last to come should be adopted.
+    rotations: BTreeSet<EventId>,
+    adoption_due: Duration,
     /// We were caught up until we lost the relays. Until then, what we lack is probably little, and their feeds will replay it.
     resumes_until: Duration,
     gap_since: Option<Duration>,
@@ -404,6 +407,7 @@ impl CatchUp {
         let authority = &fold.authority;
         if authority.waiting().next().is_none() {
             self.waited_for.clear();
+            self.rotations.clear();
             return authority.genesis().is_none() || (log.has_stash() && self.pass.is_some());
         }
         // A relay's newest events vouch for nothing while their past is missing.
@@ -413,7 +417,10 @@ impl CatchUp {
         let matters = |signer| rules::is_staff(authority, signer) && !ignored.contains(&signer);
         for event in authority.waiting().filter(|event| matters(event.signer())) {
             by_staff.insert(event.signer());
-            let holds = old || matches!(event.action(), Action::Rotate { .. });
+            if is_rotation(event) && self.rotations.insert(event.id()) {
+                self.adoption_due = core.io.now + ADOPTION;
+            }
+            let holds = old || is_rotation(event);
             if holds
                 && !self.waited_for.contains_key(&event.signer())
                 && !self.held_up_by.contains(&event.signer())
@@ -425,6 +432,11 @@ impl CatchUp {
         if self.fruitless > 0 && by_staff.len() > self.waited_for.len() {
             // Someone new is waiting, who should not suffer for the last one's gap.
             self.next_pass = self.next_pass.min(core.io.now + GAP_GRACE);
+        }
+        self.rotations.retain(|&id| authority.holds(id) && !authority.is_placed(id));
+        if core.io.now < self.adoption_due {
+            // Its signer has the past that we have long sought, and is about to publish it.
+            self.next_pass = self.next_pass.min(core.io.now + SEARCH_FOR_ADOPTION);
         }
         // Before that, a signer whom we do not know may be new staff. But in a flood it is mostly junk that will never have a
         // past, and the grant of any real signer is found through the events of the staff whom we do know.

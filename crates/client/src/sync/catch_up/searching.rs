@@ -247,6 +247,8 @@ impl CatchUp {
         let all = genesis
             .into_iter()
             .chain(urgent)
+            // Whoever carries a rotation across a partition leaves its past at the same address.
+            .chain(self.rotations.iter().copied().filter(|_| core.has_small_quorum()).take(RIVALS))
             .chain(orphans::missing_grants(authority).take(MAX_PARENTS))
             .chain(log.stash_needs(authority))
             .chain(authority.waiting_for().filter(|_| self.ignored.is_empty()));
