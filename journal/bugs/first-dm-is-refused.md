@@ -12,5 +12,5 @@ Found by a model that tried to break the fixes made since 0fc936e.
 
 **Cost.** Up to 15 s more for a first message by a plain name.
 
-**Still open.** With over 256 channels, or more history than 15 s can read, it asks for the label. The check stays, since without it a private message can go to the wrong member, which is worse.
-The expected failure is in `homes.spec.ts`.
+**Too narrow at first.** It did not try with over 256 channels, and nothing gave it more than 15 s. Now it reads any number, for as long as `--timeout` allows (`homes.spec.ts`).
+If that does not suffice it still asks for the label, since an unchecked name can send a private message to the wrong member.

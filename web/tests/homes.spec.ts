@@ -218,6 +218,5 @@ test("first-dm-is-refused, among many channels", NATIVE, async ({ world }) => {
   await found(world, ada.bot, 0);
   for (let n = 0; n < 256; n++) await ada.bot.call("createChannel", { change: { name: `c${n}` }, private: false });
   await bede.moot("join", await invite(ada.bot));
-  test.fail();
   await bede.moot("dm", "Ada", "Hello");
 });

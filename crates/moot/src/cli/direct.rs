@@ -101,7 +101,9 @@ pub async fn addressed_to(session: &Session<'_>, who: &str) -> Result<ChannelId>
             if known.is_some_and(|known| known.used_ms > 0) {
                 peer
             } else {
-                community.read_all_names().await?.then_some(()).ok_or(unchecked)?;
+                // A short `--timeout` is for the message, which then stays queued.
+                let patience = session.patience().max(super::session::PATIENCE);
+                community.read_all_names(patience).await?.then_some(()).ok_or(unchecked)?;
                 community.resolve_stored("member", &accounts, &[who.into()]).await?[0]
             }
         }

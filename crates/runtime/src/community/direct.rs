@@ -10,10 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Community;
 use crate::host::{Instant, sleep_until, timeout};
-use crate::limits::{
-    NAME_CHECK_CHANNELS, NAME_CHECK_PATIENCE, NAME_CHECK_POSTS, RECIPIENT_CHECK_CHANNELS,
-    SALVAGE_WAIT, STATUS_POLL,
-};
+use crate::limits::{NAME_CHECK_CHANNELS, NAME_CHECK_POSTS, SALVAGE_WAIT, STATUS_POLL};
 use crate::{Error, Result};
 
 impl Community {
@@ -73,12 +70,12 @@ impl Community {
         Ok(())
     }
 
-    /// Reads on where [`Self::resolve`] has stopped so as not to hold up a ban, for as long again. Says whether it has all posts.
-    pub async fn read_all_names(&self) -> Result<bool> {
-        let (view, deadline) = (self.latest_view().await?, Instant::now() + NAME_CHECK_PATIENCE);
+    /// Reads on where [`Self::resolve`] has stopped so as not to hold up a ban. Says whether it has all posts.
+    pub async fn read_all_names(&self, patience: std::time::Duration) -> Result<bool> {
+        let (view, deadline) = (self.latest_view().await?, Instant::now() + patience);
         let mut channels = Vec::from_iter(view.channels().iter().map(|channel| channel.id));
         channels.retain(|&channel| view.is_in(channel, view.me()));
-        if channels.len() > RECIPIENT_CHECK_CHANNELS || !self.status().await?.caught_up {
+        if !self.status().await?.caught_up {
             return Ok(false);
         }
         let reads = stream::iter(channels).map(|channel| self.read_through(channel, deadline));
