@@ -309,6 +309,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A deleted file stayed on its servers after a leave](leave-keeps-a-deleted-file.md)
 - [A resumed follower missed edits and deletions](resumed-follower-misses-changes.md)
 - [Leaving in the web app dropped posts that waited for their files](leave-in-the-tab-drops-sent-posts.md)
+- [A suspended process held up the others on its home](suspended-process.md)
 - [A leave or a block overtook accepted messages](leave-overtakes-a-goodbye.md)
 
 ## Direct messages

@@ -15,3 +15,6 @@ Found by a model that tried to break the fixes made since 0fc936e.
 **Too narrow at first.** A model that tested the fix found that the post can outrun the closing too (`requests-off-still-differs`). So the dates of an open conversation's last posts are remembered as well.
 
 **What is left.** If he wrote before the switch, a device that hears of the switch first does not list the request until requests are on again, since it has stopped listening there.
+
+Reading closed conversations up to the date of the switch would list it. That was not built, because an altered client can give a later post that date, and a device that was away gets the same bytes in both cases. The sender whom she switched requests off for would be back on her list.
+A sound fix has the switch name the requests that it leaves standing, which is a new format.

@@ -6,6 +6,7 @@ mod demo;
 #[cfg(test)]
 mod manual;
 mod relay;
+mod suspension;
 mod web_app;
 
 use std::process::ExitCode;
@@ -74,6 +75,11 @@ async fn main() -> ExitCode {
         .init();
     // Under `ulimit -f` a write then fails as on a full disk, instead of killing the process.
     let _too_large = signal(SignalKind::from_raw(SIGXFSZ));
+    if matches!(command, Command::App(_) | Command::Member(_))
+        && let Err(error) = suspension::defer()
+    {
+        tracing::debug!("Ctrl-Z will not wait for writes: {error}");
+    }
 
     let result = match command {
         Command::App(args) => app::run(args, &options).await,

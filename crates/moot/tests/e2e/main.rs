@@ -34,5 +34,6 @@ mod shown;
 mod staff;
 mod stock;
 mod story;
+mod suspended;
 mod threads;
 mod ticking;

@@ -1,0 +1,16 @@
+# A suspended process held up the others on its home (partly fixed)
+
+Known since [processes share a home](../several-processes-on-one-home.md).
+
+**How it showed.** After Ctrl-Z on a follower, other commands could fail after 10 s.
+
+**Cause.** It stopped in the middle of a write, with SQLite's lock.
+
+**Fix.** `moot` takes SIGTSTP itself, and stops once no thread is writing or opening a database.
+
+**Test.** `e2e::suspended::ctrl_z_leaves_no_database_locked`.
+
+**Cost.** One shared lock in memory for each commit. A shell reports the job as stopped by a signal.
+
+**Still open.** SIGSTOP, a debugger and a frozen container cannot be put off. SQLite's lock cannot be taken from a live process, whose write would go on afterwards.
+A read could be answered from a private copy of the archive, but that copies all of it, and was not built. `e2e::operating::a_process_that_is_suspended` is expected to fail.
