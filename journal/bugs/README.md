@@ -383,6 +383,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A conversion doubled the shares](conversion-doubles-the-shares.md)
 - [A conversion stranded a relay's files](conversion-strands-files.md)
 - [A cluster that was restored whole kept its name](rolled-back-cluster-keeps-its-name.md)
+- [A process with an empty folder vouched for restored brokers](empty-process-vouches-for-a-restored-log.md)
 - [A rolling restart lost a listing](rolling-restart-loses-the-listing.md)
 - [An import during an upgrade renames a cluster](import-while-upgrading-renames-the-cluster.md)
 - [Brokers that are rolled back keep a cluster down for minutes](rolled-back-brokers-cost-minutes.md)

@@ -10,11 +10,22 @@
 **Fix.** (a) The manifest also has the change time of `origin`, which the relay never writes and a copy does. (b) A folder of format 2 whose files were
 changed after its last commit is a copy.
 
-**Still open.** (c), as `former-store-is-trusted-again`: only a client can know, from a voucher for the later store on another relay. `e2e::a_former_store_is_not_trusted_again` is expected to fail. It has one relay, where nobody can know unless the operator deletes `manifest`.
-
 Another model found three more ways: `rsync --inplace`, which leaves `origin` alone; plain `rsync` of a format 2 folder, which leaves `version` alone; and an export of such a copy, which cut the journal and so gave it a new date.
-A manifest or journal whose change time is later than its date now marks a copy, and cutting keeps that mark. A copy of format 1, or one of format 2 that did not keep its dates or that 0fc936e has opened since, differs in nothing from an original, so no fix is possible.
+A manifest or journal whose change time is later than its date now marks a copy, and cutting keeps that mark.
 
-**Test.** `a_copy_that_is_restored_in_place_does_not_keep_its_name` and `a_copy_from_before_the_upgrade_does_not_keep_its_name_and_the_original_does`, in `crates/relay/src/store/tests.rs`.
+A copy that lost its dates, or that 0fc936e had opened, was thought to differ in nothing from an original. That was wrong: the engine writes `version` once, before the store is dated or takes an envelope.
+One that has changed later marks a copy.
 
-**Cost.** `chown -R` or `chmod -R` on the folder also gives it a new name.
+For (c), the server guide restores by moving the original aside, and a move leaves traces: see `store/traces.rs`. A folder that was moved since it last served takes a new name.
+A note beside the folder would be exact, but the service may write nothing there.
+
+**Still open.**
+
+- `former-store-is-trusted-again`, if the original lay untouched. The relay and the returning member then hold the same bytes as if the relay had only been down, so no fix is possible short of a new name at each start.
+  A voucher on another relay would add nothing, since that relay has the ban too. `e2e::nor_is_one_whose_folder_was_left_alone` is expected to fail.
+- An earlier release's folder whose `version` was left alone, while its journal got an old content under a new date. That is how a write looks. And format 1 dated nothing.
+  `nor_does_one_of_which_only_the_journal_was_put_back` is expected to fail.
+
+**Test.** `e2e::a_former_store_is_not_trusted_again`, and the tests of names at the end of `crates/relay/src/store/tests.rs`.
+
+**Cost.** Moving the folder, `chown -R` or `chmod -R` also gives it a new name. So does the upgrade of a folder that was ever copied or given another owner.

@@ -1,9 +1,13 @@
-# An import during an upgrade renames a cluster (open)
+# An import during an upgrade renamed a cluster
 
-Found by a model that tested the operator's tools from outside.
+**Found by.** A model that tested the operator's tools from outside.
 
-**How it shows.** `moot relay import` adds to the folder of a cluster on 0fc936e, before this release has started on it. The cluster then takes a new name, so sends exit with 3 and reads with 4 until the owner has been online.
+**How it showed.** `moot relay import` added to the folder of a cluster on 0fc936e, before this release had started on it. The cluster then took a new name, so sends exited with 3 and reads with 4 until the owner had been online.
 
-**Cause**, from reading the code. Such a folder has no `followed`, so `has_lost` in `cluster/join.rs` ignores `is_diverged`.
+**Cause.** Such a folder has no `followed`, so only its last envelope can show that the log has lost nothing. After an import that may be an imported one, so it was not looked for.
 
-No fix has been tried. Starting the process once before the import avoids it.
+**Fix.** An import first notes the last envelope in the file `diverged`.
+
+**Test.** The end of `an_import_reaches_every_process`, in `crates/relay/tests/relay/cluster/operating.rs`.
+
+**Cost.** None.

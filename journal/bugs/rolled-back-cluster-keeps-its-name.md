@@ -10,7 +10,7 @@ Found by a model that tested the operator's tools from outside.
 
 Renaming at every start on a copy was rejected: restoring one machine would restart all.
 
-**Still open.** `empty-process-vouches-for-a-restored-log`: to a process on an empty folder, restored brokers look like ones that were only down. If it starts first, it serves, and the others take its word. Renaming then too would rename a cluster of containers at every cold start, so it was not built.
+A process on an empty folder still served at once: see [that bug](empty-process-vouches-for-a-restored-log.md).
 
 **Test.** `a_cluster_that_may_have_been_rolled_back_takes_a_new_name`, in `crates/relay/tests/relay/cluster/operating.rs`.
 

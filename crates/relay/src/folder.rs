@@ -1,11 +1,15 @@
 //! Opens a relay's data folder for some purpose, whatever state a cluster has left it in.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader};
+use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
 
-use crate::disk::{self, entries};
+use folkmoot_feeds::{decode, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{self, entries, unless_missing};
 use crate::error::Error;
+use crate::event::Id;
 use crate::store::Store;
 use crate::transfer::import_into;
 
@@ -14,6 +18,7 @@ pub const IDENTITY: &str = "cluster";
 /// The last record that was read from the log.
 pub const FOLLOWED: &str = "followed";
 /// It says that the store may hold what the log lacks, or hold it at other offsets. The next start in a cluster sets it aside.
+/// After an import it holds the store's [`LastLogged`] from before.
 pub const DIVERGED: &str = "diverged";
 /// It says that the store is being built from the log, and has only a part.
 pub const JOINING: &str = "joining";
@@ -51,10 +56,32 @@ pub fn open(data: &Path, purpose: Purpose) -> Result<Store, Error> {
     let store = Store::open(data)?;
     match purpose {
         Purpose::Serve => leave_cluster(data, &store)?,
-        Purpose::Import if has(IDENTITY)? => mark(data, DIVERGED)?,
+        Purpose::Import if has(IDENTITY)? => write(data, DIVERGED, &last_logged(data, &store)?)?,
         _ => {}
     }
     Ok(store)
+}
+
+/// The last envelope that a store has had from its cluster's log.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct LastLogged {
+    pub offset: u64,
+    pub id: Id,
+}
+
+/// `None` also once the log has been seen to lose records.
+pub fn last_logged(data: &Path, store: &Store) -> Result<Option<LastLogged>, Error> {
+    if let Some(bytes) = unless_missing(fs::read(data.join(DIVERGED)))? {
+        return Ok(decode(&bytes).next().and_then(Result::ok).flatten());
+    }
+    let last = store.tables()?.last_envelope()?;
+    Ok(last.map(|(it, arrival)| LastLogged { offset: arrival.offset, id: it.summary.id.0 }))
+}
+
+pub fn write(data: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
+    let mut bytes = vec![];
+    encode(value, &mut bytes);
+    disk::write_whole(data, name, |file| file.write_all(&bytes))
 }
 
 /// Makes an empty file, which says something by being there.

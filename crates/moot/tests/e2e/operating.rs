@@ -301,6 +301,28 @@ fn a_former_store_is_not_trusted_again() {
     swap(&original, &copy);
     world.owner.ok(["ban", "bob"]);
     swap(&copy, &original);
+    ana.start(["send", "general", "after the ban"]).exits(3);
+}
+
+/// As when the copy serves on another machine.
+#[test]
+fn nor_is_one_whose_folder_was_left_alone() {
+    let mut world = World::empty(Kind::Ours, 1);
+    let data = world.relays[0].data().to_owned();
+    let [original, copy] = ["original", "copy"].map(|name| data.with_extension(name));
+    let serve = |world: &mut World, folder: &std::path::Path| {
+        world.relays[0].kill();
+        std::fs::create_dir_all(folder).and_then(|()| std::fs::remove_dir_all(&data)).unwrap();
+        std::os::unix::fs::symlink(folder, &data).unwrap();
+        world.relays[0].start();
+    };
+    serve(&mut world, &original);
+    world.owner.ok(["create", "Commons", "--relay", world.relays[0].url()]);
+    let [ana, _] = world.admit(["ana", "bob"]);
+    folkmoot_relay::backup(&original, &copy).unwrap();
+    serve(&mut world, &copy);
+    world.owner.ok(["ban", "bob"]);
+    serve(&mut world, &original);
     let is_saved = ana.start(["send", "general", "after the ban"]).wait().success();
     known_bug::known_bug("former-store-is-trusted-again", !is_saved);
 }

@@ -4,11 +4,11 @@
 //! is built again from the log, and whatever that lacks is appended. Each step can be interrupted, and is then done again.
 
 use std::fs;
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use folkmoot_feeds::{Incarnation, Position, decode, encode};
+use folkmoot_feeds::{Incarnation, Position, decode};
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,7 @@ use crate::error::Error;
 use crate::event::{Verified, unix_now};
 use crate::feeds::Arrival;
 use crate::files;
-use crate::folder::{self, DIVERGED, FOLLOWED, IDENTITY, JOINING, Purpose};
+use crate::folder::{self, DIVERGED, FOLLOWED, IDENTITY, JOINING, LastLogged, Purpose, write};
 use crate::quota::Quotas;
 use crate::store::{Birth, Store, Txn};
 
@@ -46,6 +46,11 @@ struct Joiner<'a> {
     quotas: Quotas,
     identity: Option<Identity>,
     progress: Progress,
+    /// The offset of this process's first barrier.
+    came_at: u64,
+    /// Something shows that the log has all that was acknowledged under its name: a folder that has followed it, a process that
+    /// serves it, or a history that has just begun. Brokers that were restored look like ones that were only down.
+    is_vouched_for: bool,
 }
 
 /// A store, and the place in the log up to which it has been filled.
@@ -67,19 +72,27 @@ pub fn join(config: &Config, kafka: &Kafka) -> Result<(Store, Member), Error> {
     if !topic.lacks.is_empty() {
         return Err(Error::Log(format!("the topic must have {}", topic.lacks.join(", "))));
     }
+    let (head, process) = (Head::open(kafka, &topic)?, u64::from_le_bytes(random()?));
     let mut joiner = Joiner {
         data,
-        head: Head::open(kafka, &topic)?,
-        process: u64::from_le_bytes(random()?),
+        came_at: head.append(&[Record::Barrier { process, round: 0 }])?,
+        is_vouched_for: false,
+        head,
+        process,
         quotas: Quotas::open(config, String::new())?,
         identity: read(data, IDENTITY)?,
         progress: read(data, JOINING)?.unwrap_or_default(),
     };
     let mut replica = joiner.resume_or_rebuild(store, kafka)?;
-    replica.store.tables()?.adopt_name()?;
+    if joiner.is_vouched_for {
+        replica.store.tables()?.adopt_name()?;
+    }
     joiner.catch_up(&mut replica)?;
     let has_brought_events = joiner.fill(&mut replica)?;
     joiner.await_filling(&mut replica, has_brought_events)?;
+    joiner.await_voucher(&mut replica)?;
+    joiner.await_filling(&mut replica, has_brought_events)?;
+    replica.store.tables()?.adopt_name()?;
     disk::remove(data, JOINING)?;
 
     let (Replica { store, tail, followed, .. }, head) = (replica, joiner.head);
@@ -130,23 +143,25 @@ impl Joiner<'_> {
     }
 
     fn resume_or_rebuild(&mut self, store: Store, kafka: &Kafka) -> Result<Replica, Error> {
-        let (data, end) = (self.data, self.barrier()?);
+        let (data, end) = (self.data, self.came_at);
         let mark = Slot::read::<Mark>(data, FOLLOWED)?.filter(|_| self.identity.is_some());
         let has = |mark: Mark| read_at(kafka, mark.offset, end, |logged| logged.mark == mark);
         let has_mark = mark.map(has).transpose()?.map(|found| found.is_some());
         let is_diverged = data.join(DIVERGED).try_exists()?;
-        let resumed = if is_diverged { None } else { after_last_envelope(&store, kafka, end)? };
+        let last = folder::last_logged(data, &store)?;
+        let resumed = last.map_or(Ok(None), |last| after_envelope(last, kafka, end))?;
+        let has_envelope = resumed.is_some();
         // A store without an envelope has given out no offset that could now mean something else.
-        let lacks_an_envelope = resumed.is_none() && store.tables()?.next_offset()? > 0;
+        let lacks_an_envelope = !has_envelope && store.tables()?.next_offset()? > 0;
         let has_lost = match has_mark {
             Some(has_mark) => !has_mark || (lacks_an_envelope && !is_diverged),
             None => self.identity.is_some() && lacks_an_envelope,
         };
-        // The brokers may have been put back together with this folder, unless some process has served all along.
-        let is_a_copy = mark.is_some() && !store.tables()?.is_named()?;
-        let has_lost = has_lost || (is_a_copy && !is_served(kafka, end)?);
+        let follows = self.identity.is_some() && !has_lost;
+        // A copy of a folder may have been put back together with the brokers.
+        self.is_vouched_for = follows && store.tables()?.is_named()?;
         self.quotas.rewind_log_to(end);
-        if let Some(tail) = resumed.filter(|_| self.identity.is_some() && !has_lost) {
+        if let Some(tail) = resumed.filter(|_| follows && !is_diverged) {
             self.take_earlier_listings(kafka, tail.position())?;
             let followed_to = mark.map_or(0, |mark| mark.offset);
             return Ok(Replica { store, tail, followed: Slot::open(data, FOLLOWED)?, followed_to });
@@ -159,7 +174,7 @@ impl Joiner<'_> {
             None => self.first(&store)?,
         };
         if self.identity.is_some() {
-            self.progress.has_lost_nothing = has_mark.is_some() && !has_lost;
+            self.progress.has_lost_nothing = (has_mark.is_some() || has_envelope) && !has_lost;
         }
         let is_empty = store.tables()?.stored_bytes() == 0 && folder::unlogged(data)?.is_empty();
         self.propose(if is_empty { Record::Begin } else { Record::Fill }, proposal)?;
@@ -253,6 +268,25 @@ impl Joiner<'_> {
         Ok(())
     }
 
+    /// A log for which nobody vouches can only go on as a new store.
+    fn await_voucher(&mut self, replica: &mut Replica) -> Result<(), Error> {
+        // Time in which the log is out of reach does not count.
+        let mut waited = Duration::ZERO;
+        while !self.is_vouched_for {
+            if waited < SIGN_OF_LIFE {
+                std::thread::sleep(RETRY_PAUSE);
+                waited += RETRY_PAUSE;
+            } else {
+                tracing::warn!(
+                    "this folder is new or a copy, and no other process runs; the cluster goes on as a new store"
+                );
+                self.propose(Record::Begin, self.unnamed()?)?;
+            }
+            self.catch_up(replica)?;
+        }
+        Ok(())
+    }
+
     fn catch_up(&mut self, replica: &mut Replica) -> Result<(), Error> {
         // The log grows meanwhile, so it goes on until one more round is short.
         loop {
@@ -295,16 +329,21 @@ impl Joiner<'_> {
     fn note(&mut self, Logged { mark, record, spent }: &Logged) -> Result<(), Error> {
         spent.iter().for_each(|(_, spent)| self.quotas.count_logged(mark.offset, spent));
         self.take_listing(record);
+        let is_news = mark.offset > self.came_at;
         match record {
+            // Those of a process that joins have no round.
+            Record::Barrier { round: 1.., .. } => self.is_vouched_for |= is_news,
             Record::Counted(counts) => self.quotas.count_at_least(counts),
             Record::Begin(next) | Record::Fill(next)
                 if next.generation >= self.next_generation() =>
             {
+                self.is_vouched_for |= is_news;
                 self.progress.is_being_filled = matches!(record, Record::Fill(_));
                 write(self.data, JOINING, &self.progress)?;
                 write(self.data, IDENTITY, self.identity.insert(*next))?;
             }
             Record::Filled(whole) if self.identity == Some(*whole) => {
+                self.is_vouched_for |= is_news;
                 self.progress.is_being_filled = false;
                 write(self.data, JOINING, &self.progress)?;
             }
@@ -314,31 +353,10 @@ impl Joiner<'_> {
     }
 }
 
-/// Whether a process that listens appends a barrier after the offset `end`. Those of a process that joins have no round.
-fn is_served(kafka: &Kafka, end: u64) -> Result<bool, Error> {
-    let (mut tail, began) = (patiently(|| Tail::open(kafka, end))?, Instant::now());
-    while began.elapsed() < SIGN_OF_LIFE {
-        if let Some(Logged { record: Record::Barrier { round: 1.., .. }, .. }) =
-            tail.poll(RETRY_PAUSE)?
-        {
-            return Ok(true);
-        }
-    }
-    tracing::warn!(
-        "this folder is a copy, and no other process runs; the cluster goes on as a new store"
-    );
-    Ok(false)
-}
-
-/// A tail that goes on from the store's last envelope, if the log has the same one there.
-fn after_last_envelope(store: &Store, kafka: &Kafka, end: u64) -> Result<Option<Tail>, Error> {
-    let tables = store.tables()?;
-    let Some(last) = tables.next_offset()?.checked_sub(1) else { return Ok(None) };
-    let Some((stored, _)) = tables.envelopes.at(last)? else { return Ok(None) };
-    read_at(kafka, last, end, |logged| match &logged.record {
-        Record::Event(json) => {
-            Verified::from_log(json).is_ok_and(|it| it.position == stored.summary.position())
-        }
+/// A tail that goes on from an envelope, if the log has it at that offset.
+fn after_envelope(last: LastLogged, kafka: &Kafka, end: u64) -> Result<Option<Tail>, Error> {
+    read_at(kafka, last.offset, end, |logged| match &logged.record {
+        Record::Event(json) => Verified::from_log(json).is_ok_and(|it| it.position.id == last.id),
         _ => false,
     })
 }
@@ -362,12 +380,6 @@ fn read<T: DeserializeOwned>(data: &Path, name: &str) -> Result<Option<T>, Error
     let Some(bytes) = unless_missing(fs::read(&path))? else { return Ok(None) };
     let value = decode(&bytes).next().and_then(Result::ok);
     value.ok_or(Error::DamagedStore { path, what: "is damaged".into() }).map(Some)
-}
-
-fn write(data: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
-    let mut bytes = vec![];
-    encode(value, &mut bytes);
-    disk::write_whole(data, name, |file| file.write_all(&bytes))
 }
 
 pub(super) fn random() -> io::Result<[u8; 8]> {

@@ -236,8 +236,9 @@ impl Head {
                     last = last.max(offset);
                 }));
             }
-            outcome.map(|()| last)
-        })
+            // Only a new start helps then, as when restored brokers have given out a producer's id for the second time.
+            self.fatal_error().map_or(outcome.map(|()| Ok(last)), |fatal| Ok(Err(fatal)))
+        })?
     }
 
     /// Why the client can append nothing ever again, if that is so.

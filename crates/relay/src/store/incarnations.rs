@@ -3,6 +3,7 @@
 use folkmoot_feeds::{Incarnation, Position as FeedPosition};
 
 use super::envelopes::BUFFER_WEIGHT;
+use super::traces::Traces;
 use super::{Batch, Tables, decoded, encoded};
 use crate::error::Error;
 use crate::event::Position;
@@ -85,12 +86,17 @@ impl Tables {
 
     /// In the second format, a backup that had never been started had one incarnation and no date. The formats before it
     /// dated no store, and keep their names wherever they lie.
-    pub(super) fn served_an_earlier_release(&self, is_a_copy: bool) -> Result<bool, Error> {
-        let starts = self.incarnations()?.len();
-        Ok(match self.format()? {
-            2 => !is_a_copy && starts > usize::from(self.birth()?.is_none()),
-            _ => starts > 0,
-        })
+    pub(super) fn served_an_earlier_release(&self, traces: Traces) -> Result<bool, Error> {
+        let (starts, birth) = (self.incarnations()?.len(), self.birth()?);
+        if self.format()? != 2 {
+            return Ok(starts > 0);
+        }
+        let existed_at = match birth {
+            Some(birth) => Some(birth.created_at),
+            None => self.last_envelope()?.map(|(_, arrival)| arrival.at.div_ceil(1_000)),
+        };
+        let has_served = traces.is_of_a_cluster || starts > usize::from(birth.is_none());
+        Ok(has_served && !traces.is_a_copy && existed_at.is_none_or(|it| traces.put_here_at <= it))
     }
 
     /// Begins the incarnation in which a relay serves. A store that has no name, or has forfeited it, gets a new one and this `birth`.
@@ -144,6 +150,11 @@ impl Tables {
 
     pub fn next_offset(&self) -> Result<u64, Error> {
         self.marks.get(NEXT_OFFSET)?.map_or(Ok(0), |bytes| decoded(&bytes))
+    }
+
+    /// The one that has the last offset.
+    pub fn last_envelope(&self) -> Result<Option<(Compact, Arrival)>, Error> {
+        self.next_offset()?.checked_sub(1).map_or(Ok(None), |last| self.envelopes.at(last))
     }
 
     /// Ephemeral envelopes use up offsets without a commit. This lets a reader who saw one resume exactly after a clean stop.

@@ -1,6 +1,6 @@
 //! The one file outside the engine that says what the engine must hold, and whether the store may keep its name.
 
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -9,14 +9,12 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 
 use super::stamp::Stamp;
-use super::{VERSION_FILE, journal};
-use crate::disk::{Slot, unless_missing};
+use super::traces::{was_moved_since, was_put_back};
+use crate::disk::Slot;
 
 pub const MANIFEST: &str = "manifest";
 /// An empty file that the relay never touches again. A copy that is put back over the folder does.
 pub const ORIGIN: &str = "origin";
-/// A network's file system may read its clock twice for one write.
-const SAME_WRITE_MS: i64 = 100;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Contents {
@@ -35,30 +33,6 @@ struct Birthmark {
     origin_changed_at: (i64, i64),
 }
 
-/// Whether the folder's files were put there after its last commit. An earlier release's folder has nothing else to go by.
-pub fn was_copied_since_it_served(data: &Path) -> io::Result<bool> {
-    let Some((_, newest)) = journal::files(data)?.pop() else { return Ok(false) };
-    let [journal, version] =
-        [newest, data.join(VERSION_FILE)].map(|it| unless_missing(it.metadata()));
-    Ok(journal?.zip(version?).is_some_and(|(journal, version)| {
-        (version.ctime(), version.ctime_nsec()) > (journal.mtime(), journal.mtime_nsec())
-            || was_put_back(&journal)
-    }))
-}
-
-/// Keeps [`was_copied_since_it_served`] true after the journal has been cut, which gives it a new date.
-pub fn stay_a_copy(data: &Path) -> io::Result<()> {
-    let newest = journal::files(data)?.pop();
-    newest.map_or(Ok(()), |(_, newest)| File::open(newest)?.set_modified(UNIX_EPOCH))
-}
-
-/// A write sets both of a file's dates. A tool that restores a copy then sets one of them back.
-fn was_put_back(about: &Metadata) -> bool {
-    let later_ms = (about.ctime() - about.mtime()) * 1_000
-        + (about.ctime_nsec() - about.mtime_nsec()) / 1_000_000;
-    later_ms > SAME_WRITE_MS
-}
-
 #[derive(Debug)]
 pub struct Manifest {
     slot: Slot,
@@ -71,7 +45,9 @@ impl Manifest {
     pub fn read(data: &Path) -> io::Result<Option<Contents>> {
         let Some(mut found) = Slot::read::<Contents>(data, MANIFEST)? else { return Ok(None) };
         let about = data.join(MANIFEST).metadata()?;
-        found.named_in.take_if(|_| was_put_back(&about));
+        if was_put_back(&about) || was_moved_since(data, &about)? {
+            found.named_in = None;
+        }
         Ok(Some(found))
     }
 

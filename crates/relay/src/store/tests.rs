@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use super::manifest::ORIGIN;
 use super::*;
-use crate::event::Verified;
+use crate::event::{Verified, unix_now};
 use crate::tests::client::{sign, wait_until};
 
 const BIRTH: Birth = Birth { created_at: 1, is_restored: false };
@@ -368,22 +368,59 @@ fn of_the_second_format(name: Incarnation) -> TempDir {
     let [marks, ..] =
         TABLES.map(|name| old.keyspace(name, KeyspaceCreateOptions::default).unwrap());
     let starts = vec![folkmoot_feeds::Position { incarnation: name, offset: 0 }];
-    for (key, value) in [("v", vec![2]), ("b", encoded(&1_u64)), ("i", encoded(&starts))] {
+    for (key, value) in [("v", vec![2]), ("b", encoded(&unix_now())), ("i", encoded(&starts))] {
         marks.insert(key, value).unwrap();
     }
     drop((marks, old));
     data
 }
 
+/// As `cp -r` makes it. An earlier release that opens any other copy leaves the same dates.
 #[test]
 fn nor_does_such_a_copy_that_lost_its_dates() {
+    assert_eq!(name_of_an_earlier_store_with_copies_of(&[VERSION_FILE, "0.jnl"]), None);
+}
+
+#[test]
+fn nor_does_one_of_which_only_the_journal_was_put_back() {
+    let name = name_of_an_earlier_store_with_copies_of(&["0.jnl"]);
+    known_bug::known_bug("copy-restored-in-place-keeps-its-name", name.is_none());
+}
+
+fn name_of_an_earlier_store_with_copies_of(files: &[&str]) -> Option<Incarnation> {
     let data = of_the_second_format(Incarnation([7; _]));
-    for path in [VERSION_FILE, "0.jnl"].map(|name| data.path().join(name)) {
+    // A store is dated to the second.
+    std::thread::sleep(Duration::from_millis(1_100));
+    for path in files.iter().map(|name| data.path().join(name)) {
         let bytes = fs::read(&path).unwrap();
         fs::remove_file(&path).and_then(|()| fs::write(&path, bytes)).unwrap();
     }
-    let name = Store::open(data.path()).unwrap().tables().unwrap().name().unwrap();
-    known_bug::known_bug("copy-restored-in-place-keeps-its-name", name.is_none());
+    name_in(data.path())
+}
+
+fn name_in(data: &Path) -> Option<Incarnation> {
+    Store::open(data).unwrap().tables().unwrap().name().unwrap()
+}
+
+/// Dates that are closer count as those of one write.
+fn let_time_pass() {
+    std::thread::sleep(Duration::from_millis(200));
+}
+
+#[test]
+fn a_folder_that_was_moved_aside_loses_its_name_once_and_one_with_a_new_mode_keeps_it() {
+    let mut folder = Folder::new();
+    let_time_pass();
+    fs::set_permissions(&folder.data, folder.data.metadata().unwrap().permissions()).unwrap();
+    assert_eq!(name_in(&folder.data), folder.name);
+    let aside = folder.data.with_extension("old");
+    fs::rename(&folder.data, &aside).unwrap();
+    let_time_pass();
+    fs::rename(&aside, &folder.data).unwrap();
+    Store::open_existing(&folder.data).unwrap();
+    assert_eq!([name_in(&folder.data), name_in(&folder.data)], [None; 2]);
+    folder.serve(|_, _| {});
+    assert_eq!(name_in(&folder.data), folder.name);
 }
 
 #[test]

@@ -179,11 +179,15 @@ fn a_cluster_that_may_have_been_rolled_back_takes_a_new_name(machines: &mut Mach
     assert_ne!(third, second);
     assert_eq!(list(&machines.urls()[1], EVERYTHING).len(), 10);
 
-    name_alone(machines, 2);
-    fs::remove_file(machines.relay_data(1).join("manifest")).unwrap();
+    // Nor can a process with an empty folder tell, even if its first start is cut short.
+    machines.relays = Default::default();
+    machines.start_relay(2);
+    machines.until("it has read the log", |it| it.relay_data(2).join("cluster").exists());
+    let fourth = name_alone(machines, 2);
+    assert_ne!(fourth, third);
+    fs::remove_dir_all(machines.relay_data(1)).unwrap();
     start(machines, &[1]);
-    let is_renamed = store_at(&machines.urls()[1])["id"] != third;
-    known_bug::known_bug("empty-process-vouches-for-a-restored-log", is_renamed);
+    assert_eq!(store_at(&machines.urls()[1])["id"], fourth);
 }
 
 fn owner() -> String {
@@ -223,10 +227,21 @@ fn an_import_reaches_every_process(machines: &mut Machines) {
     start(machines, &[0]);
     save(machines, 0, 10);
     assert_eq!(export(&machines.relay_data(0), vec![]).unwrap(), 10);
+    let name = store_at(&urls[0]);
     machines.relays[0] = None;
     import(&machines.relay_data(0), lines(&notes(20)).as_bytes()).unwrap();
     start(machines, &[0, 1]);
     assert_eq!(notes_at(&urls[1]), 20);
+
+    // An earlier release kept no such file.
+    machines.relays[0] = None;
+    fs::remove_file(machines.relay_data(0).join("followed")).unwrap();
+    for envelope in Draft::at(CHAT).times(2) {
+        import(&machines.relay_data(0), envelope.to_json().unwrap().as_bytes()).unwrap();
+    }
+    start(machines, &[0]);
+    assert_eq!(store_at(&urls[0]), name);
+    assert_eq!(list(&urls[1], EVERYTHING).len(), 12);
 }
 
 fn catching_up_does_not_undo_a_deletion(machines: &mut Machines) {
