@@ -385,8 +385,10 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A cluster that was restored whole kept its name](rolled-back-cluster-keeps-its-name.md)
 - [A process with an empty folder vouched for restored brokers](empty-process-vouches-for-a-restored-log.md)
 - [A rolling restart lost a listing](rolling-restart-loses-the-listing.md)
-- [An import during an upgrade renames a cluster](import-while-upgrading-renames-the-cluster.md)
-- [Brokers that are rolled back keep a cluster down for minutes](rolled-back-brokers-cost-minutes.md)
+- [An import during an upgrade renamed a cluster](import-while-upgrading-renames-the-cluster.md)
+- [Brokers that were rolled back kept a cluster down for minutes](rolled-back-brokers-cost-minutes.md)
+- [A full common share refused a request for the key](full-common-share-refuses-a-key-request.md)
+- [A relay believed damaged files beside its store](damaged-side-file-is-believed.md)
 
 ## Mentions and unread marks
 

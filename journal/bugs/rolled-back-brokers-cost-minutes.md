@@ -1,9 +1,15 @@
-# Brokers that are rolled back keep a cluster down for minutes (open)
+# Brokers that were rolled back kept a cluster down for minutes
 
-Found by a model that tested the operator's tools from outside.
+**Found by.** A model that tested the operator's tools from outside.
 
-**How it shows.** The brokers were rolled back beside running processes. All processes were down for 78 s, and once for over 120. That happened in three of four tries, and in none if the processes were stopped first. Nothing was lost.
+**How it showed.** The brokers were rolled back beside running processes. All processes were down for 78 s, and once for over 120. Nothing was lost.
 
-**Cause.** A restarting process is given a producer id that the log has already seen, and Kafka's client fails for good. `Head::append` in `cluster/kafka.rs` tries again for 60 s before it exits.
+**Cause.** A running process appends to the restored log before it notices. The brokers then give its producer id to a process that restarts, and Kafka's client fails for good with `OutOfOrderSequenceNumber`.
+`Head::append` tried again for 60 s before the process exited.
 
-No fix has been tried.
+**Fix.** It gives up at once on such an error. The next start gets another id.
+
+**Test.** `brokers_that_are_rolled_back_to_before_the_processes_began_cost_no_minute`, in `crates/relay/tests/relay/cluster/operating.rs`. Without the fix a process waited in vain in three runs of three.
+The older test of a rollback never shows it, since its processes have their ids from before the copy.
+
+**Cost.** None.

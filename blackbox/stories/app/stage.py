@@ -40,8 +40,8 @@ class Stage:
         self.processes, self.servers, self.tasks, self.urls = [], [], [], []
         self.delay = 0  # Seconds that each link takes, each way.
 
-    async def spawn(self, *args, stderr=subprocess.DEVNULL):
-        env = {k: v for k, v in os.environ.items() if not k.startswith("MOOT_")} | {"HOME": self.folder}
+    async def spawn(self, *args, stderr=subprocess.DEVNULL, **variables):
+        env = {k: v for k, v in os.environ.items() if not k.startswith("MOOT_")} | {"HOME": self.folder} | variables
         process = await asyncio.create_subprocess_exec(
             self.moot, *args, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=stderr, env=env
         )

@@ -50,10 +50,13 @@ class Release(Stage):
         return person
 
     async def start_relays(self, folder: str = "relays") -> None:
-        self.relays = []
+        self.relays, shim = [], str(self.path / "original.so")
+        compiler = await asyncio.create_subprocess_exec("cc", "-shared", "-fPIC", "-o", shim, HERE / "original.c")
+        need(await compiler.wait() == 0, "original.c did not compile")
         for number, url in enumerate(self.urls):
             listen, data = url.removeprefix("ws://"), self.path / folder / str(number)
-            self.relays.append(relay := await self.spawn("relay", "--listen", listen, "--threads", "1", "--data", data))
+            options = "--listen", listen, "--threads", "1", "--data", data
+            self.relays.append(relay := await self.spawn("relay", *options, LD_PRELOAD=shim))
             need(await relay.stdout.readline(), f"the relay on {data} did not start")
 
     async def stop_relays(self) -> None:

@@ -1,7 +1,7 @@
 //! The small files that a relay keeps beside its database.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -50,6 +50,24 @@ pub fn remove(data: &Path, name: &str) -> io::Result<()> {
     }
 }
 
+/// Does [`write_whole`] for a file of one value, which [`checked`] reads.
+pub fn write_value(data: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
+    write_whole(data, name, |file| file.write_all(&with_checksum(value)))
+}
+
+fn with_checksum(value: &impl Serialize) -> Vec<u8> {
+    let (mut bytes, mut framed) = (vec![], vec![]);
+    encode(value, &mut bytes);
+    encode(&(xxh3_64(&bytes), bytes), &mut framed);
+    framed
+}
+
+/// The value in a file, unless that is damaged.
+pub fn checked<T: DeserializeOwned>(file: &[u8]) -> Option<T> {
+    let (checksum, value) = decode::<(u64, Vec<u8>)>(file).next()?.ok()?;
+    (xxh3_64(&value) == checksum).then(|| decode(&value).next()?.ok())?
+}
+
 /// A file with one checksummed value that changes often. It fits a sector, so neither a kill nor a power cut tears it.
 #[derive(Debug)]
 pub struct Slot(pub File);
@@ -57,10 +75,7 @@ pub struct Slot(pub File);
 impl Slot {
     /// `None` if the file is missing or damaged.
     pub fn read<T: DeserializeOwned>(data: &Path, name: &str) -> io::Result<Option<T>> {
-        let bytes = unless_missing(fs::read(data.join(name)))?.unwrap_or_default();
-        let framed = decode::<(u64, Vec<u8>)>(&bytes).next().and_then(Result::ok);
-        let sound = framed.filter(|(checksum, value)| xxh3_64(value) == *checksum);
-        Ok(sound.and_then(|(_, value)| decode(&value).next()?.ok()))
+        Ok(unless_missing(fs::read(data.join(name)))?.and_then(|bytes| checked(&bytes)))
     }
 
     pub fn open(data: &Path, name: &str) -> io::Result<Self> {
@@ -72,10 +87,7 @@ impl Slot {
 
     /// The value survives a kill at once, and a power cut after [`Self::sync`].
     pub fn write(&self, value: &impl Serialize) -> io::Result<()> {
-        let (mut bytes, mut framed) = (vec![], vec![]);
-        encode(value, &mut bytes);
-        encode(&(xxh3_64(&bytes), bytes), &mut framed);
-        self.0.write_all_at(&framed, 0)
+        self.0.write_all_at(&with_checksum(value), 0)
     }
 
     pub fn sync(&self) -> io::Result<()> {

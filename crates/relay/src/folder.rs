@@ -1,10 +1,9 @@
 //! Opens a relay's data folder for some purpose, whatever state a cluster has left it in.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Write};
+use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 
-use folkmoot_feeds::{decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{self, entries, unless_missing};
@@ -56,7 +55,9 @@ pub fn open(data: &Path, purpose: Purpose) -> Result<Store, Error> {
     let store = Store::open(data)?;
     match purpose {
         Purpose::Serve => leave_cluster(data, &store)?,
-        Purpose::Import if has(IDENTITY)? => write(data, DIVERGED, &last_logged(data, &store)?)?,
+        Purpose::Import if has(IDENTITY)? => {
+            disk::write_value(data, DIVERGED, &last_logged(data, &store)?)?
+        }
         _ => {}
     }
     Ok(store)
@@ -72,16 +73,10 @@ pub struct LastLogged {
 /// `None` also once the log has been seen to lose records.
 pub fn last_logged(data: &Path, store: &Store) -> Result<Option<LastLogged>, Error> {
     if let Some(bytes) = unless_missing(fs::read(data.join(DIVERGED)))? {
-        return Ok(decode(&bytes).next().and_then(Result::ok).flatten());
+        return Ok(disk::checked(&bytes).flatten());
     }
     let last = store.tables()?.last_envelope()?;
     Ok(last.map(|(it, arrival)| LastLogged { offset: arrival.offset, id: it.summary.id.0 }))
-}
-
-pub fn write(data: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
-    let mut bytes = vec![];
-    encode(value, &mut bytes);
-    disk::write_whole(data, name, |file| file.write_all(&bytes))
 }
 
 /// Makes an empty file, which says something by being there.

@@ -13,9 +13,10 @@ use foldhash::HashMap;
 use super::kafka::{Delivery, Head, SpentAt};
 use super::{Link, Record};
 use crate::error::{Error, Refusal};
-use crate::event::{Class, Id, Verified};
+use crate::event::{Class, Event, Id, Verified};
 use crate::intake::Admission;
 use crate::mailbox::Letter;
+use crate::rate::Bucket;
 use crate::relay::Shared;
 use crate::store::{Outcome, Txn, Verdict};
 use crate::writer::{Receipt, Submission};
@@ -24,6 +25,10 @@ use crate::writer::{Receipt, Submission};
 const BARRIER_GAP: Duration = Duration::from_millis(10);
 /// And at most this far, so that a quiet process notices an outage.
 const HEARTBEAT: Duration = Duration::from_secs(1);
+
+/// The log keeps every version of a replaceable event, so only this much of them is free. It is about what barriers can add.
+const FREE_REWRITE_BYTES_PER_S: f64 = 8e3;
+const FREE_REWRITE_BYTES_AT_ONCE: f64 = 8e6;
 
 /// Stands for the records whose answer nobody waits for.
 const UNWATCHED: usize = 0;
@@ -49,6 +54,7 @@ struct Appender<'a> {
     last_number: usize,
     /// By rising offset.
     acknowledged: VecDeque<(u64, Id)>,
+    free_rewrites: Bucket,
 }
 
 /// Ends when the last shard has dropped its sender.
@@ -71,6 +77,11 @@ pub(super) fn run(
         sent,
         last_number,
         acknowledged,
+        free_rewrites: Bucket::full(
+            FREE_REWRITE_BYTES_PER_S,
+            FREE_REWRITE_BYTES_AT_ONCE,
+            Instant::now(),
+        ),
     };
     let (mut started_at, mut is_wanted, unwatched) = (Instant::now(), true, never());
     loop {
@@ -123,7 +134,7 @@ impl Appender<'_> {
             .for_each(|(number, record, spent)| self.head.send(number, &record, spent.as_ref()));
     }
 
-    fn submit(&mut self, submission: Submission) {
+    fn submit(&mut self, mut submission: Submission) {
         let id = submission.event.position.id;
         let verdict = match self.appended.get_mut(&id) {
             Some(Appended::Awaited(waiting)) => return waiting.push(submission),
@@ -146,6 +157,9 @@ impl Appender<'_> {
                     Admission::Listing => Record::Listing(json),
                     _ => Record::Event(json),
                 };
+                if let Some(replaced) = self.replaced_by(&submission.event) {
+                    submission.charge.deduct(&replaced, &mut self.free_rewrites);
+                }
                 let spent = submission.charge.spent().map(|spent| (self.link.process, spent));
                 self.gathered.push((self.last_number, record, spent));
                 self.sent.insert(self.last_number, (id, Instant::now()));
@@ -172,6 +186,12 @@ impl Appender<'_> {
             // It is never committed.
             Txn::new(&*store.tables()?).within(&config.limits).add(event)
         }
+    }
+
+    /// [`Self::judge`] has just read the same, and reported any failure.
+    fn replaced_by(&self, event: &Event) -> Option<Event> {
+        let Class::Replaceable(slot) = &event.class else { return None };
+        Txn::new(&*self.shared.store.tables().ok()?).holder(slot).ok()?
     }
 
     fn delivered(&mut self, (number, offset): Delivery) {

@@ -16,12 +16,12 @@ use serde::{Deserialize, Serialize};
 use super::kafka::{self, Head, Logged, Mark, PATIENCE, RETRY_PAUSE, Tail, patiently};
 use super::{Identity, Kafka, Link, Member, Record, Run, follow, unlogged};
 use crate::config::Config;
-use crate::disk::{self, Slot, unless_missing};
+use crate::disk::{self, Slot, unless_missing, write_value};
 use crate::error::Error;
 use crate::event::{Verified, unix_now};
 use crate::feeds::Arrival;
 use crate::files;
-use crate::folder::{self, DIVERGED, FOLLOWED, IDENTITY, JOINING, LastLogged, Purpose, write};
+use crate::folder::{self, DIVERGED, FOLLOWED, IDENTITY, JOINING, LastLogged, Purpose};
 use crate::quota::Quotas;
 use crate::store::{Birth, Store, Txn};
 
@@ -138,7 +138,7 @@ impl Joiner<'_> {
 
     fn propose(&mut self, record: fn(Identity) -> Record, proposal: Identity) -> Result<(), Error> {
         self.progress.proposal = Some(proposal);
-        write(self.data, JOINING, &self.progress)?;
+        write_value(self.data, JOINING, &self.progress)?;
         self.append(record(proposal)).map(drop)
     }
 
@@ -339,13 +339,13 @@ impl Joiner<'_> {
             {
                 self.is_vouched_for |= is_news;
                 self.progress.is_being_filled = matches!(record, Record::Fill(_));
-                write(self.data, JOINING, &self.progress)?;
-                write(self.data, IDENTITY, self.identity.insert(*next))?;
+                write_value(self.data, JOINING, &self.progress)?;
+                write_value(self.data, IDENTITY, self.identity.insert(*next))?;
             }
             Record::Filled(whole) if self.identity == Some(*whole) => {
                 self.is_vouched_for |= is_news;
                 self.progress.is_being_filled = false;
-                write(self.data, JOINING, &self.progress)?;
+                write_value(self.data, JOINING, &self.progress)?;
             }
             _ => {}
         }
@@ -378,7 +378,9 @@ fn read_at(
 fn read<T: DeserializeOwned>(data: &Path, name: &str) -> Result<Option<T>, Error> {
     let path = data.join(name);
     let Some(bytes) = unless_missing(fs::read(&path))? else { return Ok(None) };
-    let value = decode(&bytes).next().and_then(Result::ok);
+    // An earlier release wrote the value alone.
+    let bare = || decode(&bytes).collect::<Result<Vec<T>, _>>().ok().filter(|all| all.len() == 1);
+    let value = disk::checked(&bytes).or_else(|| bare()?.pop());
     value.ok_or(Error::DamagedStore { path, what: "is damaged".into() }).map(Some)
 }
 

@@ -8,7 +8,7 @@ use super::Record;
 use super::join::random;
 use super::kafka::{GROUP_BYTES, Head};
 use crate::disk::write_whole;
-use crate::error::Error;
+use crate::error::{Error, Refusal};
 use crate::event::Verified;
 use crate::folder::{self, DISCARDING, Purpose, UNLOGGED};
 use crate::store::{Outcome, Store, Txn, all_positions};
@@ -36,16 +36,17 @@ pub(super) fn set_aside(store: Store, data: &Path, head: &Head) -> Result<Store,
 
 /// Those of a file's events that would be new to the store, a group at a time. No group is empty.
 pub(super) fn lacking<'a>(
-    file: &Path,
+    file: &'a Path,
     store: &'a Store,
 ) -> io::Result<impl Iterator<Item = Result<Vec<Record>, Error>> + use<'a>> {
-    let mut lines = BufReader::new(File::open(file)?).lines();
+    let mut lines = BufReader::new(File::open(file)?).split(b'\n');
     let mut next_group = move || {
         let (mut records, mut bytes, tables) = (vec![], 0, store.tables()?);
         while bytes < GROUP_BYTES
-            && let Some(json) = lines.next().transpose()?
+            && let Some(line) = lines.next().transpose()?
         {
-            if Txn::new(&tables).judge(&Verified::from_log(&json)?)? == Ok(Outcome::New) {
+            let (event, json) = sound(line).ok_or_else(|| Error::DamagedAside(file.into()))?;
+            if Txn::new(&tables).judge(&event)? == Ok(Outcome::New) {
                 bytes += json.len();
                 records.push(Record::Event(json));
             }
@@ -53,4 +54,14 @@ pub(super) fn lacking<'a>(
         Ok(Some(records).filter(|records| !records.is_empty()))
     };
     Ok(std::iter::from_fn(move || next_group().transpose()))
+}
+
+/// Every process believes the log, for good. What only breaks a later release's rules has been acknowledged all the same.
+fn sound(line: Vec<u8>) -> Option<(Verified, String)> {
+    let json = String::from_utf8(line).ok()?;
+    let event = match Verified::parse(&json, usize::MAX) {
+        Err(Refusal::WrongWriteProof | Refusal::TooMany(..)) => Verified::from_log(&json).ok(),
+        event => event.ok(),
+    };
+    event.zip(Some(json))
 }

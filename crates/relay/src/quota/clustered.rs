@@ -1,18 +1,30 @@
 //! What the processes of a cluster tell each other through their log, so that together they keep to one set of shares.
 
+use std::time::Instant;
+
 use folkmoot_feeds::{Envelope, Key, Listing, Pass};
 use serde::{Deserialize, Serialize};
 
 use super::community::Community;
 use super::ledger::{Account, Cost, Extract};
-use super::{Charge, Quotas};
-use crate::event::unix_now;
+use super::{Charge, Quotas, bytes_of};
+use crate::event::{Event, unix_now};
+use crate::rate::Bucket;
 
 /// What an event took from a share. It names no IP address, since the log is kept for good.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Spent(Account, Cost);
 
 impl Charge {
+    /// Has an event pay only for what it adds to the one that it replaces, as far as `allowance` goes.
+    pub fn deduct(&mut self, replaced: &Event, allowance: &mut Bucket) {
+        let Some((ledger, account, cost)) = &mut self.spent else { return };
+        let bytes = bytes_of(replaced).min(cost.bytes);
+        let bytes = allowance.take(bytes as usize, Instant::now()) as u64;
+        ledger.lock().refund(account, Cost { bytes, ..*cost });
+        cost.bytes -= bytes;
+    }
+
     pub fn spent(&self) -> Option<Spent> {
         let (_, account, cost) = self.spent.as_ref()?;
         account.size.map(|_| Spent(Account::clone(account), Cost { client: None, ..*cost }))

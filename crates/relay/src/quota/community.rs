@@ -14,6 +14,8 @@ use super::ledger::{Account, Part, Pool};
 use crate::event::from_hex;
 
 const OWNER_RANK: u8 = 100;
+/// A member who has missed more rotations than this asks for the key as a stranger.
+const KEPT_WRITE_KEYS: usize = 256;
 
 /// A community as the operator names it. It is written `OWNER[,STAFF…]=SIZE`, with keys in hex.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -68,6 +70,8 @@ pub enum Right {
     Invite {
         joins: Arc<Account>,
     },
+    /// Any write key that has been named. It is held by members who lack the current one, and by the banned.
+    Stragglers,
 }
 
 /// The last listing of each of the staff, with its place in the order of arrival.
@@ -78,14 +82,17 @@ pub struct Listings(BTreeMap<Key, (Listing, u64)>);
 pub struct Community {
     pub carried: Carried,
     pub listings: Listings,
+    /// The last that have been named, oldest first.
+    pub write_keys: Vec<Key>,
     /// The staff, each with the keys through which the owner has named them, and then their own.
     staff: BTreeMap<Key, Vec<Key>>,
     pub rights: Vec<(Key, Right)>,
 }
 
 impl Community {
-    pub fn new(carried: Carried, listings: Listings, now: u64) -> Self {
-        let mut community = Self { carried, listings, staff: BTreeMap::new(), rights: vec![] };
+    pub fn new(carried: Carried, listings: Listings, write_keys: Vec<Key>, now: u64) -> Self {
+        let mut community =
+            Self { carried, listings, write_keys, staff: BTreeMap::new(), rights: vec![] };
         community.work_out_rights(now);
         community
     }
@@ -203,6 +210,9 @@ impl Community {
                 ));
             }
         }
+        self.write_keys.extend(write_key.filter(|key| !self.write_keys.contains(key)));
+        self.write_keys.drain(..self.write_keys.len().saturating_sub(KEPT_WRITE_KEYS));
+        rights.extend(self.write_keys.iter().map(|&key| (key, Right::Stragglers)));
         self.rights = rights;
     }
 }
@@ -230,6 +240,7 @@ mod tests {
         Community::new(
             Carried { owner: OWNER, staff: staff.into(), share_bytes: 1 << 20 },
             Listings::default(),
+            vec![],
             NOW,
         )
     }

@@ -46,6 +46,9 @@ const RETENTION_STEPS: u64 = 32;
 const SHORTEST_STEP_S: u64 = 1 << 12;
 const STEPS_IN_AN_AGE: u64 = 4;
 
+/// Strangers leave one part in so many of the common share, so that a member who lacks the current key can ask for it.
+const STRAGGLERS_PART: u64 = 16;
+
 /// How far a pass's date may be from the relay's clock.
 const PASS_SLACK_S: u64 = 900;
 
@@ -145,6 +148,8 @@ pub struct Quotas {
     urls: Vec<String>,
     /// What the unlisted spend from.
     anyone: Arc<Account>,
+    /// All of the common share, for [`Right::Stragglers`].
+    stragglers: Arc<Account>,
     ledger: Arc<Mutex<Ledger>>,
     communities: Mutex<Vec<Community>>,
     /// One of them is not in the file that it was opened from.
@@ -168,7 +173,7 @@ pub struct Quotas {
 impl Quotas {
     /// `own_url` is the relay's name if the operator gives none.
     pub fn open(config: &Config, own_url: String) -> Result<Self, Error> {
-        let (Saved { ledger, mut listings, counted_below }, now) =
+        let (Saved { ledger, mut listings, counted_below, mut write_keys }, now) =
             (Saved::read(&config.data)?, unix_now());
         let mut ledger = Ledger::from(ledger);
         ledger.counted_below = counted_below;
@@ -177,23 +182,23 @@ impl Quotas {
             Community::new(
                 carried.clone(),
                 listings.remove(&carried.owner).unwrap_or_default(),
+                write_keys.remove(&carried.owner).unwrap_or_default(),
                 now,
             )
         };
         let communities = Vec::from_iter(config.carried.iter().map(community));
+        let common = |size| Account { pool: Pool::Common, size: Some(size), keys: vec![] };
+        let common_bytes = config.limits.common_share_bytes;
         let anyone = match communities.is_empty() {
             true => Account { pool: Pool::Open, size: None, keys: vec![] },
-            false => Account {
-                pool: Pool::Common,
-                size: Some(config.limits.common_share_bytes),
-                keys: vec![],
-            },
+            false => common(common_bytes - common_bytes / STRAGGLERS_PART),
         };
         Ok(Self {
             limits: config.limits.clone(),
             data: config.data.clone(),
             urls: if config.urls.is_empty() { vec![own_url] } else { config.urls.clone() },
             anyone: anyone.into(),
+            stragglers: common(common_bytes).into(),
             ledger: Arc::new(Mutex::new(ledger)),
             rights: RwLock::new(rights_in(&communities)),
             communities: Mutex::new(communities),
@@ -301,7 +306,7 @@ impl Quotas {
             })
         };
 
-        let mut refusal = None;
+        let (mut refusal, mut unlisted) = (None, &self.anyone);
         if self.lists_communities() {
             let rights = self.rights.read();
             let write_key = event.envelope.as_ref().and_then(|envelope| envelope.summary.write_key);
@@ -322,6 +327,10 @@ impl Quotas {
                     (Lack::Account, _) => Refusal::ShareFull,
                 });
             }
+            let under = write_key.and_then(|key| rights.get(&key));
+            if under.is_some_and(|rights| rights.contains(&Right::Stragglers)) {
+                unlisted = &self.stragglers;
+            }
         }
         match refusal {
             Some(Refusal::ShareFull) => {
@@ -329,7 +338,7 @@ impl Quotas {
                 Err(Refusal::ShareFull)
             }
             Some(refusal) => Err(refusal),
-            None => spend(&self.anyone, cost).map_err(|lack| match lack {
+            None => spend(unlisted, cost).map_err(|lack| match lack {
                 _ if self.lists_communities() => Refusal::CommonShareFull,
                 Lack::Account if quota_left < self.ledger.lock().disk_room => Refusal::QuotaFull,
                 Lack::Account => Refusal::DiskFull,
@@ -405,10 +414,12 @@ impl Quotas {
         let had_unsaved_rights = self.has_unsaved_rights.swap(false, Relaxed);
         let listings = |each: &Community| (each.carried.owner, each.listings.clone());
         let listings = communities.iter().map(listings).collect();
+        let write_keys = |each: &Community| (each.carried.owner, each.write_keys.clone());
+        let write_keys = communities.iter().map(write_keys).collect();
         drop(communities);
         let ledger = self.ledger.lock();
-        let saved =
-            Saved { ledger: ledger.extract(), listings, counted_below: ledger.counted_below };
+        let counted_below = ledger.counted_below;
+        let saved = Saved { ledger: ledger.extract(), listings, counted_below, write_keys };
         drop(ledger);
         saved.write(&self.data).inspect_err(|_| {
             self.has_unsaved_rights.fetch_or(had_unsaved_rights, Relaxed);
@@ -432,7 +443,7 @@ impl Quotas {
         });
         let common =
             |size_bytes| Usage { of: None, used_bytes: ledger.used(Pool::Common), size_bytes };
-        parts.chain(self.anyone.size.map(common)).collect()
+        parts.chain(self.anyone.size.and(self.stragglers.size).map(common)).collect()
     }
 
     pub fn listed(&self) -> Vec<Listed> {
@@ -455,6 +466,7 @@ fn accounts_of<'a>(
         Right::Staff { reserve, chat } => [is_of_a_log(event).then_some(reserve), Some(chat)],
         Right::Members { chat, until } => [(now < *until).then_some(chat), None],
         Right::Invite { joins } => [Some(joins), None],
+        Right::Stragglers => [None, None],
     };
     accounts
         .into_iter()

@@ -2,45 +2,43 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 
-use folkmoot_feeds::{Key, decode, encode};
+use folkmoot_feeds::{Key, decode};
 use serde::{Deserialize, Serialize};
 
 use super::community::Listings;
 use super::ledger::Extract;
-use crate::disk::write_whole;
+use crate::disk::{checked, unless_missing, write_value};
 use crate::error::Error;
 
 pub const FILE_NAME: &str = "quotas";
-const VERSION: u8 = 1;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Saved {
     pub ledger: Extract,
     /// By the community's owner.
     pub listings: BTreeMap<Key, Listings>,
-    /// In a cluster, the ledger has the records below this offset. It follows the rest, where earlier releases wrote nothing.
-    #[serde(skip)]
+    /// In a cluster, the ledger has the records below this offset.
     pub counted_below: u64,
+    pub write_keys: BTreeMap<Key, Vec<Key>>,
 }
 
 impl Saved {
     pub fn read(data: &Path) -> Result<Self, Error> {
         let path = data.join(FILE_NAME);
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
-            bytes => bytes?,
-        };
-        match decode::<(u8, Self, u64)>(&[&bytes[..], &[0]].concat()).next() {
-            Some(Ok((VERSION, saved, counted_below))) => Ok(Self { counted_below, ..saved }),
-            // Staff send their listings again. Only the count of what has been stored is lost, which is no reason to stay down.
-            _ => {
-                tracing::warn!(file = %path.display(), "cannot read the quotas; counting from zero");
-                Ok(Self::default())
-            }
-        }
+        let Some(bytes) = unless_missing(fs::read(&path))? else { return Ok(Self::default()) };
+        // Staff send their listings again. Only the count of what has been stored is lost, which is no reason to stay down.
+        Ok(checked(&bytes).or_else(|| Self::of_an_earlier_release(&bytes)).unwrap_or_else(|| {
+            tracing::warn!(file = %path.display(), "cannot read the quotas; counting from zero");
+            Self::default()
+        }))
+    }
+
+    /// That wrote a version and no checksum, and lacked the last two fields.
+    fn of_an_earlier_release(bytes: &[u8]) -> Option<Self> {
+        decode(&[bytes.strip_prefix(&[1])?, &[0, 0]].concat()).next()?.ok()
     }
 
     /// Replaces the file whole, or not at all.
@@ -48,8 +46,6 @@ impl Saved {
         if self.ledger.is_empty() && self.listings.is_empty() && !data.join(FILE_NAME).exists() {
             return Ok(());
         }
-        let mut bytes = vec![];
-        encode(&(VERSION, self, self.counted_below), &mut bytes);
-        write_whole(data, FILE_NAME, |file| file.write_all(&bytes))
+        write_value(data, FILE_NAME, self)
     }
 }

@@ -1,20 +1,22 @@
 //! The one file outside the engine that says what the engine must hold, and whether the store may keep its name.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
 use super::stamp::Stamp;
 use super::traces::{was_moved_since, was_put_back};
-use crate::disk::Slot;
+use crate::disk::{self, Slot};
 
 pub const MANIFEST: &str = "manifest";
 /// An empty file that the relay never touches again. A copy that is put back over the folder does.
 pub const ORIGIN: &str = "origin";
+/// Holds a [`Seal`]. It is made when a named store is closed, and deleted before the next commit.
+const STOPPED: &str = "stopped";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Contents {
@@ -22,20 +24,51 @@ pub struct Contents {
     named_in: Option<Birthmark>,
     /// That of the last commit. It is written before the commit is acknowledged, and synced within a second.
     pub stamp: Stamp,
+    #[serde(skip)]
+    is_sealed: bool,
+}
+
+/// Shows that nothing has been committed since the store was closed, whatever has changed its files' links, owner or mode.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Seal {
+    /// The file that holds this. No copy brings that back once it has been deleted.
+    own: Inode,
+    manifest: Inode,
+    commits: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Inode {
+    number: u64,
+    created_at: Option<Duration>,
+}
+
+impl Inode {
+    fn of(about: &Metadata) -> Self {
+        let created_at = about.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+        Self { number: about.ino(), created_at }
+    }
 }
 
 /// What a folder shares with none of its copies.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Birthmark {
-    /// The manifest's, as is `created_at`.
-    inode: u64,
-    created_at: Option<Duration>,
+    manifest: Inode,
     origin_changed_at: (i64, i64),
+}
+
+impl Birthmark {
+    fn of(manifest: &Metadata, origin: &Metadata) -> Self {
+        let origin_changed_at = (origin.ctime(), origin.ctime_nsec());
+        Self { manifest: Inode::of(manifest), origin_changed_at }
+    }
 }
 
 #[derive(Debug)]
 pub struct Manifest {
+    data: PathBuf,
     slot: Slot,
+    origin: File,
     birthmark: Birthmark,
     contents: Contents,
     is_synced: bool,
@@ -45,7 +78,14 @@ impl Manifest {
     pub fn read(data: &Path) -> io::Result<Option<Contents>> {
         let Some(mut found) = Slot::read::<Contents>(data, MANIFEST)? else { return Ok(None) };
         let about = data.join(MANIFEST).metadata()?;
-        if was_put_back(&about) || was_moved_since(data, &about)? {
+        if let Some(seal) = Slot::read::<Seal>(data, STOPPED)? {
+            let (own, manifest) = (Inode::of(&data.join(STOPPED).metadata()?), Inode::of(&about));
+            // Numbers are given out again.
+            let is_unique = own.created_at.is_some_and(|at| !at.is_zero());
+            found.is_sealed =
+                is_unique && seal == Seal { own, manifest, commits: found.stamp.count };
+        }
+        if (was_put_back(&about) && !found.is_sealed) || was_moved_since(data, &about)? {
             found.named_in = None;
         }
         Ok(Some(found))
@@ -59,20 +99,18 @@ impl Manifest {
         predates_manifests: bool,
     ) -> io::Result<Self> {
         let origin = File::options().append(true).create(true).open(data.join(ORIGIN))?;
-        let origin = origin.sync_all().and_then(|()| origin.metadata())?;
+        origin.sync_all()?;
         let slot = Slot::open(data, MANIFEST)?;
-        let about = slot.0.metadata()?;
-        let created_at = about.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-        let birthmark = Birthmark {
-            inode: about.ino(),
-            created_at,
-            origin_changed_at: (origin.ctime(), origin.ctime_nsec()),
+        let birthmark = Birthmark::of(&slot.0.metadata()?, &origin.metadata()?);
+        let named_in = match found {
+            Some(found) if found.is_sealed => found.named_in.and(Some(birthmark)),
+            Some(found) => found.named_in,
+            None => predates_manifests.then_some(birthmark),
         };
-        let named_in =
-            found.map_or(predates_manifests.then_some(birthmark), |found| found.named_in);
-        let contents = Contents { named_in, stamp };
-        let mut manifest = Self { slot, birthmark, contents, is_synced: false };
+        let (data, contents) = (data.into(), Contents { named_in, stamp, is_sealed: false });
+        let mut manifest = Self { data, slot, origin, birthmark, contents, is_synced: false };
         manifest.sync()?;
+        disk::remove(&manifest.data, STOPPED)?;
         Ok(manifest)
     }
 
@@ -97,11 +135,34 @@ impl Manifest {
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
+        // While the store is open, the stamp in memory is the last, whatever a tool does to the files.
+        let about = self.slot.0.metadata()?;
+        let birthmark = Birthmark::of(&about, &self.origin.metadata()?);
+        if birthmark != self.birthmark || was_put_back(&about) {
+            self.contents.named_in = self.is_named().then_some(birthmark);
+            (self.birthmark, self.is_synced) = (birthmark, false);
+        }
         if !self.is_synced {
             self.slot.write(&self.contents)?;
             self.slot.sync()?;
             self.is_synced = true;
         }
         Ok(())
+    }
+
+    fn seal(&self) -> io::Result<()> {
+        let slot = Slot::open(&self.data, STOPPED)?;
+        let (own, manifest) = (Inode::of(&slot.0.metadata()?), self.birthmark.manifest);
+        slot.write(&Seal { own, manifest, commits: self.stamp().count })
+    }
+}
+
+impl Drop for Manifest {
+    fn drop(&mut self) {
+        if self.is_named()
+            && let Err(error) = self.seal()
+        {
+            tracing::debug!(%error, "cannot note that the store was closed");
+        }
     }
 }

@@ -423,14 +423,40 @@ fn a_folder_that_was_moved_aside_loses_its_name_once_and_one_with_a_new_mode_kee
     assert_eq!(name_in(&folder.data), folder.name);
 }
 
+fn copy(options: &str, from: &Path, to: &Path) {
+    let_time_pass();
+    let mut cp = std::process::Command::new("cp");
+    assert!(cp.arg(options).arg(from.join(".")).arg(to).status().unwrap().success());
+}
+
 #[test]
 fn a_copy_by_hard_links_leaves_the_original_its_name() {
-    let folder = Folder::new();
-    // The file system's clock has to move on.
-    std::thread::sleep(Duration::from_millis(50));
-    fs::hard_link(folder.data.join(ORIGIN), folder.root.path().join(ORIGIN)).unwrap();
-    let name = Store::open(&folder.data).unwrap().tables().unwrap().name().unwrap();
-    known_bug::known_bug("hard-link-renames-the-store", name == folder.name);
+    let mut folder = Folder::new();
+    copy("-al", &folder.data, &folder.data.with_extension("stopped"));
+    assert_eq!(name_in(&folder.data), folder.name);
+    folder.serve(|folder, tables| {
+        copy("-al", &folder.data, &folder.data.with_extension("running"));
+        tables.sync_manifest().unwrap();
+    });
+    // As after a kill.
+    disk::remove(&folder.data, "stopped").unwrap();
+    assert_eq!(name_in(&folder.data), folder.name);
+
+    disk::remove(&folder.data, "stopped").unwrap();
+    copy("-al", &folder.data, &folder.data.with_extension("killed"));
+    known_bug::known_bug("hard-link-renames-the-store", name_in(&folder.data) == folder.name);
+}
+
+#[test]
+fn links_do_not_hide_a_restore() {
+    let mut folder = Folder::new();
+    let [backup, before, after] = ["backup", "1", "2"].map(|it| folder.data.with_extension(it));
+    copy("-a", &folder.data, &backup);
+    copy("-al", &folder.data, &before);
+    folder.serve(|folder, tables| folder.save(tables, 1));
+    copy("-a", &backup, &folder.data);
+    copy("-al", &folder.data, &after);
+    assert_eq!(name_in(&folder.data), None);
 }
 
 #[path = "../../../lab/tests/hostile/known_bug.rs"]

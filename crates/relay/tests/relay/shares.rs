@@ -283,6 +283,43 @@ fn a_kill_does_not_forget_the_new_write_key() {
 }
 
 #[test]
+fn a_member_who_lacks_the_key_can_ask_for_it_though_strangers_have_filled_the_common_share() {
+    let data = tempfile::tempdir().unwrap();
+    let relay = carrying(data.path(), Limits::DEFAULT);
+    list(&relay, OWNER, 1, &[], EPOCH);
+    list(&relay, OWNER, 2, &[], NEXT_EPOCH);
+    assert_eq!(fill_from_many(&relay, Draft::at(1).under(99)), COMMON_FULL);
+    // This ends the time for which the old key spends the community's share.
+    relay.stop();
+    let relay = carrying(data.path(), Limits::DEFAULT);
+    publish(&mut connect(&relay, MEMBER), &Draft { bytes: 2_000, ..by(9).under(EPOCH) }).unwrap();
+
+    // The banned hold that key too.
+    assert_eq!(fill_from_many(&relay, Draft::at(1).under(EPOCH)), COMMON_FULL);
+    let stored = metric(&relay.url(), "stored_bytes");
+    assert!(stored <= 500_000, "{stored}");
+    assert_eq!(metric(&relay.url(), "share_used_bytes{part=\"common\"}"), stored);
+}
+
+#[test]
+fn a_flipped_bit_in_the_quotas_does_not_keep_members_from_their_share() {
+    let data = tempfile::tempdir().unwrap();
+    let relay = carrying(data.path(), Limits::DEFAULT);
+    publish(&mut list(&relay, OWNER, 100, &[], EPOCH), &by(9).under(EPOCH)).unwrap();
+    relay.stop();
+    // Its date is the first thing in the owner's listing.
+    let path = data.path().join("quotas");
+    let (mut bytes, dated) = (std::fs::read(&path).unwrap(), [&key(OWNER).0[..], &[100]].concat());
+    let date = bytes.windows(33).rposition(|bytes| bytes == dated).unwrap() + 32;
+    bytes[date] ^= 16;
+    std::fs::write(path, bytes).unwrap();
+    let relay = carrying(data.path(), Limits::DEFAULT);
+    list(&relay, OWNER, 101, &[], NEXT_EPOCH);
+    publish(&mut connect(&relay, MEMBER), &by(9).under(NEXT_EPOCH)).unwrap();
+    assert_eq!(metric(&relay.url(), "share_used_bytes{part=\"common\"}"), 0);
+}
+
+#[test]
 fn a_share_does_not_stay_full_after_expiry_is_switched_on() {
     const DAY_S: u64 = 24 * 60 * 60;
     let data = tempfile::tempdir().unwrap();

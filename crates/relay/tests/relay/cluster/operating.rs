@@ -1,8 +1,5 @@
 //! Conversions, backups, imports and restores. Brokers are slow to start, so several stories share a set.
 
-#[path = "../../../../lab/tests/hostile/known_bug.rs"]
-mod known_bug;
-
 use std::fs;
 use std::io::Write;
 
@@ -61,6 +58,7 @@ fn an_operators_commands_lose_nothing() {
     a_relay_with_files_is_not_converted(machines);
     an_import_reaches_every_process(machines);
     catching_up_does_not_undo_a_deletion(machines);
+    a_damaged_file_beside_the_store_is_named_and_not_believed(machines);
 }
 
 fn a_topic_with_one_replica_is_refused(machines: &mut Machines) {
@@ -135,12 +133,21 @@ fn a_converted_relay_serves_the_whole_under_its_name_with_its_listing_and_one_sh
 fn rewritten_notes_do_not_fill_the_common_share(machines: &mut Machines) {
     let (author, first) = (Keys::generate(), now());
     let versions = [0, 1].map(|later| sign(&author, 30_078, first + later, &[["d", "marks"]], ""));
-    publish(machines, &versions);
-    let used = metric(&machines.urls()[0], "share_used_bytes{part=\"common\"}");
-    known_bug::known_bug(
-        "rewritten-notes-fill-a-clusters-share",
-        used == versions[1].to_string().len() as u64,
-    );
+    for version in &versions {
+        publish(machines, std::slice::from_ref(version));
+        for url in machines.urls() {
+            list(&url, EVERYTHING);
+            let used = metric(&url, "share_used_bytes{part=\"common\"}");
+            assert_eq!(used, version.to_string().len() as u64);
+        }
+    }
+
+    // The log keeps each, so they are not free without end.
+    let (mut client, text) = (Client::connect(&machines.urls()[0]), "x".repeat(60_000));
+    for later in 2..200 {
+        _ = client.publish(&sign(&author, 30_078, first + later, &[["d", "marks"]], &text));
+    }
+    assert!(metric(&machines.urls()[0], "share_used_bytes{part=\"common\"}") > 1_000_000);
 }
 
 fn a_backup_has_what_other_processes_acknowledged(machines: &mut Machines) {
@@ -256,6 +263,23 @@ fn catching_up_does_not_undo_a_deletion(machines: &mut Machines) {
     assert_eq!(notes_at(&urls[1]), 0);
 }
 
+fn a_damaged_file_beside_the_store_is_named_and_not_believed(machines: &mut Machines) {
+    let ([url, ..], data) = (begin_anew(machines, "--kafka-topic=damaged"), machines.relay_data(0));
+    let (aside, identity) = (data.join("unlogged/0.jsonl"), data.join("cluster"));
+    let spoiled = lines(&notes(1)).replace(r#""content":"""#, r#""content":"x""#);
+    fs::create_dir_all(data.join("unlogged")).and_then(|()| fs::write(&aside, spoiled)).unwrap();
+    assert!(machines.refusal_to_join(0).contains("0.jsonl is damaged"));
+    fs::remove_file(aside).unwrap();
+    start(machines, &[0]);
+    assert_eq!(notes_at(&url), 0);
+
+    machines.relays[0] = None;
+    let mut bytes = fs::read(&identity).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(identity, bytes).unwrap();
+    assert!(machines.refusal_to_join(0).contains("cluster is damaged"));
+}
+
 /// At the first process, which refuses events while the brokers elect a leader.
 fn publish(machines: &mut Machines, events: &[Value]) {
     for event in events {
@@ -346,4 +370,30 @@ fn restored_torn_damaged_or_emptied_brokers_lose_nothing() {
     begin_anew(machines, "--kafka-topic=moot-relay");
     start(machines, &[0]);
     assert_eq!(notes_at(&urls[0]), 20);
+}
+
+/// The brokers give out the ids of producers for the second time, which Kafka's client never gets over.
+#[test]
+#[ignore = "needs Kafka: make test-cluster"]
+fn brokers_that_are_rolled_back_to_before_the_processes_began_cost_no_minute() {
+    let machines = &mut Machines::new();
+    start(machines, &[0]);
+    machines.leader();
+    (machines.relays, machines.brokers) = Default::default();
+    let earlier = [0, 1, 2].map(|index| machines.broker_data(index).with_extension("earlier"));
+    (0..3).for_each(|index| copy(&machines.broker_data(index), &earlier[index]));
+    (0..3).for_each(|index| machines.start_broker(index));
+    start(machines, &[0, 1, 2]);
+    save(machines, 0, 100);
+    machines.brokers = Default::default();
+    (0..3).for_each(|index| copy(&earlier[index], &machines.broker_data(index)));
+    (0..3).for_each(|index| machines.start_broker(index));
+    let logs = |machines: &Machines| [0, 1, 2].map(|index| said(&machines.relay_data(index)));
+    machines.until("all have ended", |it| logs(it).iter().all(|log| log.contains("start again")));
+    machines.until_healthy();
+    for line in logs(machines).concat().lines() {
+        let is_for_good = line.contains("OutOfOrderSequenceNumber") || line.contains("Fatal");
+        assert!(!(is_for_good && line.contains("waiting for the brokers")), "{line}");
+    }
+    assert_eq!(list(&machines.urls()[2], EVERYTHING).len(), 100);
 }
