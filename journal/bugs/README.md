@@ -167,6 +167,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A wiped relay's word that something does not exist was believed](wiped-relays-deny.md)
 - [A link from before a move can lead to the old key](old-link-old-key.md)
 - [The owner vouched for a restored relay that lacked her log](owner-vouches-before-her-log-is-back.md)
+- [After a restore, a member who had missed a rotation could not send](lost-key-waits-for-a-steward.md)
 
 ## Hostile and former staff
 
@@ -586,7 +587,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Slow lines and small pages on stock relays make a client miss deadlines](slow-stock-relays-miss-deadlines.md)
 - [A newcomer whose admission turns out void stops asking](void-admission-drops-the-request.md)
 - [A connection that began without the relay's document never learned its terms](no-pass-after-a-restart.md)
-- [After a void ban, the app can go on catching up](void-ban-keeps-catching-up.md)
+- [After a void ban, the app went on catching up](void-ban-keeps-catching-up.md)
 
 ## Tests and checks
 

@@ -44,7 +44,7 @@ impl Notifier {
     /// Puts the next that are owed before `new`, once their edits and deletions have had time to come. Gives their serials.
     pub async fn repay(&mut self, seat: &Seat, new: &mut Notices) -> Result<Vec<u64>> {
         let Snapshot { status, view, .. } = seat.community.stored_snapshot().await?;
-        if !status.caught_up || status.has_backlog || !seat.pushes.has_subscribers() {
+        if !status.caught_up || status.is_backlog_coming || !seat.pushes.has_subscribers() {
             return Ok(Vec::new());
         }
         let mut owed = seat.community.untold(Audience::Notified, UNTOLD_AT_ONCE).await?;

@@ -14,6 +14,8 @@ pub struct Status {
     pub caught_up: bool,
     /// The relays in reach may hold missed mentions, or messages of a followed channel, that have yet to be passed on.
     pub has_backlog: bool,
+    /// That is worth waiting for. It is not once the rest has waited some seconds for a key, which may never come.
+    pub is_backlog_coming: bool,
     /// The relays have told of every direct conversation that this member has, and of every block.
     pub knows_conversations: bool,
     /// The key is on its way that opens the name of one of the member's private channels.

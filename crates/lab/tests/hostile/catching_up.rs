@@ -14,6 +14,7 @@ use folkmoot_protocol::keys::{Forest, Repairs, ScopeRoster};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::Place;
 
+use crate::attestations::{MadeUp, attest, with_a_made_up_rotation};
 use crate::held_messages::gaps;
 use crate::moot::*;
 use crate::moves::stop;
@@ -278,5 +279,25 @@ fn he_is_not_caught_up_before_the_three_slow_relays_that_saved_a_message_have_an
         moot.tick();
         within(&mut moot, 60, is_caught_up);
         assert_eq!(shown(&moot), 2);
+    }
+}
+
+/// Meg rotates while she is being removed, and Yul can never open that key.
+#[test]
+fn a_key_that_never_comes_does_not_keep_a_follower_catching_up() {
+    for (feeds, is_used) in BOTH_KINDS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut moot, rotation) = with_a_made_up_rotation(3, feeds, MadeUp::Void);
+        if is_used {
+            attest(&mut moot, XAN, rotation);
+        }
+        let (general, mark) = (moot.general(), moot.now().unix_ms - 120_000);
+        come_back(&mut moot, &[general], mark);
+        moot.wait(15);
+        let status = moot.members[YUL].client.status();
+        assert!(status.caught_up && !status.is_backlog_coming);
+        assert_eq!(moot.shown(YUL), ["said"]);
+        assert_eq!((status.has_backlog, gaps(&moot)), (is_used, 0));
+        // The key may yet come, so the next start must read that time again.
+        assert_eq!(moot.members[YUL].client.followed_until_ms(), None);
     }
 }
