@@ -19,7 +19,7 @@ With the fix, seed 11000 still breaks `recovery`. The link is dealt 3 s after th
 So his warning has become "a key that you are entitled to has not arrived". That is true, though he has as many posts as she has.
 
 **Fix.** The member who dealt the link delivers that secret to each later member who gets history, when her client learns of the admission (`keys/keepers.rs`). Until then the warning stays, and is true.
-Sealing it to the channel's staff would hand them a key that they were removed from, which no steward may do even after a void removal. A move does not copy her deliveries, so a device that is new after one is warned again.
+Sealing it to the channel's staff would hand them a key that they were removed from, which no steward may do even after a void removal.
 
 **Test.** `hostile::successions::a_void_channel_key_is_passed_on`.
 
@@ -34,4 +34,12 @@ The thief's side had made void rotations of the community, and the next two were
 
 **Cost.** That rotation.
 
-**Still open.** A move or a refill does not copy a member's delivery, so a device that is new after one is warned again. `hostile::successions::a_void_channel_key_is_still_passed_on` is expected to fail.
+## After a move or a refill
+
+Copies of the log took only what present or former staff had signed. So a keeper's delivery stayed behind, and a device that was new afterwards was warned again.
+
+**Fix.** Copies also take the deliveries of keepers, whom anyone can tell from the log. To have the keeper deliver again would need her online after each move, and a record of what she has done.
+
+**Test.** `hostile::successions::a_void_channel_key_is_still_passed_on`.
+
+**Cost.** A keeper can have junk copied, as former staff can, until she is banned. A banned keeper's deliveries stay behind, and the warning is then true.

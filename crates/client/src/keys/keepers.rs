@@ -45,12 +45,24 @@ fn kept(authority: &Authority, scope: Scope) -> Vec<Kept> {
     dealt.flatten().filter(|each| void.contains(&each.epoch)).collect()
 }
 
+/// The keys under which these keepers deliver.
+fn signers(core: &Core, all: impl Iterator<Item = Kept>) -> BTreeSet<PublicKey> {
+    let tweaked =
+        |Kept { keeper, .. }| keeper.tweaked(&core.address.control.attestation_tweak(keeper)).ok();
+    all.filter_map(tweaked).collect()
+}
+
+/// Whose deliveries are copied with the log, beside the staff's. A copier cannot tell them from junk, so a ban ends that.
+pub fn copied_signers(core: &Core, fold: &Fold) -> BTreeSet<PublicKey> {
+    let authority = &*fold.authority;
+    let all = authority.private_channels().flat_map(|id| kept(authority, Scope::Channel(id)));
+    signers(core, all.filter(|each| !authority.is_banned(each.keeper)))
+}
+
 /// Whose deliveries we look for in our inbox: the staff's, and those of the keepers in our channels.
 pub fn deliverers(core: &Core, fold: &Fold) -> Vec<PublicKey> {
     let all = fold.scopes.iter().flat_map(|&scope| kept(&fold.authority, scope));
-    let tweaked =
-        |Kept { keeper, .. }| keeper.tweaked(&core.address.control.attestation_tweak(keeper)).ok();
-    let (staff, keepers) = (core.net.staff(), BTreeSet::from_iter(all.filter_map(tweaked)));
+    let (staff, keepers) = (core.net.staff(), signers(core, all));
     let room = FILTER_AUTHORS.saturating_sub(staff.len());
     staff.iter().copied().chain(keepers.into_iter().take(room)).collect()
 }

@@ -576,10 +576,7 @@ fn a_void_channel_key_is_still_passed_on_once_the_relays_are_replaced() {
     crate::traces::wipe_each_relay(&mut moot, ANN);
     let device = moot.second_device(nina);
     reads_whole(&mut moot, device, VAULT);
-    crate::known_bug::known_bug(
-        "void-channel-key-is-not-passed-on",
-        moot.shown(device) == ["during"],
-    );
+    assert_eq!(moot.shown(device), ["during"]);
     let holders_device = moot.second_device(XAN);
     reads_whole(&mut moot, holders_device, VAULT);
     assert_eq!(moot.shown(holders_device), ["during"]);
