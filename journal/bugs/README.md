@@ -301,6 +301,13 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A newcomer without history could never read what followed her approval](approved-newcomer-misses-later-posts.md)
 - [An heir was told that nobody was waiting](heir-never-sees-earlier-requests.md)
 - [A leave just after a retraction went unanswered](last-leave-is-lost.md)
+- [A leave, pick or post from a device that was behind was dropped](offline-leave-vanishes.md)
+- [A drop that took back a waiting pick was sent only once](drop-exits-0-unsent.md)
+- [A pick that another device had taken back stayed queued](dropped-pick-comes-back.md)
+- [`leave` exited with 0 though no relay had the request](leave-is-lost-with-the-stewards-absence.md)
+- [A drop that was queued before its pick was granted waited for ever](queued-drop-is-never-answered.md)
+- [A lockdown made a sender forget a post that only a minority had](minority-post-is-dropped-by-a-lockdown.md)
+- [A running app did not take up a command's pick](app-misses-a-commands-pick.md)
 - [Another device repeated a wish that the member had given up](other-device-repeats-a-wish.md)
 - [Requests vanished behind a raid, or after a week](raid-buries-an-applicant.md)
 - [A stored request outlived its retraction](stored-request-outlives-its-retraction.md)

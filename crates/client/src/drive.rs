@@ -185,7 +185,13 @@ impl Client {
                     awaits_rotation,
                     in_doubt,
                 );
-                self.picks.drive(&mut self.core, &self.fold, &self.keys);
+                self.picks.drive(
+                    &mut self.core,
+                    &self.fold,
+                    &self.keys,
+                    readiness,
+                    &self.withdrawals,
+                );
             }
             Part::Steward => self.drive_steward(pass),
             Part::Staff => self.drive_staff(pass),
@@ -314,7 +320,7 @@ impl Client {
         if self.staff.len() > 0 && self.core.net.open().len() < self.core.net.quorum() {
             self.withdrawals.doubt(&mut self.core);
         }
-        if self.standing.begins_recheck() {
+        if self.standing.recheck.begins() | self.picks.begins_recheck() {
             self.withdrawals.doubt(&mut self.core);
         }
         if self.withdrawals.drive(&mut self.core, &self.fold, &self.keys) {

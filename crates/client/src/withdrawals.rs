@@ -39,6 +39,13 @@ pub fn name(core: &Core, work: &impl Codec) -> Name {
     core.me.secret().tag("folkmoot/1/withdrawal", &[&work.to_bytes()])
 }
 
+/// Stands for every request of a `kind` up to a Unix second. A device cannot know which the others hold, so it ends in that date.
+pub fn all_until(mut kind: Name, until: u64) -> Name {
+    let date = u32::try_from(until).unwrap_or(u32::MAX).to_be_bytes();
+    *kind.last_chunk_mut().expect("a name is longer than a date") = date;
+    kind
+}
+
 /// Notes that some work must never be done.
 pub fn withdraw(core: &mut Core, name: Name) {
     core.io.put(Key::Withdrawn(name), &true);
@@ -151,8 +158,9 @@ impl Withdrawn {
         self.all.contains(&name)
     }
 
-    pub fn has_any_of(&self, names: std::ops::RangeInclusive<Name>) -> bool {
-        self.all.range(names).next().is_some()
+    /// Whether a request with this date is withdrawn by [`all_until`].
+    pub fn covers(&self, kind: Name, at: u64) -> bool {
+        self.all.range(all_until(kind, at)..=all_until(kind, u64::MAX)).next().is_some()
     }
 }
 

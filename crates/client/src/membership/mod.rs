@@ -1,6 +1,8 @@
 //! Joining and leaving, and showing the stewards when we are stuck.
 
+mod offer;
 pub mod picks;
+mod recheck;
 mod retraction;
 mod wish;
 
@@ -14,29 +16,22 @@ use folkmoot_protocol::ids::{InviteId, PublicKey, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::request::{Ask, Endorsement};
-use folkmoot_protocol::wire::NostrId;
 
+use self::offer::Offer;
+use self::recheck::Recheck;
 use self::retraction::{LaterRequest, Retraction};
 pub use self::wish::Wish;
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::log::{invites, rules};
+use crate::log::{invites, rounds, rules};
 use crate::record::Key;
 use crate::replication::crossing;
 use crate::sync::Readiness;
 use crate::wake::{Change, Part};
 use crate::withdrawals::{self, Name, Picks, Withdrawn};
 use crate::{Joining, Membership, Refusal};
-
-/// A repeat of a request to leave first asks the relays whether another device has taken it back.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Recheck {
-    Needed,
-    Wanted,
-    Begun,
-}
 
 #[derive(Debug)]
 pub struct Standing {
@@ -55,13 +50,13 @@ pub struct Standing {
     ask_at: Duration,
     /// The round that we last asked in, and the request key that was current then.
     round: Option<(u32, Option<PublicKey>)>,
-    /// The envelope of the retraction that is on its way, and its date.
-    retracting: Option<(NostrId, u64)>,
+    /// The leave or the retraction that is on its way.
+    offer: Offer,
     /// Until then, a wish from the disk may have been read before our own last one was written.
     disk_is_current_at: Duration,
     /// When the member made the wish, if that was in this run. Its own date may be from before the clock was corrected.
     made: Option<Duration>,
-    recheck: Recheck,
+    pub recheck: Recheck,
     later_request: LaterRequest,
     stuck: Option<(Duration, u32)>,
 }
@@ -79,7 +74,7 @@ impl Standing {
             asks: 0,
             ask_at: Duration::ZERO,
             round: None,
-            retracting: None,
+            offer: Offer::default(),
             disk_is_current_at: Duration::ZERO,
             made: None,
             recheck: Recheck::Needed,
@@ -163,7 +158,7 @@ impl Standing {
                     });
                 }
                 self.made = Some(core.io.now);
-                self.set(core, fold, keys, Wish::Leave { round, at });
+                self.set(core, fold, keys, Wish::Leave { round, at, is_saved: false });
             }
         }
         if self.granted.take().is_some() {
@@ -192,8 +187,9 @@ impl Standing {
     pub fn hear_of(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, wish: Wish) -> bool {
         let now = rules::round(&fold.authority, core.key());
         let is_new = match (&self.wish, &wish) {
-            (None | Some(Wish::Retract(_)), Wish::Leave { round, .. }) => {
-                fold.is_member() && *round == now
+            (None | Some(Wish::Retract(_)), &Wish::Leave { round, at, is_saved }) => {
+                let is_of_now = || rounds::is_of_this_round(core, fold, Scope::Community, at);
+                fold.is_member() && (round == now || round < now && !is_saved && is_of_now())
             }
             (Some(Wish::Leave { .. }), Wish::Retract(theirs)) => theirs.stays,
             (Some(Wish::Join { at, .. }), Wish::Retract(theirs)) => {
@@ -248,7 +244,7 @@ impl Standing {
             _ => "leave",
         };
         tracing::warn!("your request to {what} is not repeated: {why}");
-        self.stop_retracting(core);
+        self.offer.withdraw(core);
         core.io.delete(Key::Wish);
         self.assess(core, fold, keys);
     }
@@ -260,28 +256,10 @@ impl Standing {
         self.made.map_or(at, |made: Duration| at.max(by_the_clock(made)))
     }
 
-    /// Has the relays asked for withdrawals, and says whether that has yet to begin.
-    fn awaits_recheck(&mut self, core: &mut Core) -> bool {
-        if self.recheck == Recheck::Needed {
-            self.recheck = Recheck::Wanted;
-            core.io.raise(Change::Progress(Part::Withdrawals));
-        }
-        self.recheck != Recheck::Begun
-    }
-
-    /// Whether the relays are to be asked for withdrawals now.
-    pub fn begins_recheck(&mut self) -> bool {
-        let is_wanted = self.recheck == Recheck::Wanted;
-        if is_wanted {
-            self.recheck = Recheck::Begun;
-        }
-        is_wanted
-    }
-
     /// Ends a wish to leave that the member has taken back elsewhere.
     pub fn heed(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, withdrawn: &Withdrawn) {
         let (round, at) = match self.wish {
-            Some(Wish::Leave { round, at }) => (round, self.date(core, at)),
+            Some(Wish::Leave { round, at, .. }) => (round, self.date(core, at)),
             Some(Wish::Retract(Retraction { stays: false, round, made_at, .. })) => {
                 (round, made_at)
             }
@@ -300,16 +278,30 @@ impl Standing {
     }
 
     fn take_up(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, wish: Wish) {
-        self.stop_retracting(core);
+        self.offer.withdraw(core);
         self.later_request.forget(core);
         (self.wish, self.asks, self.round) = (Some(wish), 0, None);
         self.assess(core, fold, keys);
     }
 
-    fn stop_retracting(&mut self, core: &mut Core) {
-        if let Some((envelope, _)) = self.retracting.take() {
-            core.net.withdraw(&envelope);
+    /// Moves a leave that was made on an old view of the log to the round that it was made in.
+    fn correct_round(&mut self, core: &mut Core, fold: &Fold) {
+        if let Some(Wish::Leave { round: of, at, is_saved: false }) = self.wish
+            && let round = rules::round(&fold.authority, core.key())
+            && of < round
+            && fold.is_settled()
+            && rounds::is_of_this_round(core, fold, Scope::Community, self.date(core, at))
+        {
+            self.offer.withdraw(core);
+            core.io.put(Key::Wish, self.wish.insert(Wish::Leave { round, at, is_saved: false }));
+            // It counts as a repeat, since another device may have taken back the leaves of this round.
+            (self.asks, self.round, self.recheck) = (1, None, Recheck::Needed);
         }
+    }
+
+    /// Whether the relays hold a request to leave for the next steward.
+    pub fn is_leave_saved(&self) -> bool {
+        matches!(self.wish, Some(Wish::Leave { is_saved: true, .. }))
     }
 
     /// Ends the wish, which the log has answered.
@@ -321,7 +313,7 @@ impl Standing {
                 core.io.put(Key::Granted, self.granted.insert((wish.clone(), round)));
             }
         }
-        self.stop_retracting(core);
+        self.offer.withdraw(core);
         core.io.delete(Key::Wish);
         let admitted =
             fold.authority.admissions(Scope::Community, core.key()).last().map(|event| event.at());
@@ -336,7 +328,7 @@ impl Standing {
                 core.ask_as_of(fold, keys, until, Ask::Retract)
             }
             // She was out already, and may have asked to join on another device.
-            Some(Wish::Leave { round: of, at })
+            Some(Wish::Leave { round: of, at, .. })
                 if !fold.is_member() && of == round && !fold.authority.is_banned(core.key()) =>
             {
                 let (invite, at) =
@@ -348,6 +340,9 @@ impl Standing {
             Some(Wish::Leave { .. }) if core.owner(fold) == core.key() => {
                 wish::withdraw_leaves(core, round, now);
                 core.ask_as_of(fold, keys, now + 1, Ask::Retract)
+            }
+            Some(Wish::Leave { is_saved: false, .. }) if fold.is_member() => {
+                tracing::warn!("your request to leave has lapsed: you have joined again since")
             }
             Some(Wish::Retract(retraction)) if self.later_request != LaterRequest::Found => {
                 if let Some(remedy) = retraction.remedy(core, fold) {
@@ -384,6 +379,7 @@ impl Standing {
     }
 
     pub fn assess(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
+        self.correct_round(core, fold);
         let (authority, me) = (&fold.authority, core.key());
         let inside = fold.is_member();
         let answered = match self.wish {
@@ -443,7 +439,7 @@ impl Standing {
         in_doubt: bool,
     ) {
         // To join while she is in makes no request, but withdraws every leave.
-        if self.may_have_asked_again(fold) && (self.awaits_recheck(core) || in_doubt) {
+        if self.may_have_asked_again(fold) && (self.recheck.is_awaited(core) || in_doubt) {
             return;
         }
         if let Some(Wish::Retract(retraction)) = &self.wish
@@ -458,6 +454,7 @@ impl Standing {
             core.io.raise(Change::Readiness);
         }
         self.watch_retraction(core, fold, keys);
+        self.watch_leave(core, readiness);
         // A request from before the first removal readmits nobody.
         let is_harmless = || !fold.is_member() && rules::round(&fold.authority, core.key()) == 0;
         if self.wish.is_some() && (!in_doubt || is_harmless()) {
@@ -482,15 +479,24 @@ impl Standing {
         }
     }
 
+    /// While we are behind, the request may name a round that is over.
+    fn watch_leave(&mut self, core: &mut Core, readiness: &Readiness) {
+        if let Some(Wish::Leave { round, at, is_saved }) = self.wish
+            && readiness.is_caught_up()
+            && self.offer.saved(core).is_some()
+        {
+            self.offer.release(core);
+            if !is_saved {
+                core.io.put(Key::Wish, self.wish.insert(Wish::Leave { round, at, is_saved: true }));
+            }
+        }
+    }
+
     fn watch_retraction(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
-        let (Some((envelope, date)), Some(Wish::Retract(retraction))) =
-            (self.retracting, &self.wish)
+        let (Some(date), Some(Wish::Retract(retraction))) = (self.offer.saved(core), &self.wish)
         else {
             return;
         };
-        if core.net.acks(&envelope) < core.net.quorum().min(core.net.most_liars() + 1) {
-            return;
-        }
         // Until its date has passed, it would end the member's next request too. Only a wrong clock dates it further ahead.
         let wait = Duration::from_secs(date.saturating_add(1))
             .saturating_sub(Duration::from_millis(core.io.unix_ms()));
@@ -498,8 +504,7 @@ impl Standing {
             return core.io.wake_at(core.io.now + wait);
         }
         let saved = Retraction { saved_at: Some(core.io.unix_s()), ..retraction.clone() };
-        core.net.release(envelope, core.io.now + CONTROL_LIFETIME);
-        self.retracting = None;
+        self.offer.release(core);
         self.set(core, fold, keys, Wish::Retract(saved));
     }
 
@@ -523,7 +528,7 @@ impl Standing {
         }
         if matches!(self.wish, Some(Wish::Leave { .. }))
             && self.asks > 0
-            && self.awaits_recheck(core)
+            && self.recheck.is_awaited(core)
         {
             return;
         }
@@ -557,11 +562,8 @@ impl Standing {
             _ => return,
         };
         let patience = if ask == Ask::Leave { LEAVE_INTERVAL } else { ADMISSION_INTERVAL };
-        if ask == Ask::Retract {
-            self.stop_retracting(core);
-            let envelope = core.request(fold, keys, at, ask);
-            self.retracting =
-                envelope.map(|envelope| (core.net.publish(Priority::Admission, envelope), at));
+        if matches!(ask, Ask::Leave | Ask::Retract) {
+            self.offer.make(core, fold, keys, at, ask);
         } else {
             core.ask_as_of(fold, keys, at, ask);
         }

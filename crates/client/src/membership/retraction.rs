@@ -123,6 +123,7 @@ impl Retraction {
                 is_answer.then_some(Wish::Leave {
                     round: self.round,
                     at: core.io.unix_s().max(self.at + 1),
+                    is_saved: false,
                 })
             }
             _ => None,

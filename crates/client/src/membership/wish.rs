@@ -22,17 +22,19 @@ pub enum Wish {
     Leave {
         round: u32,
         at: u64,
+        /// An honest relay has had the request, so the next removal answers it.
+        is_saved: bool,
     },
     Retract(Retraction),
 }
 
-codec_enum!(Wish { 0 => Join { invite, at }, 1 => Leave { round, at }, 2 => Retract(retraction) });
+codec_enum!(Wish { 0 => Join { invite, at }, 1 => Leave { round, at, is_saved }, 2 => Retract(retraction) });
 
 impl Wish {
-    /// Earlier versions did not date a leave or a retraction.
+    /// Earlier versions did not date a leave or a retraction, or say whether a leave was saved.
     pub fn read(record: &[u8]) -> Result<Self, DecodeError> {
-        Self::from_bytes(record)
-            .or_else(|_| Self::from_bytes(&[record, &0_u64.to_bytes()].concat()))
+        let padded = |zeros| Self::from_bytes(&[record, &vec![0; zeros]].concat());
+        padded(0).or_else(|_| padded(1)).or_else(|_| padded(8)).or_else(|_| padded(9))
     }
 
     /// What it is withdrawn as.
@@ -42,9 +44,14 @@ impl Wish {
                 core,
                 &((it.stays, it.invite.clone()), ((it.round, it.at), None::<u64>)),
             ),
+            &Self::Leave { round, at, .. } => name_of_leave(core, round, at),
             wish => withdrawals::name(core, wish),
         }
     }
+}
+
+fn name_of_leave(core: &Core, round: u32, at: u64) -> Name {
+    withdrawals::name(core, &((1_u8, round), at))
 }
 
 /// Whether the member was admitted in this Unix second or later.
@@ -62,21 +69,15 @@ pub fn date_of_leave(at: u64, now: u64) -> u64 {
     if usable.contains(&at) { at } else { now }
 }
 
-/// The withdrawal of every leave in `round` up to a Unix second. A device cannot know which leaves the others hold, so the
-/// name ends in that date.
-fn stay(core: &Core, round: u32, until: u64) -> Name {
-    let mut name = withdrawals::name(core, &Wish::Leave { round, at: u64::MAX });
-    let date = u32::try_from(until).unwrap_or(u32::MAX).to_be_bytes();
-    *name.last_chunk_mut().expect("a name is longer than a date") = date;
-    name
-}
-
 pub fn withdraw_leaves(core: &mut Core, round: u32, until: u64) {
-    withdrawals::withdraw(core, stay(core, round, until));
+    withdrawals::withdraw(
+        core,
+        withdrawals::all_until(name_of_leave(core, round, u64::MAX), until),
+    );
 }
 
 pub fn is_leave_withdrawn(core: &Core, withdrawn: &Withdrawn, round: u32, at: u64) -> bool {
-    withdrawn.has_any_of(stay(core, round, at)..=stay(core, round, u64::MAX))
+    withdrawn.covers(name_of_leave(core, round, u64::MAX), at)
 }
 
 #[cfg(test)]
@@ -86,6 +87,9 @@ mod tests {
     #[test]
     fn a_leave_that_was_stored_without_a_date_is_read() {
         let stored = (1_u8, 7_u32).to_bytes();
-        assert!(matches!(Wish::read(&stored), Ok(Wish::Leave { round: 7, at: 0 })));
+        assert!(matches!(
+            Wish::read(&stored),
+            Ok(Wish::Leave { round: 7, at: 0, is_saved: false })
+        ));
     }
 }

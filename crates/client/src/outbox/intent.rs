@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use folkmoot_protocol::codec::{Codec, DecodeError};
-use folkmoot_protocol::ids::{MemberKey, MessageId};
+use folkmoot_protocol::ids::{MemberKey, MessageId, Scope};
 use folkmoot_protocol::message::Content;
 use folkmoot_protocol::{codec_enum, codec_struct};
 
@@ -12,6 +12,7 @@ use super::resending::Sealed;
 use crate::chat::dates::Date;
 use crate::core::Core;
 use crate::log::fold::Fold;
+use crate::log::rounds::is_of_this_round;
 use crate::log::rules;
 use crate::record::Key;
 use crate::withdrawals::{self, Name};
@@ -131,6 +132,7 @@ impl Intent {
     /// An earlier run may have told the member that such a message was refused, so an old backup must not send it.
     pub fn predates_a_removal(&self, core: &Core, fold: &Fold) -> bool {
         matches!(self.exposure, Exposure::Restored { round } if round < rules::round(&fold.authority, core.key()))
+            && !is_of_this_round(core, fold, Scope::Community, self.content.written_ms / 1000)
     }
 
     /// See [`Sealed::has_its_place`].

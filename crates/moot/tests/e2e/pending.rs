@@ -16,6 +16,17 @@ fn leaving_and_joining_again_with_no_staff_online_keeps_her_in_though_another_pr
 }
 
 #[test]
+fn a_leave_that_no_relay_has_taken_is_queued() {
+    let mut world = World::on(Kind::Ours, 1);
+    let [ana] = world.admit(["ana"]);
+    world.relays[0].restart_with(&["--max-storage-bytes", "1"]);
+    ana.start(["leave", "--timeout", "3"]).exits(3);
+    world.relays[0].restart_with(&[]);
+    let _steward = world.owner.steward();
+    until("the leave is answered", || ana.status()["membership"] == "left");
+}
+
+#[test]
 fn forgetting_a_community_takes_back_the_request_to_join_it() {
     let mut world = World::on(Kind::Ours, 1);
     let (olive, ana) = (world.owner.clone(), world.home("ana").init());
