@@ -318,6 +318,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A resumed follower missed edits and deletions](resumed-follower-misses-changes.md)
 - [Leaving in the web app dropped posts that waited for their files](leave-in-the-tab-drops-sent-posts.md)
 - [A suspended process held up the others on its home](suspended-process.md)
+- [A follower on hung lines called its pages whole](hung-follower-calls-a-page-whole.md)
+- [The app never filled a gap that a command had left](commands-gap-is-never-filled-by-the-app.md)
 - [A leave or a block overtook accepted messages](leave-overtakes-a-goodbye.md)
 
 ## Direct messages

@@ -17,8 +17,11 @@ Known since [gaps were stored](../stored-gaps.md). A model that tested the clien
 A first version also fetched the mentions after a gap for an unknown address, which cannot help. Its draw of a random wait moved the owner's timers in `hostile::stock_tricks::nor_does_a_larger_heap`, so that 5 MB of junk was asked for again just as she ordered her ban, which then took over 30 s.
 That fault is not this one's, and is not fixed: the test passes only because its two starts miss that moment.
 
-**Tests.** `e2e::gaps::an_old_post_has_the_reactions`, `e2e::read_at_random` and `hostile::mentions::a_gap_in_the_mentions_is_filled`.
+At first the call `post` fetched nothing for a post that was stored.
+
+**Tests.** `app/link-shows-old-reactions`, `e2e::gaps::an_old_post_has_the_reactions`, `e2e::read_at_random` and `hostile::mentions::a_gap_in_the_mentions_is_filled`.
 
 **Cost.** An old page, a thread or the pins of a channel with a later gap also fetch a page of 32, and at most 512 messages, beside the search for edits. A new record for the mentions.
 
 **What is left.** A reaction under more than 512 unfetched messages is missing until further reads have worked down to it. `e2e::gaps::an_old_post_has_the_reactions_that_lie_under` shows it.
+`caughtUp` does not wait for the mentions that were passed over. Every reported gap opens one in the mentions, so any overload would keep it false for minutes.

@@ -6,4 +6,8 @@ Found by a model that tested the clients from outside.
 
 **Cause.** The upgrade adds SQL that names a function which the old process lacks.
 
-No fix has been tried. Restarting the app on the newer release ends it.
+It also adds a column to `gaps`, which the old process fills by position.
+
+**Why it is open.** Nothing can make the old process say so. Refusing to upgrade beside it would fail every command until it is stopped, and keeping its statements valid would freeze the format. Neither was built. Restarting the app on the newer release ends it.
+
+**Test.** `e2e::operating::a_running_program_of_the_last_release` is expected to fail.

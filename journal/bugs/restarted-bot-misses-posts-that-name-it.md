@@ -28,3 +28,7 @@ Such a post still had no `mention` or `direct` event, nor had one that came befo
 **Cost.** Each batch of new posts, at most 20 a second, waits for one more commit without a sync: about 10 ms. A follow scans its channel's index back to the first follow, and a start the posts since the last mention or start.
 
 **A large backlog.** Of 700 posts, one to four were never pushed, since a full batch dropped them. A full batch now takes no more updates until it is pushed (`app/long-backlog-loses-posts`). Only a caller whose app is 8,192 updates behind gets `stale` for that.
+
+**Beside a running app.** If a command stored a first direct message before the app had heard of its conversation, there was no `direct` event. Such a post now waits until the app has (`app/command-eats-a-running-apps-direct-event`).
+
+**Still open.** What is owed goes by a post's serial, so a mention that an edit adds to an old post is not. `app/command-eats-a-mention-that-an-edit-adds` is expected to fail.

@@ -39,6 +39,7 @@ class Stage:
         self.moot, self.folder = moot, folder
         self.processes, self.servers, self.tasks, self.urls = [], [], [], []
         self.delay = 0  # Seconds that each link takes, each way.
+        self.hung_before = 0  # The links that were made before this time carry nothing.
 
     async def spawn(self, *args, stderr=subprocess.DEVNULL, **variables):
         env = {k: v for k, v in os.environ.items() if not k.startswith("MOOT_")} | {"HOME": self.folder} | variables
@@ -53,11 +54,13 @@ class Stage:
 
     async def pipe(self, reader, writer):
         loop = asyncio.get_running_loop()
-        queue = asyncio.Queue()
+        queue, began = asyncio.Queue(), time.monotonic()
 
         async def deliver():
             while (item := await queue.get())[1]:
                 await sleep(max(0, item[0] - loop.time()))
+                while began < self.hung_before:
+                    await sleep(0.1)
                 writer.write(item[1])
             writer.close()
 

@@ -50,6 +50,15 @@ impl Filling {
         self.channels.remove(&id);
     }
 
+    /// Whether opening this gap would change nothing.
+    pub fn has(&self, id: ChannelId, gap: &Gap) -> bool {
+        self.channels.get(&id).is_some_and(|channel| {
+            let mut gaps = channel.gaps.clone();
+            gaps.apply(&GapChange::Opened(gap.clone()));
+            gaps == channel.gaps
+        })
+    }
+
     pub fn apply(&mut self, id: ChannelId, change: &GapChange, now: Duration, rng: &mut impl Rng) {
         let channel = self.channels.entry(id).or_default();
         let is_news = channel.gaps.is_empty() || matches!(change, GapChange::Opened(_));

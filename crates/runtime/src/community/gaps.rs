@@ -5,12 +5,13 @@
 
 use std::ops::RangeInclusive;
 
-use folkmoot_client::{Cause, Gap, Gaps, Hold};
+use folkmoot_client::{Cause, Command, Gap, Gaps, Hold};
 use folkmoot_protocol::ids::ChannelId;
 
 use super::Community;
 use crate::driver::{Clock, SystemClock};
-use crate::limits::RECENT_PAGE_S;
+use crate::host::{Instant, sleep};
+use crate::limits::{LINE_PATIENCE, LINE_POLL, RECENT_PAGE_S};
 use crate::store::Stream;
 use crate::{Result, lock};
 
@@ -57,6 +58,33 @@ impl Community {
         Ok((now.saturating_sub(open.from) <= RECENT_PAGE_S).then_some(gap))
     }
 
+    /// Call it before a read that may fetch relies on following `only` or any channel. A line can hang for long before that
+    /// shows, so the relays are asked unless they have answered lately. While they do not, following closes no gap.
+    pub(super) async fn check_lines(&self, only: Option<ChannelId>) -> Result<()> {
+        let deadline = Instant::now() + LINE_PATIENCE;
+        loop {
+            let dispatch = self.0.dispatch.clone();
+            let is_settled = self.0.handle.call(move |client, now| {
+                let mut waiting = lock(&dispatch.waiting);
+                if !waiting.follows.keys().any(|&id| only.is_none_or(|only| only == id)) {
+                    return Ok(true);
+                }
+                client.handle_command(now, Command::Typing)?;
+                let is_late = || {
+                    Instant::now() >= deadline
+                        || matches!(client.status().hold, Some(Hold::Offline { .. }))
+                };
+                let has_heard = client.has_heard_lately();
+                waiting.are_relays_silent |= !has_heard && is_late();
+                Ok::<_, crate::Error>(has_heard || waiting.are_relays_silent)
+            });
+            if is_settled.await?? {
+                return Ok(());
+            }
+            sleep(LINE_POLL).await;
+        }
+    }
+
     pub(super) async fn gaps_in(&self, channel: ChannelId, stream: Stream) -> Result<Gaps> {
         Ok(self.gaps_of(vec![channel], stream).await?.swap_remove(0).1)
     }
@@ -70,6 +98,7 @@ impl Community {
         let is_receiving = stream == Stream::All
             && !matches!(status.hold, Some(Hold::Offline { .. } | Hold::RelaysEmptied { .. }))
             && !status.has_backlog
+            && !lock(&self.0.dispatch.waiting).are_relays_silent
             && !self.0.dispatch.store.message_writer.has_overflowed();
         let follows = lock(&self.0.dispatch.waiting).follows.clone();
         let stored = self.read(move |reader| {

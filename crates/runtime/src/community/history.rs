@@ -42,6 +42,10 @@ impl Community {
         mut give_up: impl FnMut(Option<u64>) -> F,
     ) -> Result<Stretch> {
         let paging = paging.into();
+        // A channel's newest page is fetched anyway.
+        if request.page.anchor().is_some() || matches!(paging.part, Part::Thread(_)) {
+            self.check_lines(Some(channel)).await?;
+        }
         let mut pager = Pager::new(self, channel, paging, request.page).await?;
         let stretch = match paging.part {
             Part::Thread(root) => {

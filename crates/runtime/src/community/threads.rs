@@ -139,6 +139,7 @@ impl Community {
         wanted: Vec<(MessageId, u64)>,
         give_up: impl Fn() -> F,
     ) -> Result<(Vec<Post>, Vec<Doubt>)> {
+        self.check_lines(Some(channel)).await?;
         let fetches = wanted
             .iter()
             .map(|&(id, second)| self.fetch_post(channel, id, second..=second, give_up()));
