@@ -399,6 +399,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Brokers that were rolled back kept a cluster down for minutes](rolled-back-brokers-cost-minutes.md)
 - [A full common share refused a request for the key](full-common-share-refuses-a-key-request.md)
 - [A relay believed damaged files beside its store](damaged-side-file-is-believed.md)
+- [Wiped relays with `--carry` got no files back](wiped-carrying-relays-get-no-files-back.md)
 
 ## Mentions and unread marks
 

@@ -7,6 +7,11 @@ use crate::{Envelope, Key, decode, encode};
 /// The name under `supported_extensions` in the NIP-11 document of a relay that takes passes.
 pub const PASSES_EXTENSION: &str = "passes";
 
+/// Stands for the URL in the owner's appointments. It is no relay's name, so nobody can spend as the owner with them.
+const ANY_RELAY: &str = "folkmoot/1/appointments";
+/// With this much, a pass still fits an event of 64 KB.
+const MAX_CONTENT_BYTES: usize = 47_000;
+
 /// The content of an ephemeral envelope that has no address. The envelope's author is the key that is shown.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pass {
@@ -44,9 +49,38 @@ impl Pass {
         content
     }
 
+    /// The same, followed by the JSON of the owner's [appointments](Self::appointments) if that fits.
+    pub fn to_content_with(&self, appointments: &str) -> Vec<u8> {
+        let mut content = self.to_content();
+        if content.len() + appointments.len() <= MAX_CONTENT_BYTES {
+            encode(&appointments, &mut content);
+        }
+        content
+    }
+
+    /// The content of a stored envelope, by which the owner's staff can show any relay who they are while she is away.
+    pub fn appointments(listing: &Listing) -> Vec<u8> {
+        let listing = Listing { write_key: None, invites: Vec::new(), ..listing.clone() };
+        Self { relay: ANY_RELAY.into(), listing: Some(listing) }.to_content()
+    }
+
+    /// The listing in such an envelope.
+    pub fn appointed_by(envelope: &Envelope) -> Option<Listing> {
+        Self::read(envelope).filter(|pass| pass.relay == ANY_RELAY)?.listing
+    }
+
+    /// The appointments that a pass encloses. Their signature has yet to be checked.
+    pub fn enclosed_in(pass: &Envelope) -> Option<Envelope> {
+        let (_, json): (Self, String) = decode(&pass.content).next()?.ok()?;
+        Some(Envelope::from_json(&json).ok()?.1)
+    }
+
     /// `None` if the envelope is not a pass, or its lists are too long.
     pub fn of(envelope: &Envelope) -> Option<Self> {
-        (envelope.ephemeral && envelope.addresses.is_empty()).then_some(())?;
+        (envelope.ephemeral && envelope.addresses.is_empty()).then(|| Self::read(envelope))?
+    }
+
+    fn read(envelope: &Envelope) -> Option<Self> {
         let pass: Self = decode(&envelope.content).next()?.ok()?;
         let fits = |listing: &Listing| {
             listing.juniors.len() <= Listing::MAX_JUNIORS

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use folkmoot_protocol::invite::check_relays;
 use folkmoot_relay::{Carried, Config, FileLimits, Imported, Kafka, Limits, MirrorError, Relay};
+use folkmoot_runtime::Home;
 use serde_json::json;
 
 use crate::cli::Options;
@@ -248,6 +249,11 @@ impl From<LimitArgs> for Limits {
 pub async fn run(args: Args, options: &Options) -> anyhow::Result<()> {
     match args.transfer {
         Some(Transfer::Import { data }) => {
+            ensure!(
+                !Home::is_at(&data),
+                "{} is a member's home, not a relay's folder",
+                data.display()
+            );
             let imported = folkmoot_relay::import(&data, io::stdin().lock())?;
             if imported.invalid == 0 || !options.json {
                 options.show(

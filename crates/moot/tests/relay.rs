@@ -12,8 +12,9 @@ use std::process::{Child, Command, Stdio};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tungstenite::Message;
+use tungstenite::client::IntoClientRequest;
 
-use crate::client::{Client, envelope, metric, now, wait_until};
+use crate::client::{Client, dial, envelope, metric, now, wait_until};
 
 fn moot_relay(args: &[&str], data: &Path) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_moot"));
@@ -29,7 +30,11 @@ struct Process {
 impl Process {
     fn start(data: &Path, flags: &[&str]) -> Self {
         let args = ["--listen=127.0.0.1:0", "--threads=2", "--events-per-connection-s=0"];
-        let mut child = moot_relay(&args, data).args(flags).spawn().unwrap();
+        Self::spawn(moot_relay(&args, data).args(flags))
+    }
+
+    fn spawn(command: &mut Command) -> Self {
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         let url = BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
         Self { child, url }
     }
@@ -159,7 +164,7 @@ fn events_pass_through_import_a_mirror_and_export() {
     let [source, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let mut import = moot_relay(&["import"], source.path()).stdin(Stdio::piped()).spawn().unwrap();
     let lines: String = (0..100).map(|second| format!("{}\n", envelope("a", second, 9))).collect();
-    import.stdin.take().unwrap().write_all(format!("{lines}rubbish\n").as_bytes()).unwrap();
+    import.stdin.take().unwrap().write_all(format!("\u{feff}{lines}rubbish\n").as_bytes()).unwrap();
     let output = import.wait_with_output().unwrap();
     assert!(!output.status.success());
     assert_eq!(output.stdout, b"100 stored, 0 skipped, 1 invalid\n");
@@ -171,4 +176,40 @@ fn events_pass_through_import_a_mirror_and_export() {
     assert_eq!(Client::connect(&mirror.url).query(json!({ "#z": ["a"] })).len(), 100);
     drop((upstream, mirror));
     assert_eq!(export(copy.path()), export(source.path()));
+}
+
+#[test]
+fn an_import_refuses_a_members_home() {
+    let home = tempfile::tempdir().unwrap();
+    let mut init = Command::new(env!("CARGO_BIN_EXE_moot"));
+    init.arg("--home").arg(home.path()).args(["init", "--name", "ana"]);
+    assert!(init.output().unwrap().status.success());
+    let output = moot_relay(&["import"], home.path()).output().unwrap();
+    assert!(String::from_utf8(output.stderr).unwrap().contains("is a member's home"));
+    assert!(!output.status.success() && !home.path().join("keyspaces").exists());
+}
+
+#[test]
+fn a_few_addresses_that_take_every_connection_keep_no_member_out() {
+    let (data, mut command) = (tempfile::tempdir().unwrap(), Command::new("sh"));
+    // That allows 100 connections.
+    command.args([
+        "-c",
+        r#"ulimit -n 200 && exec "$@""#,
+        "sh",
+        env!("CARGO_BIN_EXE_moot"),
+        "relay",
+    ]);
+    command.args(["--listen=127.0.0.1:0", "--threads=2", "--client-address-header=X-Client"]);
+    let relay = Process::spawn(command.arg("--data").arg(data.path()));
+    let connect = |host: usize| {
+        let mut request = relay.url.as_str().into_client_request().unwrap();
+        request.headers_mut().insert("X-Client", format!("192.0.2.{host}").parse().unwrap());
+        Client(tungstenite::client(request, dial(&relay.url)).unwrap().0)
+    };
+    let early = connect(100);
+    let _strangers = Vec::from_iter((0..99).map(|count| connect(count % 3)));
+    for (mut member, name) in [(early, "early"), (connect(101), "late")] {
+        member.publish(&envelope(name, now(), 9)).unwrap();
+    }
 }

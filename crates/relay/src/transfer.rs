@@ -16,6 +16,9 @@ use crate::store::{Birth, Outcome, Store, Txn, all_positions, salvage};
 /// Events are verified together, and then committed together, up to this much JSON.
 const GROUP_BYTES: usize = 4 << 20;
 
+/// Editors on Windows begin a file with it.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 /// What became of the events of an import.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub struct Imported {
@@ -83,7 +86,10 @@ pub(crate) fn import_into(store: &Store, input: impl BufRead) -> Result<Imported
         while bytes < GROUP_BYTES
             && let Some((line, number)) = lines.next()
         {
-            let line = line?;
+            let mut line = line?;
+            if line.starts_with(BYTE_ORDER_MARK) {
+                line.drain(..BYTE_ORDER_MARK.len());
+            }
             if !line.trim_ascii().is_empty() {
                 bytes += line.len();
                 group.push(line);

@@ -157,6 +157,34 @@ fn a_steward_whom_the_operator_names_refills_a_wiped_relay_while_the_owner_is_aw
     assert_eq!(metric(&world.relays[0], "listed_members"), 1);
 }
 
+#[test]
+fn so_does_one_whom_the_operator_does_not_name_with_the_files() {
+    let mut world = World::on(Kind::Ours, 3);
+    let carry = carrying(&world.owner, "10MB");
+    world.relays.iter_mut().for_each(|relay| relay.restart_with(&[&carry, SMALL]));
+    let [meg] = world.admit(["meg"]);
+    world.owner.ok(["grant", "meg", "moderator"]);
+    let file = meg.home.with_extension("txt");
+    std::fs::write(&file, "the tides").unwrap();
+    meg.ok(["send", "general", "a table", "--file", file.to_str().unwrap()]);
+    let holder = world.relays.iter().position(|relay| relay.files() > 0).unwrap();
+    world.relays[holder].restore(&[]);
+
+    let steward = meg.steward();
+    until("the relay knows the community", || metric(&world.relays[holder], "listed_members") == 1);
+    until("the file is back", || world.relays[holder].files() > 0);
+
+    // Now no other relay takes passes.
+    drop(steward);
+    for relay in &mut world.relays[1..] {
+        relay.restart_with(&[]);
+    }
+    world.relays[0].restore(&[]);
+    meg.start(["send", "general", "after another wipe"]).wait();
+    let is_listed = metric(&world.relays[0], "listed_members") == 1;
+    known_bug::known_bug("wiped-relay-waits-for-its-owner", is_listed);
+}
+
 /// 8.64 seconds.
 const BRIEFLY: &str = "--retention-days=0.0001";
 

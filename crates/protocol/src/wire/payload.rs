@@ -64,6 +64,8 @@ pub enum Place<'a> {
     Loans(EventId, Scope),
     /// The claims to the places on an invite with a limit.
     Claims(InviteId),
+    /// The owner's word, for relays that carry only some communities, of who is staff.
+    Appointments,
 }
 
 /// What an envelope under the control key holds.
@@ -173,6 +175,7 @@ impl ControlKey {
             Place::Removals => (24, &[]),
             Place::Successions => (35, &[]),
             Place::Claims(invite) => (25, &invite.0),
+            Place::Appointments => (36, &[]),
         };
         Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
     }

@@ -37,7 +37,7 @@ impl Quotas {
         if let Ok((_, envelope)) = Envelope::from_json(json)
             && let Some(listing) = Pass::of(&envelope).and_then(|pass| pass.listing)
         {
-            self.take_listing(envelope.author, &listing);
+            self.take_shown(&envelope, &listing);
         }
     }
 

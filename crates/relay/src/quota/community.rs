@@ -14,6 +14,8 @@ use super::ledger::{Account, Part, Pool};
 use crate::event::from_hex;
 
 const OWNER_RANK: u8 = 100;
+/// The rank in the owner's listing while the relay has only her appointments, which anyone may have kept from long ago.
+const SECOND_HAND: u8 = u8::MAX;
 /// A member who has missed more rotations than this asks for the key as a stranger.
 const KEPT_WRITE_KEYS: usize = 256;
 
@@ -125,13 +127,27 @@ impl Community {
         true
     }
 
+    /// Whether the relay has not heard from the owner herself, as after a wipe.
+    pub fn awaits(&self, owner: Key) -> bool {
+        owner == self.carried.owner
+            && self.listings.0.get(&owner).is_none_or(|(listing, _)| listing.rank == SECOND_HAND)
+    }
+
+    pub fn take_appointments(&mut self, signer: Key, listing: &Listing, now: u64) -> bool {
+        // Anyone can show them again, which must cost no write.
+        let is_news = |(known, _): &(Listing, u64)| known.juniors != listing.juniors;
+        self.awaits(signer)
+            && self.listings.0.get(&signer).is_none_or(is_news)
+            && self.take(signer, &Listing { rank: SECOND_HAND, ..listing.clone() }, now)
+    }
+
     /// The listings of the staff, seniors first. From the owner down, each rank is filled by the newest listing from above it. So a
     /// removal needs no word from whoever made the appointment, and the removed have no say in it.
     fn find_staff(&mut self) -> Vec<(Key, &(Listing, u64))> {
         let (Carried { owner, staff: named_by_operator, .. }, listings) =
             (&self.carried, &self.listings.0);
         let mut ranks = BTreeMap::from([(*owner, OWNER_RANK)]);
-        if !listings.contains_key(owner) {
+        if self.awaits(*owner) {
             let claimed =
                 |key| listings.get(key).map_or(0, |(own, _)| own.rank.min(OWNER_RANK - 1));
             ranks.extend(

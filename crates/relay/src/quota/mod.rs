@@ -229,8 +229,8 @@ impl Quotas {
         }
         let envelope =
             str::from_utf8(&event.json).ok().and_then(|json| Envelope::from_json(json).ok());
-        let pass = envelope.and_then(|(_, envelope)| Pass::of(&envelope));
-        let Pass { relay, listing } =
+        let pass = envelope.and_then(|(_, envelope)| Some((Pass::of(&envelope)?, envelope)));
+        let (Pass { relay, listing }, envelope) =
             pass.ok_or_else(|| Refusal::malformed("that is not a pass"))?;
         let (signer, now) = (Key(event.author), unix_now());
         if !self.urls.iter().any(|url| is_same_url(url, &relay)) {
@@ -247,14 +247,30 @@ impl Quotas {
             return Err(Refusal::malformed("the pass is dated too far from now"));
         }
         passes.show(signer);
-        let is_taken = listing.is_some_and(|listing| self.take_listing(signer, &listing));
+        let is_taken = listing.is_some_and(|listing| self.take_shown(&envelope, &listing));
         Ok(Some(if is_taken { Shown::Listing } else { Shown::Key }))
+    }
+
+    /// Takes the `listing` of a pass, after any appointments that it encloses. Returns whether any community has taken either.
+    fn take_shown(&self, pass: &Envelope, listing: &Listing) -> bool {
+        let is_awaited = |owner| self.communities.lock().iter().any(|each| each.awaits(owner));
+        let enclosed =
+            Pass::enclosed_in(pass).filter(|it| is_awaited(it.author) && it.is_authentic());
+        let appointed = enclosed.and_then(|it| Some((it.author, Pass::appointed_by(&it)?)));
+        let has_appointed = appointed.is_some_and(|(owner, appointed)| {
+            self.change_rights(|each, now| each.take_appointments(owner, &appointed, now))
+        });
+        self.take_listing(pass.author, listing) || has_appointed
     }
 
     /// Returns whether any community has taken it.
     pub fn take_listing(&self, signer: Key, listing: &Listing) -> bool {
+        self.change_rights(|each, now| each.take(signer, listing, now))
+    }
+
+    fn change_rights(&self, take: impl Fn(&mut Community, u64) -> bool) -> bool {
         let (mut communities, now) = (self.communities.lock(), unix_now());
-        let taken = communities.iter_mut().map(|each| each.take(signer, listing, now));
+        let taken = communities.iter_mut().map(|each| take(each, now));
         if !taken.fold(false, |any, taken| any | taken) {
             return false;
         }

@@ -7,6 +7,7 @@ mod acks;
 mod backlog;
 mod budget;
 mod connection;
+mod crowding;
 mod deliver;
 mod feeds;
 mod gate;
@@ -357,6 +358,7 @@ impl<'a> Shard<'a> {
         self.take_back_buffers();
         self.forget_paid_searches();
         self.send_readers_away_if_cut_off();
+        self.make_room();
         let Limits { idle_close, ping_after, .. } = self.shared.config.limits;
         let (mut closed, mut dropped, mut pinged) = (vec![], vec![], vec![]);
         for (key, connection) in &mut self.connections {

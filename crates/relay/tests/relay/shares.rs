@@ -1,5 +1,8 @@
 //! Who may fill the disk: one address on an open relay, and strangers on one that lists communities. And what retention keeps.
 
+#[path = "../../../lab/tests/hostile/known_bug.rs"]
+mod known_bug;
+
 use std::path::Path;
 use std::time::Duration;
 
@@ -127,6 +130,8 @@ fn one_address_leaves_a_quarter_of_the_quota_even_after_a_restart_and_many_raise
     fill_from_many(&relay, Draft::at(1));
     assert_eq!(health(&relay), "503 error: the relay's storage quota is full");
     assert_eq!(metric(&relay.url(), "refusing_events"), 1);
+    let is_taken = publish(&mut connect(&relay, MEMBER), &large).is_ok();
+    known_bug::known_bug("many-addresses-exhaust-a-relay", is_taken);
 }
 
 #[test]
@@ -317,6 +322,44 @@ fn a_flipped_bit_in_the_quotas_does_not_keep_members_from_their_share() {
     list(&relay, OWNER, 101, &[], NEXT_EPOCH);
     publish(&mut connect(&relay, MEMBER), &by(9).under(NEXT_EPOCH)).unwrap();
     assert_eq!(metric(&relay.url(), "share_used_bytes{part=\"common\"}"), 0);
+}
+
+/// Shows the listing of `staff`, with appointments by `signer` that name her alone. Says whether she then spends the share.
+fn show_appointments(relay: &Relay, staff: u8, signer: u8, version: u64) -> bool {
+    let (juniors, version) = (vec![(key(staff), 10)], (version, 0));
+    let listing = Listing { version, rank: 0, juniors, write_key: None, invites: vec![] };
+    let signed = Envelope { content: Pass::appointments(&listing), ..Draft::at(1).sign() };
+    let signature = signed.clone().signed(&keys(signer)).signature;
+    let appointments = Envelope { signature, ..signed.signed(&keys(OWNER)) }.to_json().unwrap();
+    let pass = Pass { relay: URL.into(), listing: Some(Listing { juniors: vec![], ..listing }) };
+    let blank = Draft { ephemeral: true, addresses: vec![], ..Draft::at(0) }.sign();
+    let pass = Envelope { content: pass.to_content_with(&appointments), ..blank };
+    connect(relay, MEMBER).publish(&json(&pass.signed(&keys(staff)))).unwrap();
+    spends_the_share(relay, staff)
+}
+
+fn spends_the_share(relay: &Relay, author: u8) -> bool {
+    let common = || metric(&relay.url(), "share_used_bytes{part=\"common\"}");
+    let before = common();
+    publish(&mut connect(relay, MEMBER), &by(author)).unwrap();
+    common() == before
+}
+
+#[test]
+fn the_owners_newest_appointments_count_until_she_lists_the_staff_herself() {
+    let (data, banned) = (tempfile::tempdir().unwrap(), 3);
+    let relay = carrying(data.path(), Limits::DEFAULT);
+    assert!(!show_appointments(&relay, 99, 99, 9), "they were forged");
+    let is_kept_out = !show_appointments(&relay, banned, OWNER, 1);
+    known_bug::known_bug("old-appointments-spend-a-share", is_kept_out);
+    assert!(show_appointments(&relay, MODERATOR, OWNER, 2));
+    assert!(!show_appointments(&relay, banned, OWNER, 1));
+
+    relay.stop();
+    let relay = carrying(data.path(), Limits::DEFAULT);
+    assert!(spends_the_share(&relay, MODERATOR));
+    list(&relay, OWNER, 3, &[], EPOCH);
+    assert!(!show_appointments(&relay, MODERATOR, OWNER, 4));
 }
 
 #[test]

@@ -3,14 +3,17 @@
 //! A member shows the current write key, and only when there is something to publish, so a rotation costs such a relay nothing
 //! for those who only read. Staff send their listing as soon as it changes, ahead of the rotation or grant that changed it.
 
+mod appointments;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use folkmoot_feeds::{Listing, Pass};
+use folkmoot_feeds::{Listing, Pass, Priority};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, Scope};
-use folkmoot_protocol::wire::{EPHEMERAL_KIND, Envelope};
+use folkmoot_protocol::wire::{EPHEMERAL_KIND, Envelope, NostrId};
 
+use self::appointments::Appointments;
 use crate::Connection;
 use crate::core::Core;
 use crate::keys::Keys;
@@ -27,6 +30,7 @@ struct Shown {
     epoch: Option<EventId>,
     /// The value of [`Passes::listings`].
     listing: u64,
+    appointments: Option<NostrId>,
 }
 
 #[derive(Debug, Default)]
@@ -37,6 +41,7 @@ pub struct Passes {
     /// The size of the log, and the epoch whose key we held, when it was last worked out.
     listed_for: Option<(usize, Option<EventId>)>,
     shown: BTreeMap<RelayId, Shown>,
+    pub appointments: Appointments,
 }
 
 impl Passes {
@@ -49,6 +54,9 @@ impl Passes {
         let current = fold.authority.epoch(Scope::Community);
         let epoch = current.filter(|&epoch| keys.keyring.text_key(epoch).is_some());
         self.update_listing(core, fold, keys, epoch);
+        self.update_appointments(core, fold);
+        let enclosed = self.appointments.newest().filter(|_| self.listing.is_some());
+        let appointments = enclosed.map(|envelope| envelope.id);
         let (publishing, failing) = (core.net.publishing(), core.net.failing());
         for relay in relays.iter() {
             let Some(connection) = core.net.connection(relay) else { continue };
@@ -58,22 +66,45 @@ impl Passes {
                     && (!failing.contains(relay) || core.io.now < shown.at + PASS_AGAIN)
             };
             let shown = self.shown.get(&relay).filter(stands);
-            let owes_listing =
-                self.listing.is_some() && shown.is_none_or(|it| it.listing != self.listings);
+            let enclosed =
+                enclosed.filter(|_| shown.is_none_or(|it| it.appointments != appointments));
+            let owes_listing = enclosed.is_some()
+                || self.listing.is_some() && shown.is_none_or(|it| it.listing != self.listings);
             let owes_key = epoch.is_some() && shown.is_none_or(|shown| shown.epoch != epoch);
             if !(owes_listing || owes_key && publishing.contains(relay)) {
                 continue;
             }
             // A relay remembers the last two keys, so staff show both each time.
             if let Some(text_key) = epoch.and_then(|epoch| keys.keyring.text_key(epoch)) {
-                post(core, relay, &text_key.write_key(), None);
+                post(core, relay, &text_key.write_key(), None, None);
             }
             if self.listing.is_some() {
-                post(core, relay, &core.me.clone(), self.listing.clone());
+                post(core, relay, &core.me.clone(), self.listing.clone(), enclosed);
+            }
+            if let Some(envelope) = enclosed {
+                core.net.post(
+                    Priority::Control,
+                    envelope.clone(),
+                    relay.into(),
+                    core.io.now + PASS_AGAIN,
+                );
             }
             let (at, listing) = (core.io.now, self.listings);
-            self.shown.insert(relay, Shown { connection, at, epoch, listing });
+            self.shown.insert(relay, Shown { connection, at, epoch, listing, appointments });
         }
+    }
+
+    fn update_appointments(&mut self, core: &mut Core, fold: &Fold) {
+        let Some((own, owner)) = self.listing.as_ref().zip(fold.authority.owner()) else { return };
+        let is_new = |relay| {
+            let shown = self.shown.get(&relay).map(|shown| shown.connection);
+            core.net.connection(relay).is_some_and(|connection| shown != Some(connection))
+        };
+        if core.net.taking_passes().iter().any(is_new) {
+            self.appointments.note_connection();
+        }
+        self.appointments.fetch(core, owner);
+        self.appointments.renew(core, own);
     }
 
     fn update_listing(&mut self, core: &Core, fold: &Fold, keys: &Keys, epoch: Option<EventId>) {
@@ -106,9 +137,17 @@ fn listing(core: &Core, fold: &Fold, keys: &Keys, epoch: Option<EventId>) -> Lis
     }
 }
 
-fn post(core: &mut Core, relay: RelayId, signer: &SecretKey, listing: Option<Listing>) {
+fn post(
+    core: &mut Core,
+    relay: RelayId,
+    signer: &SecretKey,
+    listing: Option<Listing>,
+    appointments: Option<&Envelope>,
+) {
     let Some(url) = core.net.urls_of(relay.into()).pop() else { return };
-    let content = Pass { relay: url, listing }.to_content();
+    let pass = Pass { relay: url, listing };
+    let content =
+        appointments.map_or_else(|| pass.to_content(), |it| pass.to_content_with(it.json()));
     let envelope = Envelope::new(signer, EPHEMERAL_KIND, core.io.unix_s(), &[], &content);
     core.net.post_first(envelope, relay, core.io.now + PASS_AGAIN);
 }
