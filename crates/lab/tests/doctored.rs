@@ -175,6 +175,31 @@ fn a_message_that_one_reader_never_shows() {
     assert_eq!(report.figures["send_to_read_p999_ms"].0, f64::INFINITY);
 }
 
+/// As in seed 911 of `rift`. The sender crosses a partition with a message on its way, and the reader leaves 15 s later.
+#[test]
+fn a_message_that_was_saved_beyond_a_partition_is_owed_only_after_the_heal() {
+    let (planned, (_, lost)) = (18 * SECOND, shown(SENDER).nth(3).unwrap());
+    let misses = |crosses_at: Time, heals: bool| {
+        let mut tape = TAPE.clone();
+        tape.script.messages.iter_mut().filter(|it| it.at == planned).for_each(|it| it.side = 1);
+        tape.entries.retain(|entry| match &entry.what {
+            Observation::Reach(_) => entry.at < 0,
+            Observation::Shown(message) => entry.account != READER || message.id != lost.id,
+            _ => true,
+        });
+        let on = |side| Observation::Reach(Reach::Connected { side });
+        [SENDER, READER].into_iter().for_each(|who| add(&mut tape, 11 * SECOND, who, on(1)));
+        add(&mut tape, crosses_at, SENDER, on(2));
+        let then = if heals { on(0) } else { Observation::Reach(Reach::Away) };
+        add(&mut tape, planned + 15 * SECOND, READER, then);
+        tape.entries.sort_by_key(|entry| entry.at);
+        tape.judge().promises[&Promise::Delivery].violated
+    };
+    assert_eq!(misses(planned + SECOND, false), 1, "it was saved on the reader's side");
+    assert_eq!(misses(planned + 1, true), 1);
+    assert_eq!(misses(planned + 1, false), 0);
+}
+
 #[test]
 fn a_history_that_lacks_what_a_banned_author_had_said() {
     let (_, lost) = shown(BANNED[1]).next().unwrap();

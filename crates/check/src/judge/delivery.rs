@@ -1,6 +1,7 @@
 //! What is sent gets saved, and what is saved is kept and reaches its readers.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::message::EpochRef;
@@ -22,7 +23,12 @@ pub fn check(
     not_run: &mut Vec<String>,
 ) {
     sends(case, tally, observed, not_run);
-    case.record.gaps.iter().for_each(|gap| missed(case, gap, tally, observed));
+    // A report lists only the first misses. One that lasted to the end may be a loss, and must not be hidden by the late ones.
+    let mut gaps = Vec::from_iter(&case.record.gaps);
+    gaps.sort_by_key(|gap| match gap.owed {
+        Owed::Follower { until: time, .. } | Owed::Fetch { asked: time, .. } => Reverse(time),
+    });
+    gaps.into_iter().for_each(|gap| missed(case, gap, tally, observed));
     holdings(case, tally);
     for witness in case.honest() {
         for &id in &witness.called_saved {
@@ -51,6 +57,17 @@ fn was_cut_short(case: &Case<'_>, number: u32) -> bool {
             planned.at..planned.at + GRACE,
             true,
         )
+}
+
+/// Whether a partition kept a reader, all through `during`, from the side that a sender was on at its start.
+fn were_parted(case: &Case<'_>, sender: u32, reader: u32, during: Range<Time>) -> bool {
+    let on_a_side = |account| {
+        let spell = case.witness(account)?.presence.at(during.start)?;
+        matches!(spell.reach, crate::Reach::Connected { side: 1.. }).then_some(spell)
+    };
+    on_a_side(sender).zip(on_a_side(reader)).is_some_and(|(sender, reader)| {
+        sender.reach != reader.reach && reader.during.end >= during.end
+    })
 }
 
 /// Whether a message's sender kept it on its disk, stayed a member, and could reach every relay and send at the end.
@@ -136,6 +153,12 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
         };
         let (promise, deadline, until) = match gap.owed {
             Owed::Fetch { asked, .. } => (Promise::Retrievable, asked, asked + GRACE),
+            Owed::Follower { until, .. }
+                if secured
+                    .is_some_and(|at| were_parted(case, planned.sender, reader, at..until)) =>
+            {
+                continue;
+            }
             Owed::Follower { until, timed } => {
                 // If the scenario took the sender away and then the reader, no client could have delivered it.
                 let too_late = !saved || secured.is_some_and(|secured| secured > until);
