@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use folkmoot_protocol::authority::{Audience, Authority};
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::control::Action;
-use folkmoot_protocol::ids::{EventId, MemberKey, MessageId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
 use folkmoot_protocol::keys::may_deliver;
 use folkmoot_protocol::message::{Content, KeyRef, Sealing, epoch_ref};
 use folkmoot_protocol::wire::{Envelope, Received};
@@ -67,9 +67,16 @@ pub enum Way {
     Unknown,
 }
 
-/// The searches for earlier envelopes.
 #[derive(Debug, Default)]
-pub struct Resending(BTreeMap<MessageId, SearchId>);
+pub struct Resending {
+    /// For earlier envelopes.
+    searches: BTreeMap<MessageId, SearchId>,
+    /// What [`reaches_others`] said, by channel and earlier epochs. It goes through the whole log, and every waiting message needs
+    /// it at every turn.
+    widens: BTreeMap<(ChannelId, Vec<EventId>), bool>,
+    /// [`Authority::held`] at that time.
+    events: [u8; 32],
+}
 
 impl Resending {
     /// How to send a message, if a new copy would get `date`. For one that `waits` behind another, it only begins to ask.
@@ -85,14 +92,14 @@ impl Resending {
         let Some(sealed) = &intent.sealed else { return afresh };
         let (is_saved, moves) = (intent.acks().is_some(), date.ms != sealed.sent_ms);
         // Within the seconds that it keeps its date, an unsaved message is as new as any member who has just come.
-        let widens = (is_saved || moves) && reaches_others(fold, intent);
+        let widens = (is_saved || moves) && self.widens(fold, intent, sealed);
         let earlier = (widens || (moves && sealed.has_its_place))
             .then(|| Received::parse(&sealed.json).ok())
             .flatten();
         let Some(earlier) = earlier else { return afresh };
 
-        self.0.retain(|_, &mut search| !core.net.was_dropped(search));
-        let search = *self.0.entry(intent.id).or_insert_with(|| {
+        self.searches.retain(|_, &mut search| !core.net.was_dropped(search));
+        let search = *self.searches.entry(intent.id).or_insert_with(|| {
             let search = Search::new(Purpose::Presence, earlier.addresses[..1].to_vec())
                 .by(vec![earlier.pubkey])
                 .since(earlier.created_at)
@@ -102,7 +109,7 @@ impl Resending {
         });
         let found = (!waits).then(|| core.net.finished(search));
         let Some(found) = found.flatten() else { return Way::Unknown };
-        self.0.remove(&intent.id);
+        self.searches.remove(&intent.id);
         let unheard = core.net.count().saturating_sub(found.answered.len());
         let stays = match is_saved {
             true => widens || !found.holders.is_empty() || unheard >= core.saved_acks(),
@@ -113,9 +120,18 @@ impl Resending {
         earlier.flatten().map_or(Way::Afresh, Way::AsItWas)
     }
 
+    fn widens(&mut self, fold: &Fold, intent: &Intent, sealed: &Sealed) -> bool {
+        let events = fold.authority.held();
+        if std::mem::replace(&mut self.events, events) != events {
+            self.widens.clear();
+        }
+        let known = self.widens.entry((intent.content.channel, sealed.epochs.clone()));
+        *known.or_insert_with(|| reaches_others(fold, intent))
+    }
+
     /// For when no message waits.
     pub fn clear(&mut self, core: &mut Core) {
-        std::mem::take(&mut self.0).into_values().for_each(|search| core.net.cancel(search));
+        std::mem::take(&mut self.searches).into_values().for_each(|search| core.net.cancel(search));
     }
 }
 
