@@ -575,6 +575,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A raid used up the fetches that cover for a lying primary](raid-spends-the-budget.md)
 - [A crowd that returns adopts a rotation late](crowd-adopts-late.md)
 - [Members adopted a rotation late during a partition](late-adoption-in-a-rift.md)
+- [A follower who stopped soon after many rotations missed posts for good](return-after-quick-rotations.md)
 - [A rotation crosses a partition without its past](rotation-crosses-a-partition.md)
 - [Late relays make a page run out of time](late-pages-after-lies.md)
 - [A second that former staff had overfilled marked every page](overfilled-second-marks-pages.md)

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_relay::{Config, Relay};
-use folkmoot_runtime::client::Hold;
+use folkmoot_runtime::client::{Hold, InviteTerms, Outcome, StaffCommand};
+use folkmoot_runtime::protocol::message::Body;
 use folkmoot_runtime::session::names;
 use folkmoot_runtime::session::timeline::Update;
 use folkmoot_runtime::{Duty, Home, Identity, Result};
@@ -67,4 +68,50 @@ async fn story() -> Result<()> {
 #[tokio::test]
 async fn a_followed_channel_has_a_gap_until_what_was_missed_has_come() {
     tokio::time::timeout(Duration::from_secs(120), story()).await.unwrap().unwrap();
+}
+
+/// One of two relays is slow, so the bot's first follow has yet to get its backlog when the bot stops.
+async fn story_of_a_short_follow() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let relays =
+        ["quick", "slow"].map(|name| Relay::start(Config::new(folder.path().join(name))).unwrap());
+    let (slow, is_slow) = watch::channel(false);
+    let urls =
+        vec![relays[0].url().to_string(), front(relays[1].address().to_string(), is_slow).await];
+    let home = |name| Home::create(folder.path().join(name), name, Identity::generate(), None);
+    let owner = home("owner")?.found("Commons", urls, Duty::Steward).await?;
+    let Outcome::Invite(invite) = owner.staff(StaffCommand::Invite(InviteTerms::default())).await?
+    else {
+        panic!("no invite");
+    };
+    let general = names::channel(&owner.view().await?, "general")?.id;
+    let home = home("bot")?;
+    let bot = home.join(*invite, Duty::Member).await?;
+    bot.until(|status| status.hold.is_none()).await?;
+
+    slow.send_replace(true);
+    bot.until(|status| status.hold == Some(Hold::CatchingUp)).await?;
+    bot.follow(general).await?;
+    // It begins to follow once it has waited a second for the slow relay.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    bot.close().await?;
+    slow.send_replace(false);
+    owner.send_tracked(general, Body::text("while it was away")).await?.saved().await?;
+    // Even a first follow goes two seconds back.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+
+    let bot = home.connect(bot.id(), Duty::Member).await?;
+    let mut updates = bot.updates();
+    bot.follow(general).await?;
+    while !matches!(updates.next().await.unwrap(), Update::Following(_)) {}
+    assert_eq!(bot.stored_after(0, 9).await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_follower_who_stops_before_its_first_backlog_has_come_misses_nothing() {
+    tokio::time::timeout(Duration::from_secs(120), story_of_a_short_follow())
+        .await
+        .unwrap()
+        .unwrap();
 }

@@ -77,10 +77,13 @@ impl Address {
         self.former.is_some_and(|former| !former.is_listening())
     }
 
-    /// Whether a turn would bring anything from one of these relays. Until its senders have moved, a second one would be too soon.
+    /// The relays from which a turn would bring nothing. Until its senders have moved, a second one would be too soon.
+    fn done(&self, now: Duration) -> RelaySet {
+        self.former.and_then(|former| former.read_by(now)).unwrap_or(self.shown)
+    }
+
     fn needs_turn(&self, relays: RelaySet, now: Duration) -> bool {
-        let read = self.former.and_then(|former| former.read_by(now)).unwrap_or(self.shown);
-        self.is_waiting() && !(relays - read).is_empty()
+        self.is_waiting() && !(relays - self.done(now)).is_empty()
     }
 
     fn is_unread_on(&self, relays: RelaySet) -> bool {
@@ -185,11 +188,13 @@ impl Addresses {
         }
         let mut former = Vec::from_iter(self.0.values_mut().filter(|it| it.former.is_some()));
         former.sort_by_key(|address| Reverse(left_at(address)));
+        let kept = former.partition_point(|address| left_at(address).is_some()).min(room / 2);
+        // Those that make way must not be the ones whose turn it is.
+        former[kept..].sort_by_key(|address| address.done(now).len());
         let mut taken = 0;
         for address in former {
-            let is_kept = taken < room / 2 && left_at(address).is_some();
             let Some(former) = &mut address.former else { continue };
-            if is_kept && !former.is_listening() {
+            if taken < kept && !former.is_listening() {
                 former.listen(now);
             } else if taken == room {
                 former.wait();

@@ -1,0 +1,24 @@
+# A follower who stopped soon after many rotations missed posts for good
+
+**Who found it.** The check under load, in [seeds 9118 and 13012](../runs/under-load.md). They had been filed as slow: a returner waited 15 and 21 s for some posts, on a busy machine.
+
+**How it showed.** Played again at 14ac719d, both broke `catch_up`. The returner never got one or two posts, and was told of no gap. All were in the channel that she had followed last before she stopped. Every other post came within 5 s in seed 9118.
+
+**Cause.** Two faults.
+
+1. After 300 rotations, her filter had no room for all the former addresses, so they took turns. [The fix for late posts](late-post-among-quick-rotations.md) keeps the addresses that were left last, and made room for them by putting out
+   just those whose turn had begun. So a newly followed channel got no backlog for 26 s, or for 56 s if rotations went on. That fault was in no release.
+2. A first follow stored its mark only once the backlog had come, though it showed live posts meanwhile. A follower who stopped before then had no mark, and her next start followed from its own present. One slow relay of two does that as well.
+
+**Fix.** The addresses that make way are those that most relays have been read at. A follow's first mark is stored within a second, and on closing.
+That mark was also up to 14 s in the future, which a quick restart would take for a fast clock's work. It is now no later than the present.
+
+**What is not known.** The first delays were before the first fault existed, and did not come back. On the virtual clock, a returner who is owed 1,800 addresses has all 300 posts after 3 s, or 7 s beside three silent relays. So we put those delays down to the busy machine.
+
+**What is left.** A first follow has no mark until some relay has been read, since the device's clock may be wrong. Nor has one that is killed in its first second, before its backlog. Pages still fetch what lies between.
+
+**Wrong guess.** The lost posts were all in a channel with slow mode, so we first suspected its turns.
+
+**Tests.** `hostile::moved_addresses::a_channel_that_is_opened_after_quick_rotations`, and `a_follower_who_stops_before_its_first_backlog` in `crates/runtime/tests/reconnecting.rs`. Both failed before.
+
+**Cost.** One more sort of the former addresses while they overflow the filter, and one write a second for a follow that awaits its backlog.
