@@ -12,7 +12,11 @@
 
 **Cost.** One write at each start that finds a new request, and then at most one in ten minutes. A new or upgraded device of the staff downloads up to 48 MiB of requests, once.
 
-**What is left.** Beyond 48 MiB between two runs of a device, older requests are not read, and only a warning says so. Relays that expire chat expire requests too. Either way the applicant asks again when her client next runs. `a_raid_of_any_size` is expected to fail. Three earlier tries with 80 to 150 MB of requests that do not open, from one key and from many, all listed the applicant.
+**A larger flood** was cut off at 48 MiB. A device that keeps running reads on in rounds of that size, with a rest of three times as long after each. Without the rests, picks and declines would wait for the whole flood.
+A lying minority gets one more round at most. The test is `a_raid_of_any_size`. Three earlier tries with 80 to 150 MB of requests that do not open, from one key and from many, all listed the applicant.
+
+**What is left.** A device that stops between rounds, as a command does, does not read the rest, and only a warning says so. Relays that expire chat expire requests too. Either way the applicant asks again when her client next runs. `nor_does_it_for_a_device_that_stops` is expected to fail.
+If the stored time did not move until all was read, each command would download 48 MiB again.
 
 Reading the rest in a later run was designed and not built. That run has forgotten the newer retractions, so it would grant joins and leaves that were taken back. It needs the retractions stored too, which a flood can make as many as it likes.
 

@@ -1,7 +1,7 @@
 //! Reading the requests that the stream does not reach, so that none lapses unanswered.
 //!
 //! The stream gives the newest [`REQUESTS_BACKLOG`] of the last week. A device pages back from there to its [`Checkpoint`], which holds
-//! the requests that were unanswered when it last read them all.
+//! the requests that were unanswered when it last read them all. It reads a flood in rounds, and works as usual in between.
 
 use std::time::Duration;
 
@@ -35,17 +35,39 @@ pub struct Backlog {
     /// The time between the checkpoint and the start of the stream has been read.
     is_joined: bool,
     paging: Option<Paging>,
+    /// What is left of a paging that has used up a round.
+    resting: Option<Paging>,
     stored_at: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
 struct Paging {
+    since: u64,
     /// Where the next page begins.
     until: Option<u64>,
+    began: Duration,
+    is_later_round: bool,
+    /// More relays than can be liars have said in this round that they have more.
+    is_real: bool,
     search: Option<SearchId>,
     retry_at: Duration,
     bytes: usize,
     pages: u32,
+}
+
+impl Paging {
+    /// A first page can be too large for a round, but those of later rounds are not.
+    fn next_round(&self, now: Duration) -> Option<Self> {
+        let began = now + (3 * (now - self.began)).max(REQUEST_ROUNDS_APART);
+        let Self { since, until, .. } = *self;
+        (self.is_real || self.pages == 0 && !self.is_later_round).then(|| Self {
+            since,
+            until,
+            began,
+            is_later_round: true,
+            ..Self::default()
+        })
+    }
 }
 
 impl Backlog {
@@ -98,14 +120,21 @@ impl Backlog {
             let streamed_since = super::oldest_request(core);
             let until = (!self.may_be_cut()).then_some(streamed_since);
             let has_gap = until.is_none() || self.checkpoint.until.max(founded) < streamed_since;
-            self.paging = has_gap.then(|| Paging { until, ..Paging::default() });
+            let (since, began) = (self.checkpoint.until, core.io.now);
+            self.paging = has_gap.then(|| Paging { since, until, began, ..Paging::default() });
             (self.is_joined, self.streamed) = (true, 0);
+        }
+        if self.paging.is_none() {
+            self.paging = self.resting.take_if(|next| core.io.due(next.began));
         }
         let Some(paging) = &mut self.paging else { return };
         if paging.bytes > PAGED_REQUEST_BYTES || paging.pages > REQUEST_PAGES {
             warn!(
-                "the relays hold too many requests to read. Any older applicant has to ask again"
+                "the relays hold too many requests to read at once. Older ones are read only if this program keeps running"
             );
+            let owed = self.resting.as_ref().map_or(u64::MAX, |earlier| earlier.since);
+            paging.since = paging.since.min(owed);
+            self.resting = paging.next_round(core.io.now).or(self.resting.take());
             return self.abandon(core);
         }
         if let Some(search) = paging.search {
@@ -115,14 +144,16 @@ impl Backlog {
                 paging.retry_at = core.io.now + SEARCH_AGAIN.longest;
             } else if found.next.is_some() {
                 (paging.until, paging.pages) = (found.next, paging.pages + 1);
+                paging.is_real = found.continuing.len() > core.net.most_liars();
             } else {
                 return self.abandon(core);
             }
         }
         if core.io.due(paging.retry_at) {
             let search = Search::new(Purpose::Requests, vec![core.at(Place::Requests)]);
-            let search = search.since(self.checkpoint.until).until(paging.until);
-            let search = search.page(REQUESTS_BACKLOG as usize).enough(core.net.quorum());
+            let search = search.since(paging.since).until(paging.until);
+            let size = if paging.is_later_round { LATER_REQUEST_PAGE } else { REQUESTS_BACKLOG };
+            let search = search.page(size as usize).enough(core.net.quorum());
             paging.search = Some(core.net.search(search, &core.io));
         }
     }

@@ -166,21 +166,46 @@ fn a_move_drops_no_retraction_of_what_a_relay_that_stays_has() {
     assert_eq!(moot.members[OWNER].client.applicants().len(), 0);
 }
 
-#[test]
-fn a_raid_of_any_size_buries_no_applicant() {
-    let is_listed = |bytes: usize| {
-        let mut moot = Moot::on(1, true);
-        applicant(&mut moot);
-        stop(&mut moot, OWNER..=YUL);
-        let epochs = vec![moot.epoch(); folkmoot_protocol::limits::MAX_EPOCHS_ASKED];
+/// Two apply, and one takes that back amid so many bytes of other requests. Gives the other, once the owner has started.
+fn after_a_flood(before_the_retraction: usize, after: usize) -> (Moot, usize) {
+    let mut moot = Moot::on(1, true);
+    let [nina, gone] = [(); 2].map(|()| applicant(&mut moot));
+    stop(&mut moot, (OWNER..=YUL).chain([gone]));
+    let epochs = vec![moot.epoch(); folkmoot_protocol::limits::MAX_EPOCHS_ASKED];
+    let flood = |moot: &mut Moot, bytes: usize| {
         for _ in 0..bytes / size_of_val(&epochs[..]) {
             moot.ask(XAN, Ask::Keys { epochs: epochs.clone(), rubbish: false });
             moot.tick();
         }
-        moot.restart(OWNER);
-        moot.wait(60);
-        moot.members[OWNER].client.applicants().len() == 1
     };
-    assert!(is_listed(1 << 20));
-    crate::known_bug::known_bug("raid-buries-an-applicant", is_listed(64 << 20));
+    flood(&mut moot, before_the_retraction);
+    moot.ask(gone, Ask::Retract);
+    flood(&mut moot, after);
+    moot.restart(OWNER);
+    (moot, nina)
+}
+
+fn lists_only(moot: &Moot, applicant: usize) -> bool {
+    let listed = moot.members[OWNER].client.applicants();
+    listed.iter().map(|each| each.member).eq([moot.key(applicant)])
+}
+
+#[test]
+fn a_raid_of_any_size_buries_no_applicant() {
+    for bytes in [1 << 20, 64 << 20] {
+        let (mut moot, nina) = after_a_flood(bytes / 2, bytes / 2);
+        moot.wait(60);
+        assert!(lists_only(&moot, nina), "{bytes} bytes");
+    }
+}
+
+#[test]
+fn nor_does_it_for_a_device_that_stops_before_it_has_read_it_all() {
+    let (mut moot, nina) = after_a_flood(0, 64 << 20);
+    moot.pass_days(1);
+    moot.restart_with_records(OWNER);
+    moot.wait(15);
+    moot.restart_with_records(OWNER);
+    moot.wait(60);
+    crate::known_bug::known_bug("raid-buries-an-applicant", lists_only(&moot, nina));
 }
