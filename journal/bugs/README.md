@@ -599,6 +599,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A newcomer whose admission turns out void stops asking](void-admission-drops-the-request.md)
 - [A connection that began without the relay's document never learned its terms](no-pass-after-a-restart.md)
 - [After a void ban, the app went on catching up](void-ban-keeps-catching-up.md)
+- [A post by someone whose admission is void kept members catching up](thiefs-guest-keeps-members-catching-up.md)
+- [An invite's last place stays taken](invites-last-place.md)
 
 ## Tests and checks
 

@@ -29,3 +29,10 @@
 
 **What is left.** The wait ends 15 s after the admission. If the last steward stops just then, later posts are closed to her until one is back. `a_newcomer_misses_no_post_if_the_last_steward_stops` is expected to fail.
 A steward of an older program does not rotate for a greeter's admission, so beside one, senders wait those 15 s in vain, once in an epoch (`newcomer-holds-beside-an-old-steward`). Its announcements do not say how old it is.
+
+**An attempt that failed.** We took the limit off the hold. The newcomer then missed nothing. But a greeter's made-up admission stopped all chat while no steward was online, and so would a real one beside an older steward.
+`a_greeters_made_up_admissions` and `no_send_waits_for_a_newcomers_rotation` failed. A sender sees the same in the two open cases, an admission with no rotation, so no length of the hold mends both.
+
+Senders could keep such posts and seal them again once the rotation comes. That was not built: the copy has a later date and key than a moderator's deletion of the post, so the newcomer would read deleted text.
+
+**Left to try.** A greeter could ask a steward to admit, and sign nothing herself. That takes a new kind of request, which older stewards would ignore.

@@ -12,3 +12,9 @@
 
 **Why a narrower key does not help.** The steward could give its key only to those in the unplaced rotation's cohorts. But the liars deny those pieces as they deny the ban, and the two other relays hold the rotation alone.
 That is byte for byte the made-up rotation of the other test, whose pieces do not exist. There the key must go to everyone, and here it must not. The first relay with the ban to return ends it, since the ban is then pending.
+
+**An attempt that was undone.** We had the steward never rotate past a withheld past, so that she waits for seven denials as members do. That is one condition in `steward/obstruction.rs`, and it closed the leak.
+But one made-up rotation by any moderator then held every member's messages while two relays of eight were down. `obstruction::a_seniors_steward_rotates_past_a_withheld_parent` and `crafty_staff::a_withheld_parent_in_a_private_channel` failed.
+That stall is within the three faulty relays that we allow for, and the leak takes at least five.
+
+No format tells the two apart either. A hostile moderator can run the honest program, and publish its rotation to those two relays and nothing else anywhere.

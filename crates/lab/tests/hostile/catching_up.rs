@@ -9,13 +9,14 @@ use std::time::Duration;
 use folkmoot_client::{Command, Event, Setting, StaffCommand};
 use folkmoot_feeds::encode;
 use folkmoot_protocol::control::{Action, Draft, Field};
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::keys::{Forest, Repairs, ScopeRoster};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::Place;
 
 use crate::attestations::{MadeUp, attest, with_a_made_up_rotation};
-use crate::held_messages::gaps;
+use crate::held_messages::{admission, alone, gaps, post_as};
 use crate::moot::*;
 use crate::moves::stop;
 use crate::traffic::BOTH_KINDS;
@@ -300,4 +301,22 @@ fn a_key_that_never_comes_does_not_keep_a_follower_catching_up() {
         // The key may yet come, so the next start must read that time again.
         assert_eq!(moot.members[YUL].client.followed_until_ms(), None);
     }
+}
+
+/// Meg admits Zed while she is being demoted.
+#[test]
+fn nor_does_a_post_by_someone_whose_admission_is_void() {
+    let mut moot = alone();
+    let (general, mark) = (moot.general(), leave(&mut moot));
+    let zed = SecretKey::random(&mut moot.rng);
+    let demotion = moot.draft(ANN, Action::Demote { target: moot.key(MEG) });
+    moot.forge(MEG, admission(&moot, zed.public()));
+    post_as(&mut moot, &zed, "spam");
+    moot.post(XAN, "said", moot.now().unix_ms);
+    moot.forge(ANN, demotion);
+    moot.restart_with_records(OWNER);
+    moot.wait(30);
+    come_back(&mut moot, &[general], mark);
+    within(&mut moot, 5, is_caught_up);
+    assert_eq!((moot.shown(YUL), gaps(&moot)), (vec!["said"], 0));
 }

@@ -309,6 +309,32 @@ fn nor_if_the_rivals_go_offline_at_any_step() {
     }
 }
 
+/// This is why a claim cannot lapse.
+#[test]
+fn nor_if_an_admission_lies_on_a_device_that_is_offline() {
+    for ticks in (0..60).step_by(6) {
+        let mut moot = Moot::on(3, true);
+        let terms = InviteTerms { max_uses: Some(1), needs_approval: true, ..Default::default() };
+        let invite = invite_by(&mut moot, OWNER, terms);
+        let applicants = [(); 2].map(|()| moot.arrive(&invite)).map(|each| moot.key(each));
+        moot.members[ANN].lag = Duration::from_millis(100);
+        moot.wait(10);
+        moot.command(ANN, Command::Staff(StaffCommand::Approve(vec![applicants[0]])));
+        (0..ticks).for_each(|_| moot.tick());
+        moot.swallowing = vec![0, 1, 2];
+        moot.wait(2);
+        crate::moves::stop(&mut moot, [ANN]);
+        moot.swallowing.clear();
+        moot.wait(90);
+        moot.command(OWNER, Command::Staff(StaffCommand::Approve(vec![applicants[1]])));
+        moot.wait(20);
+        moot.restart_with_records(ANN);
+        moot.wait(20);
+        let is_in = |&key: &_| moot.fold(OWNER).is_member(Scope::Community, key);
+        assert_eq!(applicants.into_iter().filter(is_in).count(), 1, "after {ticks} ticks");
+    }
+}
+
 #[test]
 fn nor_does_a_rotation_beside_them_give_the_loser_a_key() {
     for ticks in (0..60).step_by(6) {
