@@ -8,6 +8,6 @@
 
 **Fix.** An import first notes the last envelope in the file `diverged`.
 
-**Test.** The end of `an_import_reaches_every_process`, in `crates/relay/tests/relay/cluster/operating.rs`.
+**Test.** The end of `an_import_reaches_every_process`, in `crates/relay/tests/relay/cluster/operating.rs`. It was also played once on folders that 0fc936e had written.
 
 **Cost.** None.

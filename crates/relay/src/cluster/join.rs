@@ -28,6 +28,9 @@ use crate::store::{Birth, Store, Txn};
 /// A process that serves appends a barrier every second, and losing a broker stops the log for three.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(10);
 
+/// An earlier release wrote an [`Identity`] without a checksum. With one it is longer than this.
+const MOST_BARE_BYTES: usize = 17;
+
 /// What the next start needs, if this one is interrupted.
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Progress {
@@ -378,9 +381,8 @@ fn read_at(
 fn read<T: DeserializeOwned>(data: &Path, name: &str) -> Result<Option<T>, Error> {
     let path = data.join(name);
     let Some(bytes) = unless_missing(fs::read(&path))? else { return Ok(None) };
-    // An earlier release wrote the value alone.
-    let bare = || decode(&bytes).collect::<Result<Vec<T>, _>>().ok().filter(|all| all.len() == 1);
-    let value = disk::checked(&bytes).or_else(|| bare()?.pop());
+    let bare = || decode(&bytes).next()?.ok().filter(|_| bytes.len() <= MOST_BARE_BYTES);
+    let value = disk::checked(&bytes).or_else(bare);
     value.ok_or(Error::DamagedStore { path, what: "is damaged".into() }).map(Some)
 }
 

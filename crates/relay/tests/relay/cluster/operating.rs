@@ -275,7 +275,9 @@ fn a_damaged_file_beside_the_store_is_named_and_not_believed(machines: &mut Mach
 
     machines.relays[0] = None;
     let mut bytes = fs::read(&identity).unwrap();
-    *bytes.last_mut().unwrap() ^= 1;
+    // So it also reads as an earlier release's file.
+    let end = bytes.len() - 1;
+    bytes[end - 12..end].fill(0x81);
     fs::write(identity, bytes).unwrap();
     assert!(machines.refusal_to_join(0).contains("cluster is damaged"));
 }
