@@ -301,6 +301,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A newcomer without history could never read what followed her approval](approved-newcomer-misses-later-posts.md)
 - [An heir was told that nobody was waiting](heir-never-sees-earlier-requests.md)
 - [A leave just after a retraction went unanswered](last-leave-is-lost.md)
+- [A running app did not take up a command's request to join](app-leaves-a-queued-join.md)
+- [Short commands went on saying "leaving" after a leave was taken back](stay-is-never-recorded.md)
+- [A queued join was dropped if several stewards answered the leave](twice-answered-leave-drops-a-join.md)
 - [A leave, pick or post from a device that was behind was dropped](offline-leave-vanishes.md)
 - [A drop that took back a waiting pick was sent only once](drop-exits-0-unsent.md)
 - [A pick that another device had taken back stayed queued](dropped-pick-comes-back.md)

@@ -39,6 +39,8 @@ pub struct Standing {
     pub wish: Option<Wish>,
     /// The wish to join that was last granted on this device.
     pub joined_by: Option<Name>,
+    /// The last wish that ended in this run. The disk may be read before it is deleted there.
+    ended: Option<Name>,
     /// See [`Key::Granted`].
     pub granted: Option<(Wish, u32)>,
     pub membership: Membership,
@@ -67,6 +69,7 @@ impl Standing {
             identity,
             wish: None,
             joined_by: None,
+            ended: None,
             granted: None,
             membership: Membership::Unknown,
             has_messages_elsewhere: false,
@@ -196,6 +199,13 @@ impl Standing {
                 !theirs.stays && theirs.at >= *at
             }
             (Some(Wish::Retract(ours)), Wish::Join { at, .. }) => !ours.stays && *at > ours.at,
+            // If we took her for a member we would end it, and the other process may have more of the log.
+            (_, Wish::Join { .. }) if fold.is_member() && fold.is_settled() => false,
+            (None, Wish::Join { .. }) => self.ended != Some(wish.name(core)),
+            (
+                Some(Wish::Join { at: ours, .. } | Wish::Leave { at: ours, .. }),
+                Wish::Join { at, .. },
+            ) => at > ours,
             _ => false,
         };
         if !is_new || core.io.now < self.disk_is_current_at {
@@ -238,6 +248,7 @@ impl Standing {
         if !self.queued_name(core).is_some_and(picks) {
             return;
         }
+        self.ended = self.queued_name(core);
         let what = match self.wish.take() {
             Some(Wish::Join { .. }) => "join",
             Some(Wish::Retract(Retraction { stays: true, .. })) => "stay",
@@ -319,7 +330,7 @@ impl Standing {
             fold.authority.admissions(Scope::Community, core.key()).last().map(|event| event.at());
         let (round, now) = (rules::round(&fold.authority, core.key()), core.io.unix_s());
         let made = self.made.is_some().then(|| self.date(core, 0));
-        self.made = None;
+        (self.made, self.ended) = (None, self.wish.as_ref().map(|wish| wish.name(core)));
         match self.wish.take() {
             // She was in already, and may have asked to leave on another device. A leave from now on must stand.
             Some(Wish::Join { at, .. }) if fold.is_member() && admitted < Some(at) => {
@@ -506,6 +517,11 @@ impl Standing {
         let saved = Retraction { saved_at: Some(core.io.unix_s()), ..retraction.clone() };
         self.offer.release(core);
         self.set(core, fold, keys, Wish::Retract(saved));
+    }
+
+    /// Whether the relays have a retraction, which is recorded as saved once its date has passed.
+    pub fn is_about_to_record(&self, core: &Core) -> bool {
+        matches!(self.wish, Some(Wish::Retract(_))) && self.offer.saved(core).is_some()
     }
 
     /// Whether a request to join has yet to go out, and will once the slower relays have answered.

@@ -13,7 +13,7 @@ use super::recheck::Recheck;
 use crate::Refusal;
 use crate::core::Core;
 use crate::keys::Keys;
-use crate::limits::PICK_AGAIN;
+use crate::limits::{PICK_AGAIN, PICK_RECHECK};
 use crate::log::fold::Fold;
 use crate::log::rounds::is_of_this_round;
 use crate::log::{roles, rules};
@@ -93,13 +93,22 @@ struct Asking {
     offer: Offer,
     /// None until a wish that was made in this run has been sent.
     recheck: Option<Recheck>,
+    /// Another process has deleted its record.
+    is_off_the_disk: bool,
     asks: u32,
     next: Duration,
 }
 
 impl Asking {
     fn new(wish: Wish, recheck: Option<Recheck>) -> Self {
-        Self { wish, offer: Offer::default(), recheck, asks: 0, next: Duration::ZERO }
+        Self {
+            wish,
+            offer: Offer::default(),
+            recheck,
+            is_off_the_disk: false,
+            asks: 0,
+            next: Duration::ZERO,
+        }
     }
 
     /// Returns whether it goes on.
@@ -192,6 +201,21 @@ impl Picks {
             self.restore(core, role, wish);
         }
         is_new
+    }
+
+    /// Brings the repeat of each wish forward that another process has ended, since it may have withdrawn it.
+    pub fn compare_with_disk(&mut self, core: &mut Core, records: &[(Vec<u8>, Vec<u8>)]) {
+        for (&role, asking) in &mut self.asking {
+            let key = Key::Pick(role).to_bytes();
+            if asking.wish.is_saved
+                && !asking.is_off_the_disk
+                && records.iter().all(|it| it.0 != key)
+            {
+                asking.is_off_the_disk = true;
+                asking.next = core.io.now + PICK_RECHECK;
+                core.io.raise(Change::Progress(Part::Membership));
+            }
+        }
     }
 
     pub fn ask(

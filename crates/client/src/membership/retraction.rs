@@ -100,10 +100,13 @@ impl Retraction {
         let crossed = |at: u64| self.saved_at.is_none_or(|saved| at <= saved + RESUME_SLACK_S);
         let removals = authority.removals(Scope::Community, me);
         match removals.get(self.round as usize..)? {
-            [removal] if self.stays && !fold.is_member() => {
+            since @ [first, ..] if self.stays && !fold.is_member() => {
                 let join = Wish::Join { invite: self.invite.clone(), at: core.io.unix_s() };
-                (rules::is_leave(removal.event.action()) && crossed(removal.event.at()))
-                    .then_some(join)
+                // Several stewards may have answered the one request.
+                let admissions = authority.admissions(Scope::Community, me);
+                let is_answer = since.iter().all(|it| rules::is_leave(it.event.action()))
+                    && !admissions.iter().any(|it| authority.in_past(first.event.id(), it.id()));
+                (is_answer && crossed(first.event.at())).then_some(join)
             }
             [] if !self.stays => {
                 let admitted = authority.admissions(Scope::Community, me).last()?.at();

@@ -1,7 +1,7 @@
 //! What a member asks for is done, though her device is behind, offline or soon closed, unless she has decided otherwise since.
 
 use folkmoot_client::{Command, Membership, Setting};
-use folkmoot_protocol::control::Field;
+use folkmoot_protocol::control::{Action, Field};
 use folkmoot_protocol::ids::{RoleId, Scope};
 use folkmoot_protocol::message::Body;
 
@@ -204,22 +204,100 @@ fn queued_drop_is_never_answered() {
     });
 }
 
+/// The notices that a command leaves on the disk. The laptop's app has started before it.
+fn left_by(moot: &mut Moot, command: Command) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let before = moot.members[XAN].records.clone();
+    ask(moot, XAN, command);
+    let disk = std::mem::replace(&mut moot.members[XAN].records, before);
+    moot.restart_with_records(XAN);
+    disk.into_iter().filter(|it| folkmoot_client::is_notice(&it.0)).collect()
+}
+
+fn read_disk(moot: &mut Moot, notices: &[(Vec<u8>, Vec<u8>)]) {
+    let now = moot.now();
+    moot.members[XAN].client.resume(now, notices).unwrap();
+}
+
 #[test]
 fn a_running_client_takes_up_the_pick_of_another_on_its_disk() {
     let (mut moot, blue, _) = offline(true);
-    let before = moot.members[XAN].records.clone();
-    pick(&mut moot, XAN, blue, true);
-    let disk = std::mem::replace(&mut moot.members[XAN].records, before);
-    let notices = Vec::from_iter(disk.into_iter().filter(|it| folkmoot_client::is_notice(&it.0)));
-    moot.restart_with_records(XAN);
+    let notices = left_by(&mut moot, Command::PickRole { role: blue, on: true });
     // The disk may be read again before the answered pick is deleted from it.
     for waiting in [1, 0] {
-        let now = moot.now();
-        moot.members[XAN].client.resume(now, &notices).unwrap();
+        read_disk(&mut moot, &notices);
         assert_eq!(moot.members[XAN].client.status().picks.len(), waiting);
         come_back(&mut moot, false);
         assert!(ends_with(&moot, blue));
     }
+}
+
+#[test]
+fn a_running_client_soon_ends_a_pick_that_a_command_has_taken_back() {
+    let (mut moot, blue, command) = offline(true);
+    stop(&mut moot, [OWNER]);
+    pick(&mut moot, XAN, blue, true);
+    come_back(&mut moot, true);
+    moot.wait(2_000);
+    moot.command(command, Command::PickRole { role: blue, on: false });
+    for _ in 0..5 {
+        read_disk(&mut moot, &[]);
+        moot.wait(1);
+    }
+    assert!(!ends_with(&moot, blue));
+}
+
+#[test]
+fn app_leaves_a_queued_join() {
+    for knows_of_the_leave in [true, false] {
+        let (mut moot, _, phone) = offline(true);
+        ask(&mut moot, phone, Command::Leave);
+        if knows_of_the_leave {
+            come_back(&mut moot, true);
+            moot.part(XAN, 0..3);
+        }
+        moot.restart_with_records(XAN);
+        let invite = moot.invite();
+        let notices = left_by(&mut moot, Command::Join(Box::new(invite)));
+        for joins in [true, false] {
+            read_disk(&mut moot, &notices);
+            come_back(&mut moot, false);
+            assert_eq!(is_in(&moot), joins);
+            ask(&mut moot, phone, Command::Leave);
+        }
+    }
+}
+
+#[test]
+fn stay_is_never_recorded() {
+    let (mut moot, ..) = offline(true);
+    let invite = moot.invite();
+    ask(&mut moot, XAN, Command::Leave);
+    ask(&mut moot, XAN, Command::Join(Box::new(invite)));
+    moot.part(XAN, []);
+    moot.restart_with_records(XAN);
+    // A command ends as soon as its client is idle.
+    let at_its_end = (0..150).find_map(|_| {
+        moot.tick();
+        Some(moot.members[XAN].client.status()).filter(|it| it.caught_up && !it.busy)
+    });
+    assert_eq!(at_its_end.unwrap().membership, Membership::Member);
+}
+
+#[test]
+fn a_queued_join_undoes_a_leave_that_two_stewards_answered() {
+    each_way(|mut moot, _, _, restarts| {
+        let (invite, targets) = (moot.invite(), vec![moot.key(XAN)]);
+        ask(&mut moot, XAN, Command::Leave);
+        ask(&mut moot, XAN, Command::Join(Box::new(invite)));
+        let leave = Action::Kick { scope: Scope::Community, targets, left: true, reason: None };
+        for (steward, draft) in [ANN, MEG].map(|it| (it, moot.draft(it, leave.clone()))) {
+            moot.forge(steward, draft);
+        }
+        moot.wait(15);
+        assert_eq!(moot.fold(OWNER).removals(Scope::Community, moot.key(XAN)).len(), 2);
+        come_back(&mut moot, restarts);
+        assert!(is_in(&moot));
+    });
 }
 
 #[test]
