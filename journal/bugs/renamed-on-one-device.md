@@ -18,8 +18,11 @@ A message cannot say whether or when its name was chosen.
 **Fix.** Such a message is only a reason to look. A command that posts then settles the name by the devices' record, which also publishes its own. So does every post from a home that knows of another device.
 The profile keeps the date of the choice, and a name that is taken up keeps its date. So neither passes for a new choice when the app next starts.
 
-**Tests.** `e2e::direct::renamed_on_one_device` and `notes::tests::a_name_that_the_app_notices_late`.
+**A regression.** A model that tested this found that a change made on 0fc936e, which has no date, was either dated anew by every command or lost to any older one. Commands now leave such a name alone.
+
+**Tests.** `e2e::direct::a_name_that_an_earlier_release`, `e2e::direct::renamed_on_one_device` and `notes::tests::a_name_that_the_app_notices_late`.
 
 **Cost.** A second connection to each relay and two round trips for those commands, at most 3 s. A member with one device pays that once after each change.
 
 **Still open.** A device that has no reason to look posts under the old name, which the first test's last line is expected to show. Looking every time would double the connections of every member's every `send`.
+As for every entry in the record, a change under a fast clock wins over a later one that had not seen it. The command says that it has taken the name, and `moot name` then wins.

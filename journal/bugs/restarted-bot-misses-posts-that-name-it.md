@@ -21,7 +21,7 @@ At first a resumed conversation had its `direct` events again (`app/following-re
 
 An `unfollow` between the note and the push dropped that push. It waits for it, and the push goes out before the reply.
 
-Such a post still had no `mention` or `direct` event, nor had one that came before the first connection. The connections are now one more audience in the same tables (`seat/notices.rs`). They are given what they are owed once the backlog, with any deletion, has come.
+Such a post still had no `mention` or `direct` event, nor had one that came before the first connection. The connections are now one more audience in the same tables (`seat/notices.rs`). They are given what they are owed once the backlog, with any deletion, has come. At first that included messages from a sender who had been blocked since (`app/blocked-senders-message-is-pushed`).
 
 **Tests.** The stories `app/command-eats-a-mention`, `app/notices-wait-for-a-connection`, `app/restarted-bot-misses-posts-that-name-it` and `app/command-takes-a-followers-posts`, and `store::tests::unseen::a_post_that_was_stored_and_not_pushed`.
 

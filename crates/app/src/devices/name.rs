@@ -4,12 +4,13 @@ use anyhow::Result;
 use folkmoot_client::Membership;
 use folkmoot_runtime::host::timeout;
 use folkmoot_runtime::{Community, Home};
+use folkmoot_session::names;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
 use super::Devices;
 use crate::limits::{NAME_PATIENCE, NAME_STRAGGLER_WAIT};
-use crate::{lock, now_ms};
+use crate::lock;
 
 /// Call it before posting. If the name may have changed, here or on another device, it is settled by the devices' record.
 ///
@@ -24,7 +25,13 @@ pub async fn settle_name(home: &Home, community: &Community) -> Result<()> {
     if status.membership != Membership::Member {
         return Ok(());
     }
-    lock(&devices.notes).note_name(home.dated_name(), now_ms());
+    let ((name, named_ms), view) = (home.dated_name(), community.latest_view().await?);
+    let is_noted = devices.stored.lock().await.as_ref().is_some_and(|notes| notes.name == name);
+    // Earlier releases did not date a change, so it may be older or newer than any in the record.
+    if named_ms.is_none() && !is_noted && name != names::account(&view, view.me()).name {
+        return Ok(());
+    }
+    lock(&devices.notes).note_name((name, named_ms), 0);
     let visit = async |url: String| devices.give(&url, devices.take(&url, &[]).await?, &[]).await;
     let in_reach = status.relays.into_iter().filter(|relay| relay.connected);
     let mut visits = FuturesUnordered::from_iter(in_reach.map(|relay| visit(relay.url)));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
+use folkmoot_client::ConversationState;
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_runtime::{Audience, Snapshot};
 use folkmoot_session::timeline::Post;
@@ -77,6 +78,10 @@ impl Notifier {
             self.repaid.insert(post.serial)
                 && !(post.deleted || post.unverified || view.silences(post.author, post.channel))
                 && new.mentions.iter().chain(&new.directs).all(|it| it.id != post.id)
+        });
+        owed.retain(|post| {
+            let state = view.conversation(post.channel).map(|it| it.state);
+            !matches!(state, Some(ConversationState::Closed | ConversationState::Blocked))
         });
         owed.sort_by_key(Post::cursor);
         new.mentions.splice(..0, owed.iter().filter(|post| post.mentions_me).cloned());

@@ -168,3 +168,21 @@ fn renamed_on_one_device() {
     assert_eq!(names[..5], ["Annika", "Annika", "Annika", "ana", "ana"]);
     known_bug("renamed-on-one-device", names[5] == "ana");
 }
+
+#[test]
+fn a_name_that_an_earlier_release_has_changed_neither_spreads_nor_gives_way() {
+    let world = World::on(Kind::Ours, 1);
+    let [laptop] = world.admit(["ana"]);
+    let phone = laptop.second_device("phone");
+    phone.ok(["recover", &world.owner.field(["address"], "address")]);
+    phone.ok(["name", "Dated"]);
+    phone.say("one");
+    let profile = laptop.home.join("profile.json");
+    let undated = std::fs::read_to_string(&profile).unwrap().replace("\"ana\"", "\"Undated\"");
+    std::fs::write(profile, undated).unwrap();
+    for device in [laptop, phone] {
+        device.read();
+        device.say("again");
+    }
+    assert_eq!(world.owner.list(["read", "general"], "name"), ["Dated", "Undated", "Dated"]);
+}
