@@ -13,6 +13,6 @@ while `has_backlog` stays set, so that reads still ask the relays and mark what 
 
 **An attempt that failed.** We first ended a stuck backlog by reporting a gap. The marks reported it again ten minutes later, and every channel was fetched twice. Two tests of `traces` and `moved_addresses` failed.
 
-**Test.** `hostile::catching_up::a_key_that_never_comes`.
+**Test.** `hostile::catching_up::a_key_that_never_comes`. The story then held in 120 runs of 120, which alone would prove little at its rate of failure.
 
 **Cost.** One search for attestations after such a start or reconnection.

@@ -161,6 +161,11 @@ impl<'a> Pen<'a> {
         self.unsaved().all(|event| event.id() != id)
     }
 
+    /// Those of the unsaved events that another run signed, from when we take them on until they have been reviewed.
+    pub fn inherited(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        self.signer.unsaved.iter().filter(|each| each.checked.is_none()).map(|each| &each.event)
+    }
+
     pub fn has_unsaved(&self) -> bool {
         self.unsaved().next().is_some()
     }

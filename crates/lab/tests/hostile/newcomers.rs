@@ -65,6 +65,51 @@ fn an_added_member_who_is_away_misses_no_later_post() {
     }
 }
 
+/// No steward is online. Ann's command is lost on its way to the relays, and she then runs another.
+fn order_in_two_runs(moot: &mut Moot, command: StaffCommand) {
+    stop(moot, [OWNER, MEG, XAN, YUL]);
+    moot.swallowing = vec![0, 1, 2];
+    moot.command(ANN, Command::Staff(command));
+    moot.wait(5);
+    stop(moot, [ANN]);
+    moot.swallowing.clear();
+    moot.wait(60);
+    moot.restart_with_records(ANN);
+    assert!((0..1_000).any(|_| {
+        moot.tick();
+        let status = moot.members[ANN].client.status();
+        status.caught_up && status.unsaved == 0 && !status.busy
+    }));
+    stop(moot, [ANN]);
+}
+
+#[test]
+fn an_admission_that_a_later_run_saves_brings_its_key() {
+    let scopes = [VAULT.scope(), Scope::Community];
+    for (scope, has_history) in scopes.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut moot = vault(true, false);
+        moot.set(OWNER, Field::WithholdHistory, Setting::Flag(!has_history));
+        let needs_approval = scope == Scope::Community;
+        let terms = InviteTerms { needs_approval, max_uses: None, ..InviteTerms::default() };
+        let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else {
+            panic!()
+        };
+        let nina = moot.arrive(&invite);
+        moot.wait(20);
+        let members = vec![moot.key(nina)];
+        let command = match scope {
+            Scope::Community => StaffCommand::Approve(members),
+            Scope::Channel(channel) => StaffCommand::AddToChannel { channel, members },
+        };
+        let before = moot.fold(ANN).epoch(scope).unwrap();
+        order_in_two_runs(&mut moot, command);
+        moot.wait(20);
+        let has_key = |epoch| view(&moot, nina).keyring().secret(epoch).is_some();
+        assert!(has_key(moot.fold(nina).epoch(scope).unwrap()), "{scope:?} {has_history}");
+        assert_eq!(has_key(before), has_history);
+    }
+}
+
 #[test]
 fn a_hand_over_strands_no_private_channel() {
     let mut moot = Moot::on(3, true);
