@@ -39,6 +39,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A community that is got back after a move stays offline](get-mine-back-after-a-move.md)
 - [One added relay's mark hid the copies](added-relays-mark-hides-copies.md)
 - [A relay that takes no old dates cannot be given old chat](old-chat-cannot-be-moved.md)
+- [The owner's other device called itself offline after a move](owners-other-device-is-offline-after-a-move.md)
 
 ## Refilling a relay
 

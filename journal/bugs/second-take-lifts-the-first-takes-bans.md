@@ -10,6 +10,8 @@ Found by a model that tested the clients from outside.
 
 Repeating all of a succession's bans was rejected. A thief who has the recovery key can sign one too, and guests must be judged again by the new entry.
 
-**Tests.** `hostile::undoing::a_second_take_`, which both failed before.
+**What the first fix missed.** If the first heir had handed the community on, a second take lifted her bans and took her newcomers for a thief's guests. Every owner since the first take who is not banned now counts as the heir. And a model that tested the fix found that a guest whom the heir had also named was freed. She now bans such a guest by an event of her own too.
+
+**Tests.** `hostile::undoing::a_second_take_`. Those of the first three cases failed before, and the named guest showed on real processes.
 
 **Cost.** None outside a take.

@@ -81,6 +81,7 @@ test("asterisks-vanish, leading-number-loses-digits and link-is-not-shown-as-typ
   for (const text of [...code, "9500. That is my offer", "007. Bond", "https://a.example/a%20b%22c"])
     expect(plain(text)).toBe(text);
   expect(plain('*a*, (**b**) "_c_" ***d***! **_e_** 这是**重点**内容')).toBe('a, (b) "c" d! e 这是重点内容');
+  expect(plain("**'Dune'**'s author")).toBe("'Dune''s author");
   const words = "**Bob**'s **must**-have **100**% [**docs**](https://a.example) so...*maybe* **yes**/**no** **نعم**،";
   expect(plain(words)).toBe("Bob's must-have 100% docs so...maybe yes/no نعم،");
 });

@@ -132,11 +132,18 @@ impl Theft {
             return Err(invalid("the community had no relays yet at that entry. Name a later one"));
         };
 
+        // Since an earlier take, the community may have been handed on to her.
+        let is_honest = |key| {
+            key == heir
+                || before.owner() == Some(heir)
+                    && key != stolen
+                    && before.has_owned(key)
+                    && !before.is_banned(key)
+        };
         let mut seen = BTreeSet::from([heir]);
-        let suspects = [stolen].into_iter().chain(self.bans.iter().copied());
-        let suspects = suspects
-            .chain(own_bans(before, &after, heir))
-            .chain(thiefs_guests::members(&after, None));
+        let chosen = [self.bans.clone(), own_bans(before, &after, is_honest)].concat();
+        let guests = thiefs_guests::members(&after, None);
+        let suspects = [stolen].into_iter().chain(chosen.iter().chain(&guests).copied());
         let banned = Vec::from_iter(suspects.filter(|&key| seen.insert(key)));
         // The succession has seen nothing since the last good entry. To end a term by it would void all that was done in it since.
         let is_sitting =
@@ -148,15 +155,19 @@ impl Theft {
         let has_fallen =
             |&id: &EventId| before.event_rank(id).is_some() && after.event_rank(id).is_none();
         let undone = Vec::from_iter(before.events().map(|event| event.id()).filter(has_fallen));
-        let targets =
-            Vec::from_iter(banned.iter().copied().filter(|key| named.binary_search(key).is_err()));
+        // A later take judges a guest afresh, unless she has banned him herself.
+        let needs_hers = |key: &MemberKey| {
+            named.binary_search(key).is_err() || guests.contains(key) && chosen.contains(key)
+        };
+        let targets = Vec::from_iter(banned.iter().copied().filter(needs_hers));
         let ban = (!targets.is_empty()).then(|| StaffCommand::Ban {
             targets,
             purge: false,
             reason: String::new(),
         });
-        let hers =
-            undone.iter().filter_map(|&id| before.event(id).filter(|event| event.signer() == heir));
+        let hers = undone
+            .iter()
+            .filter_map(|&id| before.event(id).filter(|event| is_honest(event.signer())));
         let repeated = hers.filter_map(|event| repeat(before, &after, event.action()));
         let thiefs_relays = fallen_relays(before, &undone, &list);
         let listing = (!thiefs_relays.is_empty()).then(|| {
@@ -165,7 +176,7 @@ impl Theft {
         });
         let picks = thiefs_guests::picks(&after, None);
         let stripped = Vec::from_iter(BTreeSet::from_iter(picks.values().flatten().copied()));
-        let is_hers = |key| before.unlifted_bans(key).any(|ban| ban.signer() == heir);
+        let is_hers = |key| before.unlifted_bans(key).any(|ban| is_honest(ban.signer()));
         let freed = groundless(&after, &undone).into_iter();
         let freed = Vec::from_iter(freed.filter(|&key| !seen.contains(&key) && !is_hers(key)));
         let pardon = (!freed.is_empty()).then(|| StaffCommand::Unban(freed.clone()));
@@ -187,7 +198,7 @@ impl Theft {
         let everyone = after.members(Scope::Community).chain(before.banned());
         let back_in_a_channel = undone.iter().filter_map(|&id| {
             match repeat(before, &after, before.event(id)?.action())? {
-                StaffCommand::Kick { targets, .. } if before.event(id)?.signer() != heir => {
+                StaffCommand::Kick { targets, .. } if !is_honest(before.event(id)?.signer()) => {
                     Some(targets)
                 }
                 _ => None,
@@ -230,29 +241,33 @@ pub(crate) fn unlisted_thiefs_relays(authority: &Authority, list: &RelayList) ->
 
 /// Those whom a second take would let back, though the heir or an earlier take chose to ban them. The guests whom that take
 /// banned are judged afresh.
-fn own_bans(before: &Authority, after: &Authority, heir: MemberKey) -> Vec<MemberKey> {
+fn own_bans(
+    before: &Authority,
+    after: &Authority,
+    is_honest: impl Fn(MemberKey) -> bool,
+) -> Vec<MemberKey> {
     let is_thiefs_doing = thiefs_guests::is_his_doing(before);
     let was_guest =
         |key| before.admissions(Scope::Community, key).last().is_some_and(|it| is_thiefs_doing(it));
     let is_chosen = |key, ban: &ControlEvent| match *ban.action() {
         Action::Succeed { heir: taker, .. } => {
-            before.has_owned(key) || taker == heir && !was_guest(key)
+            before.has_owned(key) || is_honest(taker) && !was_guest(key)
         }
-        _ => ban.signer() == heir,
+        _ => is_honest(ban.signer()),
     };
     let let_back = before.banned().filter(|&key| !after.is_banned(key));
     let_back.filter(|&key| before.unlifted_bans(key).any(|ban| is_chosen(key, ban))).collect()
 }
 
-/// Those whom `undone` events had banned, and whose other bans have all been withdrawn.
+/// Those whom `undone` events had banned or freed, and whose other bans have all been withdrawn.
 fn groundless(after: &Authority, undone: &[EventId]) -> BTreeSet<MemberKey> {
     let targets = undone.iter().filter_map(|&id| match after.event(id)?.action() {
-        Action::Ban { targets, .. } => Some(targets),
+        Action::Ban { targets, .. } | Action::Unban { targets } => Some(targets),
         _ => None,
     });
     let is_groundless = |&key: &MemberKey| {
         after.is_banned(key)
-            && after.unlifted_bans(key).all(|ban| rules::withdrawals(after, ban.id()).count() > 0)
+            && after.unlifted_bans(key).all(|ban| after.withdrawals(ban.id()).next().is_some())
     };
     targets.flatten().copied().filter(is_groundless).collect()
 }

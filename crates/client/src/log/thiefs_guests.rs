@@ -79,6 +79,10 @@ fn in_only_by(
     found
 }
 
+fn is_take(event: &ControlEvent) -> bool {
+    matches!(event.action(), Action::Succeed { bans, .. } if !bans.is_empty())
+}
+
 fn pardoned_by(event: &ControlEvent) -> &[MemberKey] {
     match event.action() {
         Action::Unban { targets } => targets,
@@ -172,14 +176,18 @@ impl Before<'_> {
     /// Whether an event fell with a thief, and still counted for the admission's signer.
     fn is_thiefs(&self, event: &ControlEvent) -> bool {
         let (authority, admission) = (self.authority, self.admission.id());
-        // An heir who takes the community a second time undoes her own work too.
+        // A second take undoes the work of the first one's heir too, and bans her if she was a thief.
+        let is_an_heirs = |event: &ControlEvent| {
+            let reign = event.under().and_then(|id| authority.event(id));
+            Some(event.signer()) == authority.owner()
+                || !authority.is_banned(event.signer()) && reign.is_some_and(|it| is_take(it))
+        };
         let mut chain =
             rules::with_grants(authority, event.id()).filter_map(|id| authority.event(id));
         authority.in_past(event.id(), admission)
-            && chain.all(|each| Some(each.signer()) != authority.owner())
+            && chain.all(|each| !is_an_heirs(each))
             && rules::ended_term(authority, event).is_some_and(|(_, ending)| {
-                matches!(ending.action(), Action::Succeed { bans, .. } if !bans.is_empty())
-                    && !authority.in_past(ending.id(), admission)
+                is_take(ending) && !authority.in_past(ending.id(), admission)
             })
     }
 }

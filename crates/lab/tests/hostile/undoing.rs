@@ -474,8 +474,10 @@ fn a_take_frees_whoever_has_only_a_withdrawn_ban_left() {
     let [right, _] = right_and_wrong_entries(&mut moot);
     moot.ban(OWNER, xan);
     undo_one(&mut moot, ANN, mistake);
-    take(&mut moot, YUL, right, &[]);
-    assert!(!moot.fold(MEG).is_banned(xan));
+    for _ in 0..2 {
+        take(&mut moot, YUL, right, &[]);
+        assert!(!moot.fold(MEG).is_banned(xan));
+    }
 }
 
 #[test]
@@ -498,4 +500,62 @@ fn a_second_take_by_another_heir_does_not_let_the_stolen_key_back() {
     take(&mut moot, XAN, wrong, &[]);
     take(&mut moot, YUL, right, &[]);
     assert!(moot.fold(ANN).is_banned(moot.key(OWNER)));
+}
+
+#[test]
+fn a_second_take_after_a_hand_over_keeps_the_first_heirs_bans_and_newcomers() {
+    let mut moot = Moot::on(3, true);
+    let [right, wrong] = right_and_wrong_entries(&mut moot);
+    take(&mut moot, YUL, wrong, &[]);
+    moot.ban(YUL, moot.key(MEG));
+    crate::old_decisions::set_steward(&mut moot, ANN, true);
+    let order = StaffCommand::Invite(InviteTerms::default());
+    let Outcome::Invite(invite) = moot.order(YUL, order) else { panic!() };
+    crate::moves::stop(&mut moot, [YUL]);
+    let nina = moot.arrive(&invite);
+    moot.wait(30);
+    assert!(view(&moot, ANN).member(moot.key(nina)).is_some());
+    let succession = hand_over(&moot, XAN);
+    try_to_succeed(&mut moot, XAN, succession).unwrap();
+    take(&mut moot, XAN, right, &[]);
+    assert_eq!([MEG, nina].map(|member| moot.fold(ANN).is_banned(moot.key(member))), [true, false]);
+}
+
+#[test]
+fn a_withdrawn_ban_closes_no_invite() {
+    let mut moot = Moot::on(3, true);
+    let (xan, yul) = (moot.key(XAN), moot.key(YUL));
+    moot.ban(MEG, xan);
+    moot.order(OWNER, StaffCommand::Invite(InviteTerms::default()));
+    let reason = String::new();
+    moot.order(ANN, StaffCommand::Ban { targets: vec![xan, yul], purge: false, reason });
+    assert!(view(&moot, OWNER).invites()[0].needs_approval);
+    undo_all(&mut moot, ANN);
+    assert!(!view(&moot, OWNER).invites()[0].needs_approval);
+}
+
+#[test]
+fn a_seniors_withdrawn_ban_does_not_stop_a_juniors_pardon() {
+    let mut moot = Moot::on(3, true);
+    let xan = moot.key(XAN);
+    let [_, seniors] = [ANN, OWNER].map(|by| moot.ban(by, xan));
+    undo_one(&mut moot, OWNER, seniors);
+    let own = audit::undo(&view(&moot, ANN), moot.key(ANN), 0, Late::Offered);
+    let is_freed = own.commands == [StaffCommand::Unban(vec![xan])];
+    crate::known_bug::known_bug("withdrawn-ban-keeps-its-rank", is_freed);
+}
+
+#[test]
+fn a_second_take_keeps_the_ban_of_a_guest_whom_the_heir_named() {
+    let mut moot = Moot::on(3, true);
+    let early = last_entry(&moot).unwrap();
+    crate::old_decisions::set_steward(&mut moot, OWNER, false);
+    crate::old_decisions::set_steward(&mut moot, ANN, true);
+    let invite = moot.invite();
+    let guest = moot.arrive(&invite);
+    moot.wait(30);
+    let [right, _] = right_and_wrong_entries(&mut moot);
+    take(&mut moot, YUL, early, &[guest]);
+    take(&mut moot, YUL, right, &[]);
+    assert!(moot.fold(ANN).is_banned(moot.key(guest)));
 }

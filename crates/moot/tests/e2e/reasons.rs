@@ -80,3 +80,17 @@ fn nobody_is_said_to_be_taken_out_of_a_channel_that_they_were_not_in() {
     let said = olive.ok(["channel", "remove", "den", &ana.key()]);
     assert!(said.starts_with("Took ana") && !said.contains("did not include"), "{said}");
 }
+
+#[test]
+fn the_owners_other_devices_are_not_called_offline_after_a_move() {
+    let world = World::on(Kind::Ours, 3);
+    let (olive, address) = (&world.owner, world.owner.field(["address"], "address"));
+    let phones = Vec::from_iter((0..12).map(|n| olive.second_device(&format!("phone-{n}"))));
+    phones.iter().for_each(|phone| _ = phone.ok(["recover", &address]));
+    let new = ["new-0", "new-1", "new-2"].map(|name| world.spare_relay(name));
+    olive.ok(["relays", "set"].into_iter().chain(new.iter().map(|relay| relay.url())));
+    olive.ok(["channel", "create", "later"]);
+    for phone in phones {
+        assert_eq!(phone.list(["channels"], "name"), ["general", "later"]);
+    }
+}

@@ -289,10 +289,21 @@ impl Authority {
         accounts.into_iter().collect()
     }
 
-    /// Whether an account that was once admitted has an unlifted ban that is not in the past of this placed event.
+    /// Whether an account that was once admitted has a ban, neither lifted nor withdrawn, that is not in the past of this placed event.
     pub fn has_banned_a_member_since(&self, id: EventId) -> bool {
         let bans = &self.entries.bans_of_members;
-        self.graph.node(id).is_some_and(|node| !bans.minus(&node.past).is_empty())
+        let stands = |slot| self.withdrawals(self.graph[slot].event.id()).next().is_none();
+        self.graph.node(id).is_some_and(|node| bans.minus(&node.past).iter().any(stands))
+    }
+
+    /// The unbans that name a ban's own id and rank as high. They lift nothing: by one, an undo takes back one of several bans.
+    pub fn withdrawals(&self, ban: EventId) -> impl Iterator<Item = EventId> {
+        let naming = self.graph.mentions(Scope::Community, PublicKey(ban.0)).iter();
+        let unbans = (naming.map(|&slot| &self.graph[slot].event))
+            .filter(|event| matches!(event.action(), Action::Unban { .. }));
+        unbans
+            .map(|event| event.id())
+            .filter(move |&id| self.event_rank(id) >= self.event_rank(ban))
     }
 
     /// How many different accounts counting admissions have let in on this invite.

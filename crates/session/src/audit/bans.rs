@@ -76,7 +76,8 @@ pub(super) fn revived(view: &View, ban: EventId, undone: &BTreeSet<EventId>) -> 
 
 /// Whether `ban` was withdrawn after `upheld`, which is itself or its stand-in.
 fn is_withdrawn(view: &View, ban: EventId, upheld: EventId, undone: &BTreeSet<EventId>) -> bool {
-    view.withdrawals(ban).any(|it| !undone.contains(&it) && !view.authority().in_past(it, upheld))
+    let log = view.authority();
+    log.withdrawals(ban).any(|it| !undone.contains(&it) && !log.in_past(it, upheld))
 }
 
 /// Those of `bans` that `ban` stands in for.
