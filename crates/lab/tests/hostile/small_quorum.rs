@@ -151,3 +151,25 @@ fn a_new_rotation_does_not_wait_for_the_backoff_of_an_old_gap() {
         assert!(moot.fold(YUL).is_placed(moot.epoch()), "after {seconds} s");
     }
 }
+
+/// Also as in seed 13028. Meg reaches both sides and rotates, and the first two stewards cannot hear what Yul asks for.
+#[test]
+fn a_rotator_who_reaches_both_sides_gives_the_small_one_her_rotations_past() {
+    let mut moot = Moot::on(8, true);
+    moot.set(OWNER, Field::SendQuorum, Setting::Number(3));
+    moves::stop(&mut moot, [XAN]);
+    for steward in [ANN, MEG] {
+        moot.members[steward].is_steward = true;
+        moot.restart_with_records(steward);
+    }
+    moot.wait(20);
+    moot.part(YUL, 3..8);
+    [OWNER, ANN].into_iter().for_each(|steward| moot.part(steward, 0..3));
+    for name in ["One", "Two", "Three"] {
+        moot.set(OWNER, Field::Name, Setting::Text(name.into()));
+    }
+    moot.order(MEG, StaffCommand::Rotate(folkmoot_protocol::ids::Scope::Community));
+    say(&mut moot, YUL);
+    moot.wait(8);
+    assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+}
