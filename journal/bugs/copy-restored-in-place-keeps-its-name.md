@@ -22,6 +22,7 @@ A note beside the folder would be exact, but the service may write nothing there
 **Still open.**
 
 - `former-store-is-trusted-again`, if the original lay untouched. The relay and the returning member then hold the same bytes as if the relay had only been down, so no fix is possible short of a new name at each start.
+  A file that is made in the folder after it was moved back wipes out the traces of the move, with the same result (`a-write-hides-the-move`).
   A voucher on another relay would add nothing, since that relay has the ban too. `e2e::nor_is_one_whose_folder_was_left_alone` is expected to fail.
 - An earlier release's folder whose `version` was left alone, while its journal got an old content under a new date. That is how a write looks. And format 1 dated nothing.
   `nor_does_one_of_which_only_the_journal_was_put_back` is expected to fail.

@@ -10,6 +10,8 @@
 begins while this process watches. A folder counts as an original only from then on, so a start that is cut short proves nothing at the next one. The 10 s now leave out any time in which the brokers are away,
 and a copy's store is no longer built again.
 
+A model that tried to break this killed a process while it rebuilt its store, which then counted as empty (`killed-rebuild-renames-the-cluster`). The file `joining` now says that this very folder had vouched. `an_import_reaches_every_process` plays that.
+
 **Test.** The end of `a_cluster_that_may_have_been_rolled_back_takes_a_new_name`, in `crates/relay/tests/relay/cluster/operating.rs`.
 
 **Cost.** A cluster whose processes keep no folders is renamed at each full stop, and members refill it. That is why this was first rejected. But nothing tells such a stop from a restore.

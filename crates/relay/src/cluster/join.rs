@@ -23,7 +23,7 @@ use crate::feeds::Arrival;
 use crate::files;
 use crate::folder::{self, DIVERGED, FOLLOWED, IDENTITY, JOINING, LastLogged, Purpose};
 use crate::quota::Quotas;
-use crate::store::{Birth, Store, Txn};
+use crate::store::{Birth, Origin, Store, Txn};
 
 /// A process that serves appends a barrier every second, and losing a broker stops the log for three.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(10);
@@ -40,6 +40,8 @@ struct Progress {
     has_lost_nothing: bool,
     /// The present history began with a [`Record::Fill`], whose end has not been read.
     is_being_filled: bool,
+    /// The discarded store vouched for the log, in the folder that had this origin.
+    vouched_in: Option<Origin>,
 }
 
 struct Joiner<'a> {
@@ -162,7 +164,10 @@ impl Joiner<'_> {
         };
         let follows = self.identity.is_some() && !has_lost;
         // A copy of a folder may have been put back together with the brokers.
-        self.is_vouched_for = follows && store.tables()?.is_named()?;
+        let origin = Some(store.origin()?);
+        self.is_vouched_for = (follows && store.tables()?.is_named()?)
+            || (!has_lost && self.identity.is_none() && self.progress.vouched_in == origin);
+        self.progress.vouched_in = origin.filter(|_| self.is_vouched_for);
         self.quotas.rewind_log_to(end);
         if let Some(tail) = resumed.filter(|_| follows && !is_diverged) {
             self.take_earlier_listings(kafka, tail.position())?;

@@ -79,11 +79,15 @@ impl Manifest {
         let Some(mut found) = Slot::read::<Contents>(data, MANIFEST)? else { return Ok(None) };
         let about = data.join(MANIFEST).metadata()?;
         if let Some(seal) = Slot::read::<Seal>(data, STOPPED)? {
-            let (own, manifest) = (Inode::of(&data.join(STOPPED).metadata()?), Inode::of(&about));
+            let file = data.join(STOPPED).metadata()?;
+            let (own, manifest) = (Inode::of(&file), Inode::of(&about));
             // Numbers are given out again.
             let is_unique = own.created_at.is_some_and(|at| !at.is_zero());
-            found.is_sealed =
-                is_unique && seal == Seal { own, manifest, commits: found.stamp.count };
+            // Otherwise the files may have been moved out while another store served here.
+            let has_stayed = data.metadata()?.modified()? <= file.modified()?;
+            found.is_sealed = is_unique
+                && has_stayed
+                && seal == Seal { own, manifest, commits: found.stamp.count };
         }
         if (was_put_back(&about) && !found.is_sealed) || was_moved_since(data, &about)? {
             found.named_in = None;

@@ -448,6 +448,18 @@ fn a_copy_by_hard_links_leaves_the_original_its_name() {
 }
 
 #[test]
+fn a_stopped_store_whose_files_were_moved_aside_loses_its_name() {
+    let (folder, aside) = (Folder::new(), tempfile::tempdir().unwrap());
+    for (from, to) in [(&*folder.data, aside.path()), (aside.path(), &folder.data)] {
+        let_time_pass();
+        for path in disk::entries(from).unwrap() {
+            fs::rename(&path, to.join(path.file_name().unwrap())).unwrap();
+        }
+    }
+    assert_eq!(name_in(&folder.data), None);
+}
+
+#[test]
 fn links_do_not_hide_a_restore() {
     let mut folder = Folder::new();
     let [backup, before, after] = ["backup", "1", "2"].map(|it| folder.data.with_extension(it));

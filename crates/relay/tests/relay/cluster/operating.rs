@@ -237,6 +237,13 @@ fn an_import_reaches_every_process(machines: &mut Machines) {
     let name = store_at(&urls[0]);
     machines.relays[0] = None;
     import(&machines.relay_data(0), lines(&notes(20)).as_bytes()).unwrap();
+    // The rebuild hangs where it opens this file, and is killed by then.
+    let trap = machines.relay_data(0).join("cluster.new");
+    nix::unistd::mkfifo(&trap, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    machines.start_relay(0);
+    machines.until("the store is discarded", |_| !trap.with_extension("").exists());
+    machines.relays[0] = None;
+    fs::remove_file(trap).unwrap();
     start(machines, &[0, 1]);
     assert_eq!(notes_at(&urls[1]), 20);
 
