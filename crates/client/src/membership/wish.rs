@@ -34,7 +34,7 @@ impl Wish {
     /// Earlier versions did not date a leave or a retraction, or say whether a leave was saved.
     pub fn read(record: &[u8]) -> Result<Self, DecodeError> {
         let padded = |zeros| Self::from_bytes(&[record, &vec![0; zeros]].concat());
-        padded(0).or_else(|_| padded(1)).or_else(|_| padded(8)).or_else(|_| padded(9))
+        padded(0).or_else(|_| padded(1)).or_else(|_| padded(2))
     }
 
     /// What it is withdrawn as.
