@@ -30,6 +30,14 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Adding relays beside failing ones never ended](adding-relays-hangs-beside-failing-ones.md)
 - [A member's first command after a move exited with 4](first-command-after-a-move-is-incomplete.md)
 - [History that the owner gave up read as whole](given-up-history-reads-as-whole.md)
+- [Relays that were dropped one by one lost messages](relays-dropped-one-by-one-lose-messages.md)
+- [A former relay that came back empty counted as copied](emptied-former-relay-counts-as-copied.md)
+- [An added relay cleared a private channel's loss](added-relay-clears-a-private-channels-loss.md)
+- [Restored stock relays never got the log back](restored-stock-relays-never-get-the-log-back.md)
+- [An added stock relay never got a token](added-relay-never-gets-a-token.md)
+- [`relays add` undid a move](stale-add-undoes-a-move.md)
+- [`relays add` and `remove` could not be given again](remove-cannot-be-given-again.md)
+- [A move to a full relay waited for an hour](move-to-a-full-relay-waits-an-hour.md)
 - [A move leaves requests to join behind](move-drops-requests.md)
 - [A change of relays showed each relay the passes for the others](move-hands-passes-to-other-relays.md)
 - [A move retired relays that were also listed servers](move-retires-relays-that-are-listed-servers.md)

@@ -1,12 +1,19 @@
-# A public channel on a restored relay passes for whole (open)
+# A public channel on a restored relay passes for whole (partly fixed)
 
-Found by a model that tested the operator's tools from outside.
+Found by a model that tested the operator's and owner's tools from outside.
 
-**How it shows.** The only relay is restored from a backup. Once the owner has vouched for it, `read` and `search` exit with 0 without the posts that were saved after the backup. The same follows a wipe of every relay at once.
+**How it showed.** The only relay was restored from a backup. Once the owner had vouched for it, `read` and `search` exited with 0 without the posts since the backup. The same followed a wipe of every relay at once.
 
-**Cause.** A page asks only whether a relay that may still have a post is unread. It does not ask whether every holder has lost one.
+**Cause.** Only a private channel's page asked whether every relay had lost the same time.
 
-**Why it is open.** A relay whose folder was merely copied to another disk also has a new store that began with events, and has lost nothing. Its answers are the same as a stale backup's. Marking both would give every
-such community exit code 4 for good. Only a device that holds a post which the relays lack can tell, so a fix needs the owner's device to compare and to sign the loss into the log, as [a move does](given-up-history-reads-as-whole.md). That was not built.
+**Fix.** `moot relay backup` dates its folder, and the relay tells that date. If every store began without some time, a page looks for one envelope of any public channel from then, which only a refill can have brought. Without one the time is lost.
+Envelopes from the last 7 s before the stores began do not count, since their senders were still offering them. Leaving those out always was wrong: relays that were wiped in turn just after a community's first post then called it lost.
 
-**Test.** `hostile::emptied_pages::a_public_channel_on_a_restored_relay`, expected to fail.
+**Tests.** `hostile::lost_posts` and `e2e::moved_history::what_was_said_since`.
+
+**Cost.** Such a community's whole searches and exports exit with 4 for good, even if nothing was said in that time. Once every relay has been replaced, an older page takes one or two more round trips.
+
+**What is left.**
+
+- A folder that was moved to another disk looks just like an old copy, and an earlier release's backup has no date. Counting those as losses was tried, and marks for good a community that has only moved its one relay. `hostile::emptied_pages::a_public_channel_on_a_restored_relay` is expected to fail.
+- The loss is worked out from the present stores, so it is forgotten when all of them are replaced. To last, it would have to be in the log.

@@ -14,8 +14,9 @@ use nix::sys::stat::Mode;
 use rustix::fs::OFlags;
 
 use crate::cluster::Link;
+use crate::disk::Slot;
 use crate::error::Error;
-use crate::event::Position;
+use crate::event::{Position, unix_now};
 use crate::limits::SLICE_BYTES;
 use crate::relay::Shared;
 use crate::store::all_positions;
@@ -23,6 +24,8 @@ use crate::transfer::{Export, Imported, import};
 use crate::{files, folder, quota};
 
 const PIPE: &str = "export.pipe";
+/// Has the Unix second up to which a backup holds what its relay had acknowledged.
+const DATE: &str = "backed-up";
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// For the relay to take up a pipe. An import that holds the folder never will.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -183,14 +186,16 @@ pub fn backup(data: &Path, to: &Path) -> Result<Imported, Error> {
     let (exported, imported) = std::thread::scope(|scope| {
         let exporting = scope.spawn(|| {
             let mut export = Export::to(to_import);
-            export.folder(data).and_then(|()| export.finish())
+            export.folder(data).and_then(|()| export.finish()).map(|_| unix_now())
         });
         let imported = import(draft.path(), BufReader::with_capacity(SLICE_BYTES, events));
         (exporting.join().expect("the export does not panic"), imported)
     });
     // If the import fails, the export only finds its pipe broken.
     let imported = imported?;
-    exported?;
+    let date = Slot::open(draft.path(), DATE)?;
+    date.write(&exported?)?;
+    date.sync()?;
     // After the events, so that every file which one of them names is there.
     let shelf = draft.path().join(files::FOLDER);
     for group in files::groups(&data.join(files::FOLDER))? {
@@ -208,6 +213,11 @@ pub fn backup(data: &Path, to: &Path) -> Result<Imported, Error> {
     fs::rename(draft.path(), to)?;
     File::open(parent)?.sync_all()?;
     Ok(imported)
+}
+
+/// When the backup was made that this folder began as.
+pub fn date(data: &Path) -> io::Result<Option<u64>> {
+    Slot::read(data, DATE)
 }
 
 /// Keeps each file's date, by which it expires, and passes over whatever is deleted meanwhile.

@@ -186,6 +186,9 @@ fn information(shared: &Shared) -> String {
         if is_restored {
             document["store"]["restored"] = json!(true);
         }
+        if let Some(date) = shared.backed_up_at {
+            document["store"]["backed_up_at"] = json!(date);
+        }
     }
     if let Some(retention) = limits.retention {
         document["retention"] = json!([{ "time": retention.as_secs() }]);

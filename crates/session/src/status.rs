@@ -129,7 +129,7 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
         ));
     }
     lines.push(
-        "Until then they are still read. The owner retires them on the Trust page or with `moot relays retire`, where --anyway gives this up."
+        "Until then they are still read, and one that has lost its data stays owed. The owner retires them on the Trust page or with `moot relays retire`, where --anyway gives this up."
             .to_owned(),
     );
     lines.join("\n")

@@ -3,14 +3,15 @@
 //! It is worked out from the log, so every device tells the same, whenever it joins. A relay is lost if the last list that
 //! names it says so: the owner takes that word back before she retires one that has been copied.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{ControlEvent, Field};
 use folkmoot_protocol::ids::ChannelId;
 
+use crate::core::Core;
 use crate::limits::RESUME_SLACK_S;
-use crate::log::abandoned;
+use crate::log::abandoned::{self, EmptiedAfter};
 use crate::net::saved_acks_among;
 use crate::{Cause, Gap, RelayList};
 
@@ -22,31 +23,43 @@ struct Rescue<'a> {
 }
 
 /// The time in which messages of `channel` may have been saved on lost relays alone. Those at `answered` have come back.
-pub fn gap(authority: &Authority, channel: ChannelId, answered: &[String]) -> Option<Gap> {
-    let rescued =
-        rescues(authority).into_iter().filter_map(|Rescue { event, saved_acks, mut lost }| {
+pub fn gap(
+    core: &Core,
+    authority: &Authority,
+    channel: ChannelId,
+    answered: &[String],
+) -> Option<Gap> {
+    let emptied = |url: &String, unix_s| {
+        core.net.emptied_after(core.net.named(std::slice::from_ref(url)).iter().next()?, unix_s)
+    };
+    let rescued = rescues(authority, &emptied).into_iter().filter_map(
+        |Rescue { event, saved_acks, mut lost }| {
             lost.retain(|url| !answered.contains(url));
             (lost.len() >= saved_acks).then_some((event, lost))
-        });
-    let losses = rescued.chain(abandoned::losses(authority, channel.scope()));
+        },
+    );
+    let losses = rescued.chain(abandoned::losses(authority, channel.scope(), &emptied));
     let losses = losses.filter(|(event, _)| !was_made_after(authority, channel, event));
     let (event, relays) = losses.max_by_key(|(event, _)| event.at())?;
     let until = event.at().saturating_add(RESUME_SLACK_S);
     Some(Gap { from: 0, until, cause: Cause::Lost { relays } })
 }
 
-fn rescues(authority: &Authority) -> Vec<Rescue<'_>> {
-    let (mut rescues, mut lost, mut listed_before) = (Vec::new(), BTreeSet::new(), 0);
-    for (event, list) in RelayList::history(authority) {
-        if list.lost.iter().any(|url| !lost.contains(url)) {
+fn rescues<'a>(authority: &'a Authority, emptied: EmptiedAfter<'_>) -> Vec<Rescue<'a>> {
+    let (mut rescues, mut lost, mut listed_before) = (Vec::new(), BTreeMap::new(), 0);
+    for change in RelayList::history(authority) {
+        let (event, list) = (change.0, &change.1);
+        if list.lost.iter().any(|url| !lost.contains_key(url)) {
             let saved_acks = saved_acks_among(listed_before);
             rescues.push(Rescue { event, saved_acks, lost: list.lost.clone() });
         }
-        lost.retain(|url| !list.listed.contains(url) && !list.former.contains(url));
-        lost.extend(list.lost);
+        lost.retain(|url, &mut loss| {
+            list.lost.contains(url) || !abandoned::brings_back(&change, url, loss, emptied)
+        });
+        list.lost.iter().for_each(|url| _ = lost.entry(url.clone()).or_insert(event));
         listed_before = list.listed.len();
     }
-    rescues.iter_mut().for_each(|rescue| rescue.lost.retain(|url| lost.contains(url)));
+    rescues.iter_mut().for_each(|rescue| rescue.lost.retain(|url| lost.contains_key(url)));
     rescues
 }
 

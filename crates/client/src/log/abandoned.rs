@@ -1,6 +1,7 @@
 //! The history that an owner has given up, by retiring relays that were still owed.
 //!
-//! It is worked out from the log, so every device tells the same. A relay that is listed again is no longer abandoned.
+//! It is worked out from the log, so every device tells the same. A relay that is listed again is no longer abandoned, unless
+//! it came back empty. Relays that are given up one after another add up.
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{ControlEvent, Field};
@@ -22,11 +23,25 @@ pub fn was_a_thiefs(authority: &Authority, url: &String) -> bool {
     RelayList::history(authority).all(|(_, list)| !list.listed.contains(url))
 }
 
+/// Whether these relays alone could save a message under some list that counts.
+pub fn could_save(authority: &Authority, relays: &[String]) -> bool {
+    RelayList::history(authority).any(|(_, list)| list.is_saved_by(relays))
+}
+
 impl View {
+    /// Whether these relays could save a message of `scope` only together with some that have been given up.
+    pub fn complete_a_loss(&self, scope: Scope, relays: &[String]) -> bool {
+        let all = Vec::from_iter(RelayList::history(self.authority()));
+        let given_up = given_up(&all, all.len(), scope, &|_, _| None);
+        let both = [relays, &given_up].concat();
+        all.iter().any(|(_, list)| {
+            list.is_saved_by(&both) && !list.is_saved_by(&given_up) && !list.is_saved_by(relays)
+        })
+    }
+
     /// Whether these relays alone could ever save a message.
     pub fn could_save(&self, relays: &[String]) -> bool {
-        RelayList::history(self.authority()).any(|(_, list)| list.is_saved_by(relays))
-            || self.could_save_for_a_thief(relays)
+        could_save(self.authority(), relays) || self.could_save_for_a_thief(relays)
     }
 
     /// By his lists, if we hold any under which the former relays could.
@@ -49,18 +64,55 @@ impl View {
     }
 }
 
+type Lists<'a> = [(&'a ControlEvent, RelayList)];
+
+/// For a URL and a Unix second, the date of the relay's store if it has lost what it held then.
+pub type EmptiedAfter<'a> = &'a dyn Fn(&String, u64) -> Option<u64>;
+
+/// Whether the list that `event` sets brings back a relay that `loss` had left.
+pub fn brings_back(
+    (event, list): &(&ControlEvent, RelayList),
+    url: &String,
+    loss: &ControlEvent,
+    emptied: EmptiedAfter<'_>,
+) -> bool {
+    (list.listed.contains(url) || list.former.contains(url))
+        && emptied(url, loss.at()).is_none_or(|date| date > event.at())
+}
+
+/// Those of `relays` that no list after the one `at` brings back.
+fn gone(all: &Lists<'_>, at: usize, relays: &[String], emptied: EmptiedAfter<'_>) -> Vec<String> {
+    let is_gone = |url: &&String| {
+        let listed = all[..at].iter().rposition(|(_, list)| list.listed.contains(url));
+        let dropped_by = all[listed.map_or(at, |last| last + 1)].0;
+        !all[at + 1..].iter().any(|later| brings_back(later, url, dropped_by, emptied))
+    };
+    relays.iter().filter(is_gone).cloned().collect()
+}
+
+/// The relays that the first `count` lists have given up for good with what they held of `scope`.
+fn given_up(all: &Lists<'_>, count: usize, scope: Scope, emptied: EmptiedAfter<'_>) -> Vec<String> {
+    let concerns =
+        |&at: &usize| all[at].1.uncopied.is_empty() || all[at].1.uncopied.contains(&scope);
+    (0..count)
+        .filter(concerns)
+        .flat_map(|at| gone(all, at, &all[at].1.abandoned, emptied))
+        .collect()
+}
+
 /// Each set of abandoned relays that may have the only copies of messages in `scope`, with the event until which they could save one.
-pub fn losses(authority: &Authority, scope: Scope) -> Vec<(&ControlEvent, Vec<String>)> {
+pub fn losses<'a>(
+    authority: &'a Authority,
+    scope: Scope,
+    emptied: EmptiedAfter<'_>,
+) -> Vec<(&'a ControlEvent, Vec<String>)> {
     let all = Vec::from_iter(RelayList::history(authority));
     let loss = |at: usize| {
-        let ((earlier, later), list) = (all.split_at(at + 1), &all[at].1);
-        let is_gone = |url: &String| {
-            later.iter().all(|(_, it)| !it.listed.contains(url) && !it.former.contains(url))
-        };
-        let is_given_up = list.uncopied.is_empty() || list.uncopied.contains(&scope);
-        (is_given_up && list.abandoned.iter().any(is_gone)).then_some(())?;
-        let mut relays = [&list.abandoned[..], &list.lost].concat();
-        relays.retain(is_gone);
+        let (earlier, list) = (&all[..=at], &all[at].1);
+        list.abandoned.first().or(list.lost.first())?;
+        let mut relays = given_up(&all, at + 1, scope, emptied);
+        relays.first()?;
+        relays.extend(gone(&all, at, &list.lost, emptied));
         let ends_a_theft = |before: &RelayList, after: &RelayList| {
             let is_new = |url: &&String| after.former.contains(url) && !before.former.contains(url);
             relays.iter().filter(is_new).any(|url| was_a_thiefs(authority, url))
@@ -76,7 +128,7 @@ pub fn losses(authority: &Authority, scope: Scope) -> Vec<(&ControlEvent, Vec<St
 /// Whether all that was ever said in a private `scope` has been given up, since its last member had gone by then.
 pub fn is_wholly(authority: &Authority, scope: Scope) -> bool {
     authority.member_count(scope) == 0
-        && losses(authority, scope).iter().any(|(until, _)| {
+        && losses(authority, scope, &|_, _| None).iter().any(|(until, _)| {
             let former = super::rules::former_members(authority, scope);
             let mut removals = former.iter().flat_map(|&member| authority.removals(scope, member));
             !former.is_empty() && removals.all(|it| authority.in_past(it.event.id(), until.id()))

@@ -24,9 +24,9 @@ impl Net {
         self.addition = Some(addition);
     }
 
-    /// Whether we saw the present list bring this relay.
+    /// Whether we saw the present list bring this relay, and have lost no connection to it since.
     pub fn was_just_added(&self, relay: RelayId) -> bool {
-        self.addition.is_some_and(|addition| !addition.old.contains(relay))
+        self.addition.is_some_and(|addition| addition.new.contains(relay))
     }
 
     /// Whether `relays` leave no majority, of either list, that could have saved something which they lack.

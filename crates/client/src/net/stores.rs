@@ -52,6 +52,14 @@ pub struct KeptStore {
 
 codec_struct!(KeptStore { incarnation, unvouched });
 
+/// How the owner took a former relay off the list.
+#[derive(Debug, Clone, Copy)]
+pub struct Dropping {
+    pub unix_s: u64,
+    /// It had surely been given the log by then.
+    pub was_filled: bool,
+}
+
 impl Net {
     pub fn restore_store(&mut self, url: String, store: KeptStore) {
         self.stores.insert(url, store);
@@ -70,6 +78,45 @@ impl Net {
     /// The Unix second in which a relay says that its store was made.
     pub fn store_made_at(&self, relay: RelayId) -> Option<u64> {
         Some(self.relays.get(&relay)?.store_date?.created_at)
+    }
+
+    /// The same for the backup that its store began as.
+    pub fn backed_up_at(&self, relay: RelayId) -> Option<u64> {
+        self.relays.get(&relay)?.store_date?.backed_up_at
+    }
+
+    /// The Unix second since which the owner lists a relay, once we have been connected to it.
+    pub fn listed_at(&self, relay: RelayId) -> Option<u64> {
+        self.relays.get(&relay)?.listed_s
+    }
+
+    pub fn date_former_relays(&mut self, dropping: impl Fn(&String) -> Option<Dropping>) {
+        for id in self.former().iter() {
+            if self.relays[&id].dropping.is_none() {
+                let dropping = self.urls_of(id.into()).first().and_then(&dropping);
+                self.relays.entry(id).and_modify(|relay| relay.dropping = dropping);
+            }
+        }
+    }
+
+    /// The former relays that should have the start of the log.
+    pub fn filled_former(&self) -> RelaySet {
+        let was_filled = |id: &RelayId| self.relays[id].dropping.is_some_and(|it| it.was_filled);
+        self.former().iter().filter(was_filled).collect()
+    }
+
+    /// The date of a relay's store, if that has begun since the Unix second `unix_s` without all that the relay held then.
+    pub fn emptied_after(&self, relay: RelayId, unix_s: u64) -> Option<u64> {
+        self.relays.get(&relay)?.emptied_after(unix_s)
+    }
+
+    /// The former relays that no longer have what they held when they were listed. Nobody refills those.
+    pub fn emptied_former(&self) -> RelaySet {
+        let is_emptied = |relay: &Relay| {
+            relay.memory == Memory::Emptied
+                || relay.dropping.and_then(|it| relay.emptied_after(it.unix_s)).is_some()
+        };
+        self.former().iter().filter(|id| is_emptied(&self.relays[id])).collect()
     }
 
     pub fn store(&self, relay: RelayId) -> Store {
@@ -220,6 +267,12 @@ impl Relay {
     fn present_date(&self) -> Option<u64> {
         let (date, run) = self.store_date.zip(self.incarnation)?;
         (date.id == run.store()).then_some(date.created_at)
+    }
+
+    fn emptied_after(&self, unix_s: u64) -> Option<u64> {
+        let store = self.store_date?;
+        let lacks = store.backed_up_at.map_or(!store.is_restored, |at| at <= unix_s);
+        self.present_date().filter(|&date| lacks && date > unix_s)
     }
 
     fn lost_before(&self) -> Option<u64> {

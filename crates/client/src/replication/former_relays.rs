@@ -207,8 +207,8 @@ pub fn with_silent(
     listed: usize,
 ) -> usize {
     let silent = silent_former(core, found, has_next);
-    let lost =
-        RelayList::of(&fold.authority).filter(|_| (silent & core.net.reachable()).is_empty());
+    let hopeful = core.net.reachable() - core.net.emptied_former();
+    let lost = RelayList::of(&fold.authority).filter(|_| (silent & hopeful).is_empty());
     let silent = silent - core.net.named(&lost.map(|list| list.lost).unwrap_or_default());
     let may_hide = may_have_saved_alone(core, fold, silent, core.net.all() - found.answered);
     (listed + silent.len()).max(if may_hide { core.saved_acks() } else { 0 })

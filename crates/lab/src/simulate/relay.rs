@@ -92,6 +92,7 @@ pub struct Relay {
     last_published: Duration,
     created_at: Duration,
     is_restored: bool,
+    backed_up_at: Option<u64>,
     /// How old an ephemeral event can be, if it has such a limit as strfry has.
     pub ephemeral_lifetime_s: Option<u64>,
     /// It refuses expired events (NIP-40), and takes ephemeral ones without an `OK`, as nostr-rs-relay does.
@@ -111,6 +112,7 @@ impl Relay {
             last_published: Duration::ZERO,
             created_at: Duration::ZERO,
             is_restored: false,
+            backed_up_at: None,
             ephemeral_lifetime_s: None,
             heeds_expiry: false,
         }
@@ -127,6 +129,7 @@ impl Relay {
                 id: run.store(),
                 created_at,
                 is_restored,
+                backed_up_at: self.backed_up_at,
             }),
             ..Features::default()
         };
@@ -159,14 +162,20 @@ impl Relay {
 
     pub fn wipe(&mut self) {
         self.events.clear();
-        (self.created_at, self.is_restored) = (self.last_published, false);
+        (self.created_at, self.is_restored, self.backed_up_at) = (self.last_published, false, None);
         let incarnation = self.next_incarnation(None);
         if let Some(feeds) = &mut self.feeds {
             *feeds = model::Relay::new(incarnation);
         }
     }
 
-    /// Starts a backup as our relay does: as a new store, dated `now`.
+    /// [`Self::restore`] for what `moot relay backup` has made in the Unix second `made_s`.
+    pub fn restore_backup(&mut self, made_s: u64, now: Duration) {
+        self.restore(now);
+        self.backed_up_at = Some(made_s);
+    }
+
+    /// Starts a copy as our relay does: as a new store, dated `now`.
     pub fn restore(&mut self, now: Duration) {
         let events = std::mem::take(&mut self.events);
         self.last_published = now;

@@ -292,3 +292,23 @@ fn a_move_carries_the_blocks_and_conversations_of_members_who_are_away() {
     assert_eq!(history(&mut moot, laptop, XAN), ["1", "2", "3"]);
     known_bug("dm-left-behind-by-a-move", uncarried(&moot, laptop) != Some(true));
 }
+
+#[test]
+fn a_request_that_was_begun_after_a_wipe_is_whole_before_it_is_answered() {
+    let is_whole = |wiped: usize| {
+        let mut moot = Moot::on(8, true);
+        stop(&mut moot, [XAN, YUL]);
+        moot.wait(60);
+        moot.post(ANN, "dates the stores", moot.now().unix_ms);
+        crate::witnesses::wipe(&mut moot, 0..wiped);
+        moot.wait(120);
+        [XAN, YUL].into_iter().for_each(|member| moot.restart_with_records(member));
+        moot.wait(30);
+        dm(&mut moot, XAN, YUL, "hello");
+        moot.wait(60);
+        assert_eq!(history(&mut moot, XAN, YUL), ["hello"]);
+        uncarried(&moot, XAN) != Some(true)
+    };
+    assert!(is_whole(2));
+    known_bug("unanswered-request-after-a-wipe", is_whole(3));
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Command, Hold, StaffCommand, Succession};
+use folkmoot_client::{Command, Hold, Outcome, StaffCommand, Succession};
 use folkmoot_protocol::ids::Scope;
 
 use crate::known_bug::known_bug;
@@ -217,4 +217,48 @@ fn relays_that_were_replaced_in_turn_with_no_staff_online_need_no_owner() {
     moot.restart_with_records(OWNER);
     moot.wait(120);
     assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+}
+
+#[test]
+fn stock_relays_that_were_all_restored_get_the_log_back() {
+    for (relays, was_online) in [(1, true), (1, false), (3, true), (3, false)] {
+        let mut moot = Moot::on(relays, false);
+        let backups = crate::refills::back_up(&moot);
+        moves::stop(&mut moot, ANN..=YUL);
+        lock_xan_out(&mut moot);
+        (0..3).for_each(|_| _ = moot.invite());
+        moot.wait(90);
+        moves::stop(&mut moot, (!was_online).then_some(OWNER));
+        (0..relays).for_each(|relay| crate::refills::restore(&mut moot, relay, &backups[relay]));
+        // A command passes on the rotation and the head.
+        for is_steward in [false, true].into_iter().filter(|_| !was_online) {
+            moot.members[OWNER].is_steward = is_steward;
+            moot.restart_with_records(OWNER);
+            say(&mut moot, OWNER);
+            moot.wait(20);
+        }
+        moot.wait(40);
+        stop_everyone(&mut moot);
+        let device = moot.second_device(YUL);
+        moot.wait(20);
+        let [theirs, ours] = [device, OWNER].map(|member| moot.fold(member).events().len());
+        assert_eq!(theirs, ours, "{relays} relays, online: {was_online}");
+    }
+}
+
+#[test]
+fn former_relays_that_have_been_wiped_stay_owed() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(OLD.end, feeds);
+        Move::new(&mut moot).begin();
+        stop_everyone(&mut moot);
+        moot.wait(2);
+        moot.post(XAN, "dates the stores", moot.now().unix_ms);
+        wipe(&mut moot, OLD);
+        for run in 0..2 {
+            moot.restart_with_records(OWNER);
+            let owed = Move::new(&mut moot).finish(Command::CopyFromFormerRelays);
+            assert_ne!(owed, Outcome::Owed(Vec::new()), "feeds: {feeds}, run {run}");
+        }
+    }
 }

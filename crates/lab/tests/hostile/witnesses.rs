@@ -761,3 +761,29 @@ fn a_member_who_waits_for_the_owners_voucher_sends_once_a_relay_or_the_owner_is_
         assert_eq!(sealed_under(&moot, YUL), [moot.epoch()], "{is_owner_back}");
     }
 }
+
+#[test]
+fn a_restart_does_not_stall_the_refill_of_a_stock_relay_that_was_added_in_that_run() {
+    let mut moot = Moot::on(1, false);
+    let plot = moot_lab::simulate::RelayPlot { feeds: false, page: 500, tricks: Vec::new() };
+    moot.relays.resize_with(3, || Some(Relay::new(&plot)));
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    crate::moves::stop(&mut moot, ANN..=YUL);
+    let mut change = crate::moves::Move::new(&mut moot);
+    change.list(0..3, 0..0);
+    change.finish(Command::Fill(crate::moves::urls(1..3)));
+    drop(change);
+    moot.wait(300);
+    wipe(&mut moot, [1]);
+    moot.wait(20);
+    stop(&mut moot, [0]);
+    stop_everyone(&mut moot);
+    // She stops before the last envelope of the refill.
+    let start = moot.address.control.address(Place::Event(moot.address.community.genesis()));
+    moot.relays[1].as_mut().unwrap().delete_at(start);
+    moot.restart_with_records(OWNER);
+    moot.wait(120);
+    say(&mut moot, OWNER);
+    moot.wait(15);
+    assert_eq!(sealed_under(&moot, OWNER).len(), 1);
+}

@@ -52,17 +52,22 @@ pub struct Urls {
 
 pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) -> Result<()> {
     let community = &session.community;
-    let mut relays = community.latest_view().await?.relays();
-    let before = relays.clone();
+    let before = community.latest_view().await?.relays();
     match change {
-        Some(Change::Add(Urls { urls })) => set(session, [relays, urls].concat(), anyway).await?,
+        Some(Change::Add(Urls { mut urls })) => {
+            let listed = finish(session, community.list_to_change()).await?.listed;
+            urls.retain(|url| !listed.contains(url));
+            set(session, [listed, urls].concat(), anyway).await?
+        }
         Some(Change::Set(Urls { urls })) => set(session, urls, anyway).await?,
         Some(Change::Remove(Urls { urls })) => {
+            let mut list = finish(session, community.list_to_change()).await?;
             for url in urls {
-                ensure!(relays.contains(&url), "{url} is not one of the relays");
-                relays.retain(|kept| *kept != url);
+                let is_known = list.listed.contains(&url) || list.former.contains(&url);
+                ensure!(is_known, "{url} is not one of the relays");
+                list.listed.retain(|kept| *kept != url);
             }
-            set(session, relays, anyway).await?;
+            set(session, list.listed, anyway).await?;
         }
         Some(Change::Rescue { relays: Urls { urls }, yes, take }) => {
             rescue(session, urls, yes, take).await?
@@ -106,10 +111,15 @@ async fn set(session: &Session<'_>, relays: Vec<String>, anyway: bool) -> Result
             ));
         }
     }
+    let listed = community.latest_view().await?.relays();
+    let new = Vec::from_iter(relays.iter().filter(|url| !listed.contains(url)).cloned());
     match anyway {
-        true => finish(session, community.set_relays_anyway(relays)).await.map(warn_if_given_up),
-        false => finish(session, community.set_relays(relays)).await,
+        true => warn_if_given_up(fill(session, &new, community.set_relays_anyway(relays)).await?),
+        false => fill(session, &new, community.set_relays(relays)).await?,
     }
+    // The change has waited until it was caught up.
+    session.take_doubts();
+    Ok(())
 }
 
 /// Fails if something is still owed that this member should have copied.
@@ -185,6 +195,15 @@ async fn finish<T>(
     session: &Session<'_>,
     change: impl Future<Output = folkmoot_runtime::Result<T>>,
 ) -> Result<T> {
+    fill(session, &[], change).await
+}
+
+/// The same for one that needs most of the `new` relays.
+async fn fill<T>(
+    session: &Session<'_>,
+    new: &[String],
+    change: impl Future<Output = folkmoot_runtime::Result<T>>,
+) -> Result<T> {
     let mut change = pin!(change);
     loop {
         if let Some(done) = session.wait(session.patience(), &mut change).await? {
@@ -200,9 +219,10 @@ async fn finish<T>(
         };
         let status = session.community.status().await?;
         let failing = Vec::from_iter(status.relays.iter().filter(|relay| relay.failing));
+        let failing_new = failing.iter().filter(|relay| new.contains(&relay.url)).count();
         ensure!(
-            failing.len() * 2 < status.relays.len(),
-            "the change is unfinished, since half of the relays or more cannot store anything ({}). \
+            failing.len() * 2 < status.relays.len() && failing_new * 2 < new.len().max(1),
+            "the change is unfinished, since too many of the relays cannot store anything ({}). \
              Give it again without those. If all the old ones are full, use `moot relays rescue`",
             Vec::from_iter(failing.iter().map(|relay| relay.url.as_str())).join(", ")
         );

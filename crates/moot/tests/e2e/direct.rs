@@ -186,3 +186,22 @@ fn a_name_that_an_earlier_release_has_changed_neither_spreads_nor_gives_way() {
     }
     assert_eq!(world.owner.list(["read", "general"], "name"), ["Dated", "Undated", "Dated"]);
 }
+
+#[test]
+fn dms_are_listed_in_full_after_leaving() {
+    let world = World::on(Kind::Ours, 3);
+    let [ann, bo] = world.admit(["ann", "bo"]);
+    ann.ok(["dm", "bo", "hello"]);
+    let laptop = bo.second_device("laptop");
+    laptop.ok(["recover", &world.owner.field(["address"], "address")]);
+    assert_eq!(laptop.json(["dms"])[0]["unread"], 1);
+    ann.ok(["dm", "bo", "goodbye"]);
+    world.owner.ok(["dm", "bo", "do stay"]);
+    let _steward = world.owner.steward();
+    bo.ok(["leave"]);
+    until("he has left", || world.owner.roster().len() == 2);
+    let mut listed = laptop.start(["dms"]);
+    let is_whole = listed.wait().success();
+    assert!(!is_whole || ["1 unread", "2 unread"].iter().all(|it| listed.output().contains(it)));
+    crate::operating::known_bug::known_bug("dms-after-leaving", is_whole);
+}

@@ -124,7 +124,7 @@ fn what_was_read_while_the_relays_ran_on_temporary_folders_is_read_again() {
     let _steward = olive.steward();
     until("the relay is refilled", || bo.start(["members"]).wait().success());
     crate::shown::talk_on(&olive);
-    assert!(bo.list(["search", "kraken", "--all"], "text").is_empty());
+    assert!(bo.list_partly(["search", "kraken", "--all"], "text").is_empty());
 
     world.only([]);
     std::fs::remove_dir_all(&folder).unwrap();

@@ -1,6 +1,8 @@
 //! History leaves with a relay only if the owner gives it up, and readers are then told.
 
-use crate::harness::{Kind, World};
+use rustix::process::Signal;
+
+use crate::harness::{Kind, Member, Relay, World, together, until};
 
 #[test]
 fn given_up_history_reads_as_whole() {
@@ -81,4 +83,119 @@ fn given_up_channel_blocks_every_change() {
     let [second, third] = ["second", "third"].map(|name| world.spare_relay(name));
     olive.ok(["relays", "set", "--anyway", second.url()]);
     olive.ok(["relays", "set", third.url()]);
+}
+
+fn new_device(world: &World, member: &Member, name: &str) -> Member {
+    let device = member.second_device(name);
+    device.ok(["recover", &world.owner.field(["address"], "address")]);
+    device
+}
+
+/// Stores are dated by the second.
+fn wipe(relay: &mut Relay) {
+    relay.kill();
+    std::fs::remove_dir_all(relay.data()).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(1_100));
+    relay.start();
+}
+
+/// The owner is not in it.
+fn admit_ada_to_a_board(world: &World) -> Member {
+    let [ada] = world.admit(["ada"]);
+    world.owner.ok(["grant", "ada", "admin"]);
+    ada.ok(["channel", "create", "board", "--private"]);
+    ada
+}
+
+#[test]
+fn relays_that_are_dropped_one_by_one_lose_nothing_in_silence() {
+    together([false, true], |are_dead| {
+        let mut world = World::on(Kind::Ours, 5);
+        let (ada, olive) = (admit_ada_to_a_board(&world), world.owner.clone());
+        world.only(0..3);
+        ada.say("on three");
+        ada.ok(["send", "board", "on three"]);
+        for relay in 0..3 {
+            world.only(relay + usize::from(are_dead)..5);
+            olive.ok(["relays", "remove", "--anyway", world.relays[relay].url()]);
+        }
+        let phone = new_device(&world, &ada, "phone");
+        assert_eq!(phone.read(), ["on three"]);
+        phone.start(["read", "board"]).exits(4);
+    });
+}
+
+#[test]
+fn lost_relays_that_come_back_empty_stay_lost() {
+    let mut world = World::on(Kind::Ours, 3);
+    let olive = world.owner.clone();
+    world.only([1, 2]);
+    olive.say("on two");
+    world.only([0]);
+    olive.ok(["relays", "rescue", "--yes", world.relays[0].url()]);
+    world.relays[1..].iter_mut().for_each(wipe);
+    new_device(&world, &olive, "phone").start(["read", "general"]).exits(4);
+    olive.fails(["relays", "retire"], "lost its data");
+    olive.ok(["relays", "add", world.relays[1].url(), world.relays[2].url()]);
+    new_device(&world, &olive, "laptop").start(["read", "general"]).exits(4);
+}
+
+#[test]
+fn added_relays_do_not_answer_for_a_private_channel_that_they_were_never_given() {
+    let mut world = World::on(Kind::Ours, 1);
+    let (ada, added) = (admit_ada_to_a_board(&world), ["a", "b"].map(|it| world.spare_relay(it)));
+    ada.ok(["send", "board", "the minutes"]);
+    std::thread::sleep(std::time::Duration::from_millis(1_100));
+    world.owner.ok(["relays", "add", added[0].url(), added[1].url()]);
+    wipe(&mut world.relays[0]);
+    new_device(&world, &ada, "phone").start(["read", "board"]).exits(4);
+}
+
+#[test]
+fn an_addition_from_a_device_that_is_behind_undoes_no_change() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, [a, b]) = (&world.owner, ["a", "b"].map(|name| world.spare_relay(name)));
+    let laptop = new_device(&world, olive, "laptop");
+    olive.ok(["relays", "add", a.url()]);
+    world.relays[0].signal(Signal::STOP);
+    let adding = laptop.start(["relays", "add", b.url(), "--timeout", "5s"]);
+    until("it goes on without the relays", || adding.errors().contains("warning"));
+    world.relays[0].signal(Signal::CONT);
+    adding.exits(0);
+    assert!(laptop.ok(["relays"]).lines().eq([world.relays[0].url(), a.url(), b.url()]));
+}
+
+#[test]
+fn an_addition_and_a_removal_can_be_given_again() {
+    let world = World::on(Kind::Ours, 1);
+    let (ada, olive, new) = (admit_ada_to_a_board(&world), &world.owner, world.spare_relay("new"));
+    (0..2).for_each(|_| _ = olive.ok(["relays", "add", new.url()]));
+    olive.fails(["relays", "remove", world.relays[0].url()], "not wholly copied");
+    ada.ok(["relays", "copy"]);
+    olive.ok(["relays", "remove", world.relays[0].url()]);
+}
+
+#[test]
+fn what_was_said_since_the_only_relays_backup_reads_as_lost() {
+    let mut world = World::on(Kind::Ours, 1);
+    let olive = world.owner.clone();
+    olive.say("kept");
+    let backup = world.relays[0].data().with_extension("backup");
+    let [data, to] = [world.relays[0].data(), &backup].map(|path| path.to_str().unwrap());
+    olive.ok(["relay", "backup", "--data", data, "--to", to]);
+    olive.say("lost");
+    world.relays[0].roll_back(backup);
+    olive.say("later");
+    let read = new_device(&world, &olive, "phone").start(["read", "general"]).exits(4);
+    assert!(read.output().contains("kept") && read.errors().contains("gone"));
+}
+
+#[test]
+fn a_move_to_a_relay_that_fills_up_fails() {
+    let world = World::on(Kind::Ours, 3);
+    let lines = String::from_iter((0..200).map(|number| format!("{number:05000}\n")));
+    world.owner.start(["send", "general", "-", "--lines"]).input(&lines).exits(0);
+    let mut small = world.spare_relay("small");
+    small.restart_with(&["--max-storage-bytes", "400KB"]);
+    world.owner.fails(["relays", "set", small.url(), "--timeout", "5s"], "cannot store anything");
 }

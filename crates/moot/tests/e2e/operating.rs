@@ -294,7 +294,7 @@ fn a_backup_of_a_busy_relay_has_all_that_it_had_acknowledged_and_a_community_run
     let phone = ana.second_device("phone");
     phone.ok(["recover", &ana.field(["address"], "address")]);
     phone.say("on the backup");
-    assert_eq!(phone.read(), ["backed up", "on the backup"]);
+    assert_eq!(phone.read_partly(), ["backed up", "on the backup"]);
 }
 
 #[path = "../../../lab/tests/hostile/known_bug.rs"]

@@ -225,6 +225,12 @@ fn no_answer_is_sure_until_relays_that_were_all_wiped_have_been_refilled() {
         assert!(asked.errors().contains("have lost their data"), "{}", asked.errors());
     }
     let _steward = olive.steward();
-    until("the relays have been refilled", || ana.start(["read", "notes"]).wait().success());
+    until("the relays have been refilled", || ana.start(["channels"]).wait().success());
+    // Nobody can tell whether something had been said there.
+    until("a read doubts only what the wipe has lost", || {
+        let mut read = ana.start(["read", "notes"]);
+        read.wait().success()
+            || read.errors().matches("warning:").count() == 1 && read.errors().contains("are gone")
+    });
     ana.say("sending works again");
 }

@@ -103,7 +103,7 @@ impl fmt::Display for Doubt {
             Self::Lost => {
                 write!(
                     f,
-                    "the community lost most of its relays or gave them up, and earlier messages that only those held are gone"
+                    "the community lost most of its relays or their data, or gave them up, and any earlier messages that only those held are gone"
                 )
             }
             Self::Uncarried => {

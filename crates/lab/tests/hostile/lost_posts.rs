@@ -1,0 +1,110 @@
+//! A public channel says so if every relay has lost the same time, and only then.
+
+use std::time::Duration;
+
+use folkmoot_client::{Cause, Command, Gap, Setting};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::ids::ChannelId;
+
+use crate::filled_gaps::stored_gaps;
+use crate::moot::*;
+use crate::witnesses::{Stopped, start, stop, stop_everyone, wipe};
+
+const QUIET: ChannelId = ChannelId([2; 16]);
+
+fn with_a_quiet_channel(relays: usize) -> Moot {
+    let mut moot = Moot::on(relays, true);
+    moot.set(ANN, Field::ChannelName(QUIET), Setting::Text("quiet".into()));
+    post(&mut moot, "first");
+    moot
+}
+
+/// Gives its date.
+fn post(moot: &mut Moot, text: &str) -> u64 {
+    let date = moot.unix_s();
+    moot.post(XAN, text, moot.now().unix_ms);
+    moot.wait(60);
+    date
+}
+
+fn back_up(moot: &mut Moot) -> (u64, Stopped) {
+    let backups = (moot.unix_s(), moot.relays.iter().cloned().enumerate().collect());
+    moot.wait(60);
+    backups
+}
+
+fn restore(moot: &mut Moot, made_s: u64, mut backups: Stopped) {
+    for (relay, backup) in &mut backups {
+        stop(moot, [*relay]);
+        backup.as_mut().unwrap().restore_backup(made_s, Duration::from_secs(moot.unix_s()));
+    }
+    start(moot, backups);
+}
+
+/// What a new device is told.
+fn loss(moot: &mut Moot, channel: ChannelId) -> Option<Gap> {
+    let device = moot.second_device(YUL);
+    moot.wait(10);
+    moot.command(device, Command::History { channel, until: None, count: 50 });
+    moot.wait(20);
+    stored_gaps(moot, device).into_iter().find(|gap| matches!(gap.cause, Cause::Lost { .. }))
+}
+
+#[test]
+fn the_time_since_the_backups_is_lost_if_every_relay_is_restored_at_once() {
+    for relays in [1, 3] {
+        let mut moot = with_a_quiet_channel(relays);
+        let kept = post(&mut moot, "kept");
+        let (made_s, backups) = back_up(&mut moot);
+        let lost = post(&mut moot, "lost");
+        restore(&mut moot, made_s, backups);
+        post(&mut moot, "was on its way");
+        let general = moot.general();
+        let gap = loss(&mut moot, general).unwrap();
+        assert!(gap.seconds().contains(&lost) && !gap.seconds().contains(&kept), "{gap:?}");
+    }
+}
+
+#[test]
+fn a_wipe_of_every_relay_at_once_is_a_loss_also_while_one_is_down() {
+    let mut moot = with_a_quiet_channel(3);
+    let general = moot.general();
+    moot.post(XAN, "dates the stores", moot.now().unix_ms);
+    wipe(&mut moot, 0..3);
+    post(&mut moot, "was on its way");
+    moot.wait(120);
+    assert!(loss(&mut moot, general).is_some());
+    stop_everyone(&mut moot);
+    stop(&mut moot, [0]);
+    assert!(loss(&mut moot, general).is_some());
+}
+
+#[test]
+fn relays_that_were_refilled_in_turn_have_lost_nothing_even_of_a_quiet_channel() {
+    for is_wiped in [false, true] {
+        let mut moot = with_a_quiet_channel(3);
+        let (made_s, backups) = back_up(&mut moot);
+        post(&mut moot, "later");
+        for backup in backups {
+            match is_wiped {
+                true => wipe(&mut moot, [backup.0]),
+                false => restore(&mut moot, made_s, vec![backup]),
+            }
+            moot.wait(120);
+        }
+        for channel in [moot.general(), QUIET] {
+            assert_eq!(loss(&mut moot, channel), None, "wiped: {is_wiped}");
+        }
+    }
+}
+
+#[test]
+fn a_folder_that_was_moved_to_another_disk_has_lost_nothing() {
+    let mut moot = with_a_quiet_channel(1);
+    let (general, mut stopped) = (moot.general(), stop(&mut moot, [0]));
+    moot.wait(60);
+    stopped[0].1.as_mut().unwrap().restore(Duration::from_secs(moot.unix_s()));
+    start(&mut moot, stopped);
+    moot.wait(120);
+    assert_eq!(loss(&mut moot, general), None);
+}
