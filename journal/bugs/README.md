@@ -147,6 +147,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A restored store kept a name, and had no date](second-restore-keeps-the-store.md)
 - [An export of a running relay failed now and then](export-races-with-its-relay.md)
 - [A hard link renames a relay's store](hard-link-renames-the-store.md)
+- [A healthy store is renamed](healthy-store-is-renamed.md)
 
 ## Sends under a stale key
 

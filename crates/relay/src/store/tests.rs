@@ -460,6 +460,15 @@ fn a_stopped_store_whose_files_were_moved_aside_loses_its_name() {
 }
 
 #[test]
+fn a_new_mode_and_a_new_neighbour_are_no_move() {
+    let folder = Folder::new();
+    let_time_pass();
+    fs::set_permissions(&folder.data, folder.data.metadata().unwrap().permissions()).unwrap();
+    fs::write(folder.data.with_extension("log"), []).unwrap();
+    known_bug::known_bug("healthy-store-is-renamed", name_in(&folder.data) == folder.name);
+}
+
+#[test]
 fn links_do_not_hide_a_restore() {
     let mut folder = Folder::new();
     let [backup, before, after] = ["backup", "1", "2"].map(|it| folder.data.with_extension(it));
