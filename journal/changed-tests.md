@@ -331,7 +331,7 @@ A model that wrote none of these changes read the altered lines of existing test
 | `listing_cost::a_feed_that_keeps_up` compares a feed's order with a list's, and not with the order of sending, after it failed once | The old test was wrong, since an envelope that waits for the store is overtaken. But that this caused the failure was reasoned and not reproduced, and a reversed batch would pass | The order of sending may be broken once, and once more for every 500 envelopes |
 | `a_damaged_file_never_grows_or_panics` allows a refusal, and cuts files within 600 bytes for 300 | Refusing is the fix, but the test would pass if every damaged file were refused. The seed gives other inputs, and headers are hit less often | Both cuts are played as often as the one was, and half a JPEG must be cleaned |
 | `files.spec.ts` inspects the page before any message waits for its files | The row of a waiting message lost its checks of text, width and accessibility | That row is read, and inspected at both widths |
-| `e2e/export.rs` sends its direct message to a key, and not to a name, after it failed | The failure was real: a name alone is refused beside over 1,000 posts, where it used to work | It tries the name first, as the expected failure `first-dm-is-refused`. **That bug is open** |
+| `e2e/export.rs` sends its direct message to a key, and not to a name, after it failed | The failure was real: a name alone is refused beside over 1,000 posts, where it used to work | It tries the name first, as the expected failure `first-dm-is-refused`. That bug has since been fixed |
 | `whole_moves::so_is_one_that_no_steward_saw` checks that the owner lacks an event after 2 s, and not 15, after it failed | The move still starts after 15 s, when she has the event. A move that is the first to meet it is not played | `so_is_one_that_the_move_is_the_first_to_meet` plays it |
 | `edit-mention-has-no-event` became an expected failure | Its fix was taken back. The story is the same | **It stays so,** and the bug is open |
 | The relays that `deleted_by_former_staff` rebuilds pass for stock ones | Its new device used to read by feeds on most seeds, and does on none. Eight relays that announce new stores would rightly hold its send | **Accepted.** Only a stock relay obeys such a deletion, and the verdict is the same |
@@ -413,5 +413,32 @@ Tests of open bugs that only lost their mark, and helpers that only gained an ar
 | The new `what_was_read_while_the_relays_ran_on_temporary_folders` buries its post deeper | Stricter | It had passed without its fix |
 | `a_change_of_relays_hands_no_pass` also has a former relay, and `files.spec.ts` requires an empty picker | Stricter | They only add assertions |
 | `slow_moves::nor_from_a_line_that_is_half_as_fast` keeps its limit | **Passes narrowly** | It took 847 s against 840, and 814 after [a change to the client](bugs/slow-line-drags-out-a-move.md) whose gain may be chance |
-| The story `disk/restored_refused_by_void_ban` is unchanged | **Fails now and then** | In 3 of 181 runs, through the open bug [`void-ban-keeps-catching-up`](bugs/void-ban-keeps-catching-up.md) |
-| `offline-forget-unlists-for-good` also asks the phone for rounds while it waits for the theme | Accepted | By reading, it is as strict about its bug: a wrong unlisting would come with the theme, and the last assertion is the same. It no longer checks that a changed setting starts a round at once, which other tests in `homes.spec.ts` rely on. It now avoids the open bug [`devices-overwrite-each-other`](bugs/devices-overwrite-each-other.md), which has no test |
+| The story `disk/restored_refused_by_void_ban` is unchanged | **Fails now and then** | In 3 of 181 runs, through [`void-ban-keeps-catching-up`](bugs/void-ban-keeps-catching-up.md), which has since been fixed |
+| `offline-forget-unlists-for-good` also asks the phone for rounds while it waits for the theme | Accepted | By reading, it is as strict about its bug: a wrong unlisting would come with the theme, and the last assertion is the same. It no longer checks that a changed setting starts a round at once, which other tests in `homes.spec.ts` rely on. It avoided [`devices-overwrite-each-other`](bugs/devices-overwrite-each-other.md), and the change was undone with that fix |
+
+## Changes that came with the fixes for stalls
+
+An independent review read every change to an existing test, checker or scenario after 68ba752d. It judged from the diffs, and ran nothing.
+Tests of open bugs that only lost their mark, and those that only follow a changed signature, are not listed.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `delivery` owes a reader no message that was saved on the other side of a partition, if she left before the heal (76175207) | **Weaker than it need be** | No client could deliver a message whose sender crossed with it on its way, so the old rule was wrong. But the new one also excuses a sender who held the message for any length of time on the reader's side first |
+| The checker lists the latest misses first | As strict | No count changes |
+| `scripts/open-scenarios.txt` no longer lets `rift` break `adoption` | Stricter | The scenario is the same |
+| The stories in `stored` preload `original.c`, which hides the change time of a relay's `version` | Accepted, at a cost | An unpacked folder is a copy, and the relay now notices. The assertions are the same, but the upgrade is shown only with that date faked. A real folder that was once copied [is renamed by it](bugs/copy-restored-in-place-keeps-its-name.md), which the old form would have caught |
+| `of_the_second_format` dates its store now, not at second 1, and `nor_does_such_a_copy_that_lost_its_dates` waits 1.1 s before copying | As strict | With the old date every folder would pass for a copy. The original must still keep its name. A copy from the store's first second is not covered |
+| `a_copy_by_hard_links` uses `cp -al` on a stopped, a running and a crashed store | Stricter | It had linked one file. The crashed case is an expected failure |
+| `a_former_store_is_not_trusted_again` requires exit code 3 | Stricter | Any failure would have done. A folder that was left alone is a new expected failure |
+| `a_cluster_that_may_have_been_rolled_back` requires a new name as soon as the empty process serves | Stricter | It also cuts that process's first start short. The one that joins afterwards is now empty, where it lacked only its manifest |
+| The cluster's `rewritten_notes_do_not_fill_the_common_share` checks every process after each version | Stricter | It also requires that endless rewrites are charged |
+| `a_leave_does_not_overtake_a_message_of_another_process` expects exit code 3, not 1 | Stricter | The leave is now queued beside the other process, and she must still be a member |
+| `a_bare_motion_jpeg` gives its photo XMP that names a container | Accepted | The old sample's XMP listed nothing, so it was the very video that must now be refused. A photo with an unlisted twin of its own size is refused too |
+| `nor_is_one_whose_frames_have_xmp` and `a_glob_posts_no_folders_name` | Stricter | One gains a case. The other requires the error, and that nothing is posted |
+| `a_raid_of_any_size_buries_no_applicant` has a second applicant, who retracts | Stricter | The floods and the wait are the same, and exactly the right applicant must be listed |
+| `a_restored_relay_gets_the_ban_and_its_key` requires the current epoch | Stricter | Any would have done |
+| `changing_sides.rs` and `moved_addresses.rs` share their set-up | As strict | The old plots, times and assertions are the same |
+| The story `app/command-eats-a-mention` waits 20 s, not 3 | As strict | The short wait only sped up an expected failure. Its control always had 20 s |
+| `renamed_on_one_device` asserts its old expected failure, and has a new one | Stricter | It gains a third device and a change back |
+| `offline-forget-unlists-for-good` asks only the laptop for rounds again | Stricter | That is its first form |
+| `events_pass_through_import`, `an_import_reaches_every_process`, `one_address_leaves_a_quarter` and `markup.spec.ts` | Stricter | They only add cases |

@@ -8,7 +8,7 @@
 
 **Fix.** Strangers leave the last sixteenth of the common share, and envelopes under an earlier write key may spend it. Taking it from the community's share was rejected, since the banned must not touch that.
 
-It does not help if a banned member fills that part too, or if no staff have named her key to this release of the relay. A common share that is full at the upgrade has no such part until it is raised.
+**Still open.** It does not help if a banned member fills that part too, or if no staff have named her key to this release of the relay. A common share that is full at the upgrade has no such part until it is raised.
 
 **Test.** `shares::a_member_who_lacks_the_key_can_ask_for_it_though_strangers_have_filled_the_common_share`.
 

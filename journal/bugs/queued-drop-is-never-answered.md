@@ -8,8 +8,13 @@
 
 **Fix.** A drop that takes back this device's own pick takes the date of the first admission after it. Any other drop that an admission has overtaken lapses, with a warning. Stewards are unchanged.
 
-The log does not say which request an admission answers. If that first one was in fact for a later pick on another device, or from staff, the drop still wins.
-
 **Test.** `hostile::wishes::queued_drop_is_never_answered` and `an_offline_pick_or_drop_gives_way_to_a_later_decision`.
 
 **Cost.** A flag in the record.
+
+## Still open
+
+The model that made this fix reported two limits of it.
+
+- `offline-drop-beats-a-later-gift`. The log does not say which request an admission answers. If the first one after the drop was from staff, or for a later pick on another device, the drop still wins.
+- `drop-crosses-a-granted-pick`. A drop of a role that she does not hold ends once it is saved. If a steward signs the pick just then, nothing is left to ask again, and she keeps the role until she drops it once more.

@@ -15,7 +15,7 @@ That mark was also up to 14 s in the future, which a quick restart would take fo
 
 **What is not known.** The first delays were before the first fault existed, and did not come back. On the virtual clock, a returner who is owed 1,800 addresses has all 300 posts after 3 s, or 7 s beside three silent relays. So we put those delays down to the busy machine.
 
-**What is left.** A first follow has no mark until some relay has been read, since the device's clock may be wrong. Nor has one that is killed in its first second, before its backlog. Pages still fetch what lies between.
+**What is left** (`first-follow-has-no-mark`). A first follow has no mark until some relay has been read, since the device's clock may be wrong. Nor has one that is killed in its first second, before its backlog. Pages still fetch what lies between.
 
 **Wrong guess.** The lost posts were all in a channel with slow mode, so we first suspected its turns.
 
