@@ -177,7 +177,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A wiped relay's word that something does not exist was believed](wiped-relays-deny.md)
 - [A link from before a move can lead to the old key](old-link-old-key.md)
 - [The owner vouched for a restored relay that lacked her log](owner-vouches-before-her-log-is-back.md)
-- [After a restore, a member who had missed a rotation could not send](lost-key-waits-for-a-steward.md)
+- [After a restore, a member who missed a rotation cannot send](lost-key-waits-for-a-steward.md)
 - [An admission that a later command saved brought no key](queued-admission-loses-its-key.md)
 
 ## Hostile and former staff

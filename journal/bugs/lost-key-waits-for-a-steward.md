@@ -1,20 +1,15 @@
-# After a restore, a member who had missed a rotation could not send
+# After a restore, a member who missed a rotation cannot send (open)
 
 Found by the model that fixed [the owner's vouching](owner-vouches-before-her-log-is-back.md).
 
-**How it showed.** Every relay was restored from before a rotation. The owner put her log back and left. A member who had missed that rotation waited until she and a steward were online together.
+**How it shows.** Every relay is restored from before a rotation. The owner puts her log back and leaves. A member who missed that rotation waits until she and a steward are online together.
 
-**Cause.** The log comes back from a disk, but pieces are kept only on relays. A steward who had the key saw nothing wrong. One who ran through the restore would also have built her next rotation on cohorts that no relay had.
+**Cause.** The log comes back from a disk, but pieces are kept only on relays. A steward who has the key sees nothing wrong.
 
-**Fix.** A steward rotates once a majority of witnesses has denied a piece of the current epoch, which makes the missing cohorts again. When a majority of the relays has been wiped or restored, she forgets her cohorts and loads them afresh.
+**A fix that was undone.** In 9fa03f8f a steward rotated once a majority of witnesses had denied a piece of the current epoch. That ended the stall. But a model that tried to break it found a leak (`lost-key-rotation-buries-a-ban`).
+A device of the owner's that had missed a ban rotated for its lost pieces, with the banned account in the audience. A member had passed the ban's rotation on without its past, which held everyone's sends, but a senior's later rotation ends such a hold.
+So the banned account read new posts. Not rotating while a rotation waits is no cure, since the steward may come before that member. A stall is better, so we took it out.
 
-| Considered | Why not |
-| --- | --- |
-| Keep the pieces on a steward's disk | 34 MB among 40,000 members, and a write for each rotation |
-| Rotate whenever most stores are younger than the epoch | Relays that were wiped in turn and refilled would cost a rotation of every private channel |
+**Left to try.** Put the same key back, and make no new one. A steward could keep the pieces on her disk, which is 34 MB among 40,000 members, or deliver the key to every member's inbox.
 
-The secrets of the epochs in between still come only from a steward, and pages say so until they have.
-
-**Tests.** `hostile::restored_relays::a_restored_relay_gets_the_ban_and_its_key` and `a_steward_who_runs_through_a_restore`.
-
-**Cost.** One rotation for each scope whose pieces are lost, and one download of the cohorts by each running steward.
+**Test.** `hostile::restored_relays::a_restored_relay_gets_the_ban_and_its_key` is expected to fail.

@@ -12,7 +12,7 @@ A model that tried to break this found that a cluster never said that it was res
 
 Requiring the heads of her log was rejected: a head that is a rotation is passed on by itself, without its past.
 
-No disk has the pieces of the newest key, which was [a bug of its own](lost-key-waits-for-a-steward.md).
+No disk has the pieces of the newest key, which is [a bug of its own](lost-key-waits-for-a-steward.md).
 
 **Test.** `hostile::restored_relays`.
 

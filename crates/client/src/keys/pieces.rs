@@ -85,13 +85,6 @@ impl PieceStore {
         }
     }
 
-    /// Has every piece fetched again, which shows whether the relays still have it.
-    pub fn forget(&mut self, core: &mut Core) {
-        self.cache.shrink_to(0);
-        self.version += 1;
-        core.io.raise(Change::Keys);
-    }
-
     pub fn has(&self, name: &PieceName) -> bool {
         self.cache.piece(name).is_some()
     }
