@@ -358,6 +358,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A link into a new conversation was refused](their-conversation.md)
 - [A second device's block showed what the first had hidden](two-devices-block-twice.md)
 - [`moot dms` is incomplete after leaving](dms-after-leaving.md)
+- [An unanswered request reads as incomplete after a wipe](unanswered-request-after-a-wipe.md)
 
 ## Homes and devices
 

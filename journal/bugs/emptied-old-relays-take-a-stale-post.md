@@ -22,4 +22,6 @@ Take two runs in which that device is offline and then every relay is wiped. In 
 In the second it must go on, or the community is dead for good, so it does in the first. A rotation of its own would include the banned account, and to wait for other staff is to wait for ever where they have gone.
 Only asking the owner could help, and only if she made the ban herself.
 
+Relays that were all replaced in turn with no staff online also wait for her (`replaced-relays-wait-for-the-owner`). A member who refilled them honestly leaves the same bytes as a banned one who replayed the log from before a ban that the wipes lost, so a member's voucher would be a leak. That is an argument, and no fix was tried.
+
 **Tests.** `hostile::lost_stores`, and the seeded `hostile::stale_keys`. That found a stall in this fix: once an admin had given wiped stock relays part of the log, the owner copied from those and never sent its start. She sends the log from her disk whenever witnesses are too few.

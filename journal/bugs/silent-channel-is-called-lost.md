@@ -2,7 +2,7 @@
 
 This is the price of [a fix for emptied relays](emptied-relays-answer-is-final.md).
 
-**How it shows.** Nothing is said in a private channel until every relay has been replaced. Reads then call that time lost.
+**How it shows.** Nothing is said in a private channel until every relay has been replaced. Reads then call that time lost. So do the public channels, if all were silent.
 
 **Cause.** One envelope from before the oldest store is the only sign that the channel was refilled.
 
