@@ -154,8 +154,9 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
         let (promise, deadline, until) = match gap.owed {
             Owed::Fetch { asked, .. } => (Promise::Retrievable, asked, asked + GRACE),
             Owed::Follower { until, .. }
-                if secured
-                    .is_some_and(|at| were_parted(case, planned.sender, reader, at..until)) =>
+                if was_cut_short(case, number)
+                    && secured
+                        .is_some_and(|at| were_parted(case, planned.sender, reader, at..until)) =>
             {
                 continue;
             }
