@@ -38,4 +38,4 @@ not yet heard of the rotation. Seed 499 of `--compound --scarce` lost two messag
 ## What is still wrong
 
 After these changes `rift` passed on seed 910, and missed one delivery on seed 911. That message was due 35 ms before its sender moved, and its reader left before the heal.
-We think that it never reached the side on which it was due, in which case no client could have delivered it. That is not confirmed, and the checker still counts it.
+We think that it never reached the side on which it was due, in which case no client could have delivered it. That was [confirmed later](bugs/lone-missed-deliveries.md).

@@ -591,6 +591,12 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A crowd that returns adopts a rotation late](crowd-adopts-late.md)
 - [Members adopted a rotation late during a partition](late-adoption-in-a-rift.md)
 - [A follower who stopped soon after many rotations missed posts for good](return-after-quick-rotations.md)
+- [The checker owed a reader a message from beyond a partition](lone-missed-deliveries.md)
+- [A refill leaves a leaver's last posts marked as unverified (open)](refill-marks-a-leavers-post.md)
+- [A steward fetches hostile staff's junk again and again (open)](junk-is-fetched-again.md)
+- [A thousand pardons at once need more than eight cores (open)](pardon-at-once.md)
+- [A nearly full machine does not catch up under load (open)](shortage-without-room.md)
+- [Restored relays lose bans that a member still holds](restore-loses-two-bans.md)
 - [A rotation crosses a partition without its past](rotation-crosses-a-partition.md)
 - [Late relays make a page run out of time](late-pages-after-lies.md)
 - [A second that former staff had overfilled marked every page](overfilled-second-marks-pages.md)

@@ -37,3 +37,5 @@ Staying within 10 s takes 80, for the worst reader. About 5% of the copies are f
 **Test.** `cargo test -p folkmoot-pool a_burst_a_little_beyond` is expected to fail. It first checks that every message does arrive.
 
 **Cost.** None, since no fix was kept.
+
+**Later.** A report now lists the latest misses first. In seed 53032 of [the runs](../runs/overload.md#tracing-the-missed-deadlines), the last of 227 was of a reader who left 12 s after the burst. So everyone who stayed longer was shown everything.

@@ -22,3 +22,6 @@ In the scenario cut to 60 s, the worst adoption went from 33 s to 17 s and 6 s, 
 **Test.** It depends on the machine, so none is in `make test`.
 
 **Cost.** None in availability or format.
+
+**Later.** In [the runs](../runs/overload.md#tracing-the-missed-deadlines), it kept every promise with eight cores to itself, which it filled for 24 s. On four, 185 of 779 adoptions were late, and the slowest took 99 s. Everyone did adopt, and all agreed at the end.
+The six missed deliveries were of readers who had left by 46 s.

@@ -4,8 +4,9 @@
 
 **Cause.** It is the price of [a fix for a missed rotation](long-burst-of-rotations.md), which lists such a burst again from every stock relay and holds sends meanwhile.
 
-**Why it is not fixed.** We kept that fix, since a stale key is worse. Leaving the signer out at the first large envelope might help, and has not been tried.
+**Why it is not fixed.** We kept that fix, since a stale key is worse. Leaving the signer out at her first envelope of over 3 KB passes the test, and was not kept.
+By reading, an honest rotation with many parents can be that large, as can a steward's copy of another's. Her own burst would then go unlisted for an hour, which is the missed rotation again. A higher bound only tells a hostile signer what size to use.
 
-**Test.** `hostile::stock_tricks::a_burst_of_large` now holds, since a crowded second comes twice from a relay and not four times. It still failed with that change under one other set of random draws, so the bug stays open.
+**Test.** `hostile::stock_tricks::a_burst_of_large` is expected to fail.
 
 **Cost.** None, since there is no fix.

@@ -18,6 +18,6 @@ A second that holds five or more events is split by bucket, one request after an
 
 **Fix.** None has been tried for these seeds. Waiting less [loses messages](page-leaves-two-slow-relays.md).
 
-**Test.** Only those commands show it. They are not in `make test`, since an unrelated change to the client would make them pass.
+**Test.** `hostile::peak::history_comes_within_20_s` is expected to fail. Its 120 messages take 32 s beside a relay with pages of five, and 16 s with pages of 500.
 
 **Cost.** None, since there is no fix.

@@ -124,3 +124,40 @@ From 82dbfad on, their files were in memory. "The refund" is [this fix](../bugs/
   the slowest took 2.4 s, and readmissions 28 s and not 73. That does not undo the failure. In that log the same member paused a stream for junk 29 times, which is where to look first.
 
 Not played: `demotion-at-peak`, `reconnects`, `shortage-without-room`, `siege`, `stalls-without-end` and the four `surge-x*`, for lack of time, and the two `tidewater-*`, which need 32 cores.
+
+## Tracing the missed deadlines
+
+Release builds without link-time optimisation, with their files in memory. Each had eight cores unless its row says otherwise, while builds filled the other 24. The slowest adoption is of all members.
+"Movers" is `rift` with 200 active members, 80 of whom change sides, 150 messages a second, and a change of channel every 10 s. A commit with "about" is the same change before a rebase.
+
+| File | Seed | Code | Promises broken | Limits missed | Slowest adoption, s | Conditions |
+| --- | --- | --- | --- | --- | --- | --- |
+| `rift` | 53001 | 68ba752d | **`adoption` 12, `delivery` 2,586** | latency; 187 late at the start | | Three at once, beside builds |
+| `rift` | 53002 | 68ba752d | **`adoption` 39, `delivery` 1,614** | latency; 288 late at the start | 31 | The same |
+| `rift` | 53003 | 68ba752d | **`delivery` 1,362** | latency | 3.7 | The same |
+| `rift` | 53004 | 68ba752d | **`adoption` 182, `delivery` 1,862** | latency | | Three at once |
+| `rift` | 53005 | 68ba752d | **`adoption` 60, `sends_complete` 31, `delivery` 3,440** | latency | | The same |
+| `rift` | 53006 | 68ba752d | **`delivery` 2,740** | latency, convergence | | The same |
+| `rift` | 53007 | 68ba752d | none | none | 4.3 | |
+| `stampede` | 53011 | 68ba752d | none | catch-up 4.6 and 6.6 s, limits 3 and 5 | 1.5 | |
+| `gatecrash` | 53021 | 68ba752d | none | none | 3.9 | |
+| `surge` | 53031 | 68ba752d | **`delivery` 138** | none | 0.1 | |
+| `pardon-at-once` | 53041 | 68ba752d | **`adoption` 1** | none | 12.6 | |
+| `pardon-at-once` | 53042, 53043 | 68ba752d | none | none | 6.7, 4.1 | The second was profiled |
+| `pardon-at-once` | 53041, 53044, 53045 | 276cec85 | none | none | 0.1, 0.1, 0.5 | 32 cores of an idle machine |
+| `shortage-without-room` | 53051 | 276cec85 | **`delivery` 49** | never recovered; p99 2.3 s | 5.3 | Twelve cores of that machine |
+| `shortage-without-room` | 53052 | 276cec85 | **`delivery` 53, `silence` 11** | recovery 17 s, limit 15 | 2.8 | The same |
+| `rift` | 53007 | about 14ac719d | none | none | 1.8 | |
+| Movers | 1 | about 14ac719d | **`sends_complete` 19, `delivery` 3,688** | latency | 4.5 | Beside three seeds of the check under load |
+| Movers | 2 | about 14ac719d | **`delivery` 250** | p99 754 ms | 7.9 | Profiled |
+| Movers | 1 | about 73959ee8 | **`sends_complete` 11, `delivery` 11,190** | latency | 1.7 | A build shared its cores |
+| Movers | 1 | about 73959ee8 | **`delivery` 463** | p99 844 ms | 8.6 | |
+| `rift` | 53008 | 73959ee8 | none | p99 573 ms, limit 500 | 7.3 | |
+| `surge` | 53032 | 73959ee8 | **`delivery` 227** | downloads 2.9, limit 1.5 | 0.04 | |
+| `pardon-at-once` | 53046 | 73959ee8 | **`adoption` 2** | none | 22 | Four cores, on purpose |
+| `stampede` | 53012 | 73959ee8 | **`adoption` 185, `delivery` 6** | adoption, catch-up, latency | 99 | Four cores, on purpose |
+
+- The heal of `rift` keeps over seven cores busy for up to 12 s, and that of Movers for 25 s. So `rift` does not fit four cores, as its file said. The misses of the first six runs were not traced one by one.
+- The last miss of `surge` 53032 was of a reader who left at 63 s, so nothing was lost.
+- In the last run of Movers, about ten misses lasted to the end. In the runs before it, the two authors of such misses whom we looked up [had left](../bugs/refill-marks-a-leavers-post.md). The rest were of readers who left a channel by 112 s.
+- In `rift` 53008, chat was up to 15 s late from 64 to 73 s, around a rotation during the partition. That was not traced.

@@ -967,3 +967,11 @@ At 9124ba18, three at a time beside compilers. Ten of seeds 13300 to 13311 held,
 | --- | --- | --- |
 | 13309 | `prompt_read` | All eight relays, one of them stock, were wiped and refilled. With two down, reads said that three had not answered |
 | 13311 | `no_hang` | Pages of one app took 21 and 22 s, against 20, in a run that was too busy for 30 s. Not traced |
+
+## Three old seeds again
+
+| Seed | Code | Result |
+| --- | --- | --- |
+| 9118, 13012 | About 14ac719d | Both **broke** `catch_up` and `prompt_catch_up`: [a follower without a mark](../bugs/return-after-quick-rotations.md) |
+| 13028 | About 14ac719d | **Broke** `small_quorum_talks`: [a rotator who reached both sides](../bugs/rotation-crosses-a-partition.md). It was not played after that fix |
+| 9118, 13012 | 73959ee8 | Both held |

@@ -60,3 +60,25 @@ fn a_restored_relay_gets_the_ban_and_its_key() {
         assert_eq!(sealed_under(&moot, YUL), [moot.epoch()], "{relays} relays");
     }
 }
+
+/// The relays go back to before Meg's bans. The owner was away for those, and Yul, who saw them, stays online.
+#[test]
+fn a_member_gives_restored_relays_the_bans_that_they_have_lost() {
+    let owner_learns_of = |bans: u8| {
+        let mut moot = Moot::on(3, true);
+        let backups = back_up(&moot);
+        crate::moves::stop(&mut moot, [OWNER, ANN, XAN]);
+        for target in [moot.key(XAN), identity(99).public()].into_iter().take(bans.into()) {
+            moot.ban(MEG, target);
+            moot.order(MEG, folkmoot_client::StaffCommand::Rotate(moot.general().scope()));
+        }
+        moot.wait(30);
+        crate::moves::stop(&mut moot, [MEG]);
+        restore(&mut moot, backups);
+        moot.restart_with_records(OWNER);
+        moot.wait(120);
+        moot.fold(OWNER).is_banned(moot.key(XAN))
+    };
+    assert!(owner_learns_of(1));
+    crate::known_bug::known_bug("restore-loses-two-bans", owner_learns_of(2));
+}
