@@ -9,7 +9,7 @@ The story `disk/restored_refused_by_void_ban` failed so in 3 of 181 runs, on a b
 A void rotation that the next one does not link to is such an epoch for whoever it left out. So was any that former staff made up, for everyone. Missed mentions were not pushed meanwhile.
 
 **Fix.** The marks wait as before, but the backlog is judged after 10 s (`Marks::judge_backlog`). It is whole if nobody has attested to those epochs. Otherwise it is stuck: the app counts as caught up,
-while `has_backlog` stays set, so that reads still ask the relays and mark what they lack.
+while `has_backlog` stays set, so that reads still ask the relays and mark what they lack. `moot dms` exits with 4 until the key comes or a program has run for ten minutes.
 
 **An attempt that failed.** We first ended a stuck backlog by reporting a gap. The marks reported it again ten minutes later, and every channel was fetched twice. Two tests of `traces` and `moved_addresses` failed.
 
