@@ -156,6 +156,9 @@ Release builds without link-time optimisation, with their files in memory. Each 
 | `surge` | 53032 | 73959ee8 | **`delivery` 227** | downloads 2.9, limit 1.5 | 0.04 | |
 | `pardon-at-once` | 53046 | 73959ee8 | **`adoption` 2** | none | 22 | Four cores, on purpose |
 | `stampede` | 53012 | 73959ee8 | **`adoption` 185, `delivery` 6** | adoption, catch-up, latency | 99 | Four cores, on purpose |
+| `stampede` | 53013 | 73959ee8 | none | none | 0.6 | |
+| `rift` | 53009 | 73959ee8 | none | none | 4.9 | |
+| `gatecrash` | 53022 | 73959ee8 | none | none | 3.5 | |
 
 - The heal of `rift` keeps over seven cores busy for up to 12 s, and that of Movers for 25 s. So `rift` does not fit four cores, as its file said. The misses of the first six runs were not traced one by one.
 - The last miss of `surge` 53032 was of a reader who left at 63 s, so nothing was lost.

@@ -11,13 +11,17 @@ fn back_up(moot: &Moot) -> Stopped {
     moot.relays.iter().cloned().enumerate().collect()
 }
 
-/// Yul comes back after the owner has left.
-fn restore_and_visit(moot: &mut Moot, mut backups: Stopped, seconds: u64) {
-    stop_everyone(moot);
+fn restore(moot: &mut Moot, mut backups: Stopped) {
     stop(moot, 0..backups.len());
     let now = Duration::from_secs(moot.unix_s());
     backups.iter_mut().for_each(|(_, backup)| backup.as_mut().unwrap().restore(now));
     start(moot, backups);
+}
+
+/// Yul comes back after the owner has left.
+fn restore_and_visit(moot: &mut Moot, backups: Stopped, seconds: u64) {
+    stop_everyone(moot);
+    restore(moot, backups);
     moot.restart_with_records(OWNER);
     moot.wait(seconds);
     stop_everyone(moot);
@@ -80,5 +84,5 @@ fn a_member_gives_restored_relays_the_bans_that_they_have_lost() {
         moot.fold(OWNER).is_banned(moot.key(XAN))
     };
     assert!(owner_learns_of(1));
-    crate::known_bug::known_bug("restore-loses-two-bans", owner_learns_of(2));
+    known_bug("restore-loses-two-bans", owner_learns_of(2));
 }
