@@ -423,9 +423,10 @@ Tests of open bugs that only lost their mark, and those that only follow a chang
 
 | Change | Verdict | Reason |
 | --- | --- | --- |
-| `delivery` owes a reader no message that was saved on the other side of a partition, if she left before the heal (76175207) | **Weaker than it need be** | No client could deliver a message whose sender crossed with it on its way, so the old rule was wrong. But the new one also excuses a sender who held the message for any length of time on the reader's side first |
+| `delivery` owes a reader no message that was saved on the other side of a partition, if she left before the heal (76175207) | **Weaker, so mended** | No client could deliver a message whose sender crossed with it on its way, so the old rule was wrong. At first the new one also excused a sender who had held the message for any length of time on the reader's side. Now she must have crossed within the checker's grace time |
 | The checker lists the latest misses first | As strict | No count changes |
-| `scripts/open-scenarios.txt` no longer lets `rift` break `adoption` | Stricter | The scenario is the same |
+| `scripts/open-scenarios.txt` no longer lets `rift` break `adoption` | Stricter | The load is the same, but the file now asks for eight cores, not four |
+| That file lets `shortage-without-room` break `silence` in place of `adoption`, and lists five more limits for it, `stampede` and `surge` | **Weaker** | These are expected failures of scenarios that CI does not play. But `silence` is about bans, and [its violations were not read](bugs/shortage-without-room.md), so a real fault there would pass |
 | The stories in `stored` preload `original.c`, which hides the change time of a relay's `version` | Accepted, at a cost | An unpacked folder is a copy, and the relay now notices. The assertions are the same, but the upgrade is shown only with that date faked. A real folder that was once copied [is renamed by it](bugs/copy-restored-in-place-keeps-its-name.md), which the old form would have caught |
 | `of_the_second_format` dates its store now, not at second 1, and `nor_does_such_a_copy_that_lost_its_dates` waits 1.1 s before copying | As strict | With the old date every folder would pass for a copy. The original must still keep its name. A copy from the store's first second is not covered |
 | `a_copy_by_hard_links` uses `cp -al` on a stopped, a running and a crashed store | Stricter | It had linked one file. The crashed case is an expected failure |
@@ -436,9 +437,13 @@ Tests of open bugs that only lost their mark, and those that only follow a chang
 | `a_bare_motion_jpeg` gives its photo XMP that names a container | Accepted | The old sample's XMP listed nothing, so it was the very video that must now be refused. A photo with an unlisted twin of its own size is refused too |
 | `nor_is_one_whose_frames_have_xmp` and `a_glob_posts_no_folders_name` | Stricter | One gains a case. The other requires the error, and that nothing is posted |
 | `a_raid_of_any_size_buries_no_applicant` has a second applicant, who retracts | Stricter | The floods and the wait are the same, and exactly the right applicant must be listed |
-| `a_restored_relay_gets_the_ban_and_its_key` requires the current epoch | Stricter | Any would have done |
+| `a_restored_relay_gets_the_ban_and_its_key` is an expected failure again, and the new `a_steward_who_runs_through_a_restore` is gone | Accepted | [Their fix was undone](bugs/lost-key-waits-for-a-steward.md), and the bug is listed again |
 | `changing_sides.rs` and `moved_addresses.rs` share their set-up | As strict | The old plots, times and assertions are the same |
 | The story `app/command-eats-a-mention` waits 20 s, not 3 | As strict | The short wait only sped up an expected failure. Its control always had 20 s |
 | `renamed_on_one_device` asserts its old expected failure, and has a new one | Stricter | It gains a third device and a change back |
 | `offline-forget-unlists-for-good` asks only the laptop for rounds again | Stricter | That is its first form |
 | `events_pass_through_import`, `an_import_reaches_every_process`, `one_address_leaves_a_quarter` and `markup.spec.ts` | Stricter | They only add cases |
+| Under load, `prompt_read` and `recovery` excuse a read that reports a loss, once six relays were wiped in one outage | **Weaker** | Such a loss can be real, so some excuse is right. An app's read must have no other cause, but a command's may have any other warning too, such as a timeout. No self-test covers it |
+| `no_answer_is_sure_until_relays_that_were_all_wiped` lets a silent channel read as lost | **Weaker** | It had required exit code 0, and now tolerates [`silent-channel-is-called-lost`](bugs/silent-channel-is-called-lost.md) with no mark. The loss must be the only warning, and `channels` must succeed |
+| `what_was_read_while_the_relays_ran_on_temporary_folders` and `a_backup_of_a_busy_relay` require exit code 4 | Stricter | They had accepted exit code 0 without a saved post. The posts are compared as before |
+| A stock front in `blackbox/front.py` no longer calls its software `folkmoot` | As strict | No stock relay does. The client uses that name only to tell whether a relay may hold files |

@@ -32,6 +32,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [History that the owner gave up read as whole](given-up-history-reads-as-whole.md)
 - [Relays that were dropped one by one lost messages](relays-dropped-one-by-one-lose-messages.md)
 - [A former relay that came back empty counted as copied](emptied-former-relay-counts-as-copied.md)
+- [After a wipe, a new device denies a channel](no-such-channel-after-a-wipe.md)
 - [An added relay cleared a private channel's loss](added-relay-clears-a-private-channels-loss.md)
 - [Restored stock relays never got the log back](restored-stock-relays-never-get-the-log-back.md)
 - [An added stock relay never got a token](added-relay-never-gets-a-token.md)
@@ -313,9 +314,12 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [An heir was told that nobody was waiting](heir-never-sees-earlier-requests.md)
 - [A leave just after a retraction went unanswered](last-leave-is-lost.md)
 - [A running app did not take up a command's request to join](app-leaves-a-queued-join.md)
+- [An old join undoes a later leave](old-join-undoes-a-leave.md)
+- [A second leave undoes a later join](second-leave-undoes-a-later-join.md)
 - [Short commands went on saying "leaving" after a leave was taken back](stay-is-never-recorded.md)
 - [A queued join was dropped if several stewards answered the leave](twice-answered-leave-drops-a-join.md)
 - [A leave, pick or post from a device that was behind was dropped](offline-leave-vanishes.md)
+- [A fast clock revives work that a removal had ended](fast-clock-revives-old-work.md)
 - [A drop that took back a waiting pick was sent only once](drop-exits-0-unsent.md)
 - [A pick that another device had taken back stayed queued](dropped-pick-comes-back.md)
 - [`leave` exited with 0 though no relay had the request](leave-is-lost-with-the-stewards-absence.md)
@@ -333,6 +337,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Leaving in the web app dropped posts that waited for their files](leave-in-the-tab-drops-sent-posts.md)
 - [A suspended process held up the others on its home](suspended-process.md)
 - [A follower on hung lines called its pages whole](hung-follower-calls-a-page-whole.md)
+- [A link to a stored post waits 12 s](stored-post-waits-12-s.md)
 - [The app never filled a gap that a command had left](commands-gap-is-never-filled-by-the-app.md)
 - [A leave or a block overtook accepted messages](leave-overtakes-a-goodbye.md)
 
@@ -415,6 +420,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A full common share refused a request for the key](full-common-share-refuses-a-key-request.md)
 - [A relay believed damaged files beside its store](damaged-side-file-is-believed.md)
 - [Wiped relays with `--carry` got no files back](wiped-carrying-relays-get-no-files-back.md)
+- [Strangers can read who is staff](strangers-read-the-staff.md)
 
 ## Mentions and unread marks
 
@@ -485,12 +491,14 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [An undo missed what its target had opened](undo-misses-what-was-opened.md)
 - [A second take lifted the first one's bans](second-take-lifts-the-first-takes-bans.md)
 - [Undos and takes ignored a withdrawn ban](undo-ignores-a-withdrawal.md)
+- [An undo misses an unban beside a withdrawal](undo-misses-an-unban.md)
 
 ## Files
 
 - [A deleted file outlasted a move, a closed store and a restored backup](deleted-file-comes-back.md)
 - [A deleted file stayed on a server, and nobody was told](deleted-file-stays.md)
 - [A download replaced a pipe with a plain file](download-replaces-a-pipe.md)
+- [Four small faults that were not traced](small-untraced-faults.md)
 - [Files lay only on servers that let them expire](files-expire-before-their-posts.md)
 - [A second file's path is posted as text](glob-posts-a-local-path.md)
 - [An owner without the early keys left their files behind](heirs-move-drops-earlier-files.md)

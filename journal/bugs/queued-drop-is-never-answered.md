@@ -17,4 +17,5 @@
 The model that made this fix reported two limits of it.
 
 - `offline-drop-beats-a-later-gift`. The log does not say which request an admission answers. If the first one after the drop was from staff, or for a later pick on another device, the drop still wins.
+  This fix brought that. A model that tested it showed it on real processes, even for a pick that had never been sent.
 - `drop-crosses-a-granted-pick`. A drop of a role that she does not hold ends once it is saved. If a steward signs the pick just then, nothing is left to ask again, and she keeps the role until she drops it once more.
