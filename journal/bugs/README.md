@@ -37,6 +37,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Restored stock relays never got the log back](restored-stock-relays-never-get-the-log-back.md)
 - [An added stock relay never got a token](added-relay-never-gets-a-token.md)
 - [`relays add` undid a move](stale-add-undoes-a-move.md)
+- [A move after a wipe did not retire its old relays](move-after-a-flood-is-late.md)
 - [`relays add` and `remove` could not be given again](remove-cannot-be-given-again.md)
 - [A move to a full relay waited for an hour](move-to-a-full-relay-waits-an-hour.md)
 - [A move leaves requests to join behind](move-drops-requests.md)

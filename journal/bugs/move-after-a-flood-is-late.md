@@ -1,0 +1,8 @@
+# A move after a wipe did not retire its old relays (open)
+
+Found by the check under load, seed 13072.
+
+**Cause.** The wipe had lost some files, and a file counts as lost only once every server has said so. The flood has no part in that. The check's stock relays called themselves ours and answered 404 to everything, which passes for an outage. That was the check's fault, and is mended.
+The seed still breaks `move_completes`: a server is then "too slow" for such a file, probably one of the two that lie to the end. Its incomplete reads were not traced.
+
+No fix has been tried, and only that seed shows it.
