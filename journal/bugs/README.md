@@ -31,7 +31,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A member's first command after a move exited with 4](first-command-after-a-move-is-incomplete.md)
 - [History that the owner gave up read as whole](given-up-history-reads-as-whole.md)
 - [Relays that were dropped one by one lost messages](relays-dropped-one-by-one-lose-messages.md)
+- [Whole history is called lost](whole-history-is-called-lost.md)
 - [A former relay that came back empty counted as copied](emptied-former-relay-counts-as-copied.md)
+- [A loss is forgotten while a relisted relay is down](relisted-relay-forgets-the-loss.md)
 - [After a wipe, a new device denies a channel](no-such-channel-after-a-wipe.md)
 - [An added relay cleared a private channel's loss](added-relay-clears-a-private-channels-loss.md)
 - [Restored stock relays never got the log back](restored-stock-relays-never-get-the-log-back.md)
@@ -39,6 +41,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [`relays add` undid a move](stale-add-undoes-a-move.md)
 - [A move after a wipe did not retire its old relays](move-after-a-flood-is-late.md)
 - [`relays add` and `remove` could not be given again](remove-cannot-be-given-again.md)
+- [Removing one former relay gives up all of them](removing-one-former-relay-gives-up-all.md)
 - [A move to a full relay waited for an hour](move-to-a-full-relay-waits-an-hour.md)
 - [A move leaves requests to join behind](move-drops-requests.md)
 - [A change of relays showed each relay the passes for the others](move-hands-passes-to-other-relays.md)

@@ -1,0 +1,10 @@
+# Removing one former relay gives up all of them (open)
+
+Found by a model that tried to break [the fix that lets a change be given again](remove-cannot-be-given-again.md), which brought it.
+
+**How it shows.** A move has stopped, with one old relay dead and a private channel's member away. `relays remove --anyway` of the dead one also abandons the live ones, and the channel reads as empty, with exit code 4.
+So does `relays add --anyway` of a listed relay. Without `--anyway`, such an `add` retires a rescue's former relays, or exits with 1 if they are down.
+
+**Cause.** If no relay is added or dropped, `move_to` takes every former one to be going. It should be given those that were named.
+
+No fix has been tried.
