@@ -186,7 +186,7 @@ fn information(shared: &Shared) -> String {
         if is_restored {
             document["store"]["restored"] = json!(true);
         }
-        if let Some(date) = shared.backed_up_at {
+        if let Some(date) = shared.backed_up_at.filter(|_| is_restored) {
             document["store"]["backed_up_at"] = json!(date);
         }
     }
