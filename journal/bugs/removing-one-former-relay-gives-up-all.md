@@ -1,4 +1,4 @@
-# Removing one former relay gives up all of them (open)
+# Removing one former relay gives up all of them
 
 Found by a model that tried to break [the fix that lets a change be given again](remove-cannot-be-given-again.md), which brought it.
 
@@ -7,4 +7,8 @@ So does `relays add --anyway` of a listed relay. Without `--anyway`, such an `ad
 
 **Cause.** If no relay is added or dropped, `move_to` takes every former one to be going. It should be given those that were named.
 
-No fix has been tried.
+**Fix.** `remove --anyway` of only some former relays is refused, and an `add` of nothing new gives nothing up. Such an `add` still retires former relays that have been wholly copied.
+
+**Test.** `e2e::moved_history::naming_one_relay_gives_up_no_other_former_one`. It was not run without the fix.
+
+**Cost.** None.

@@ -57,11 +57,18 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
         Some(Change::Add(Urls { mut urls })) => {
             let listed = finish(session, community.list_to_change()).await?.listed;
             urls.retain(|url| !listed.contains(url));
+            // With nothing new, `anyway` would give up every former relay.
+            let anyway = anyway && !urls.is_empty();
             set(session, [listed, urls].concat(), anyway).await?
         }
         Some(Change::Set(Urls { urls })) => set(session, urls, anyway).await?,
         Some(Change::Remove(Urls { urls })) => {
             let mut list = finish(session, community.list_to_change()).await?;
+            let is_repeated = urls.iter().all(|url| list.former.contains(url));
+            ensure!(
+                !anyway || !is_repeated || list.former.iter().all(|url| urls.contains(url)),
+                "that is a former relay already. Former relays are given up together, by `moot relays retire --anyway`"
+            );
             for url in urls {
                 let is_known = list.listed.contains(&url) || list.former.contains(&url);
                 ensure!(is_known, "{url} is not one of the relays");

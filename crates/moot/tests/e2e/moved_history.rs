@@ -176,6 +176,17 @@ fn an_addition_and_a_removal_can_be_given_again() {
 }
 
 #[test]
+fn naming_one_relay_gives_up_no_other_former_one() {
+    let world = World::on(Kind::Ours, 2);
+    let (ada, olive, new) = (admit_ada_to_a_board(&world), &world.owner, world.spare_relay("new"));
+    olive.fails(["relays", "set", new.url()], "not wholly copied");
+    olive.fails(["relays", "remove", world.relays[0].url(), "--anyway"], "former relay already");
+    olive.fails(["relays", "add", new.url(), "--anyway"], "not wholly copied");
+    ada.ok(["relays", "copy"]);
+    olive.ok(["relays", "retire"]);
+}
+
+#[test]
 fn what_was_said_since_the_only_relays_backup_reads_as_lost() {
     let mut world = World::on(Kind::Ours, 1);
     let olive = world.owner.clone();
