@@ -18,4 +18,4 @@ Having `moot relays key` print all staff was rejected: it misses those who come 
 
 **Test.** `e2e::so_does_one_whom_the_operator_does_not_name_with_the_files` and `shares::the_owners_newest_appointments_count_until_she_lists_the_staff_herself`. Each has the expected failure of one open part.
 
-**Cost.** For each connection of staff to such a relay, one search, and 90 bytes for each of the staff. [Anyone can read the appointments](strangers-read-the-staff.md), which was not meant.
+**Cost.** For each connection of staff to such a relay, one search, and 90 bytes for each of the staff. At first [anyone could read the appointments](strangers-read-the-staff.md).

@@ -1,10 +1,11 @@
 //! The owner's word of who is staff. With it they can list the community on a relay that was wiped while she is away.
 //!
-//! It lies on the relays that take passes. Staff fetch it from there, and give it back to each.
+//! It lies, encrypted, on the relays that take passes. Staff fetch it from there, and give it back to each.
 
 use folkmoot_feeds::{Listing, Pass};
+use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::MemberKey;
-use folkmoot_protocol::wire::{Envelope, KIND, Place, Received};
+use folkmoot_protocol::wire::{Envelope, KIND, Place, Received, pad, unpad};
 
 use crate::core::Core;
 use crate::net::{Purpose, Search, SearchId};
@@ -13,6 +14,8 @@ use crate::net::{Purpose, Search, SearchId};
 pub struct Appointments {
     owner: Option<MemberKey>,
     newest: Option<(Listing, Envelope)>,
+    /// The same as it is stored, where strangers can fetch it.
+    pub sealed: Option<Envelope>,
     search: Option<SearchId>,
     /// A search has begun since the last relay connected.
     has_asked: bool,
@@ -30,13 +33,15 @@ impl Appointments {
         self.has_asked = false;
     }
 
-    pub fn receive(&mut self, event: &Received) {
+    pub fn receive(&mut self, core: &Core, event: &Received) {
         if Some(event.pubkey) == self.owner
-            && let Ok(envelope) = event.authenticate()
+            && let Ok(sealed) = event.authenticate()
+            && let Some(envelope) = open(core, &sealed)
             && let Some(listing) = Pass::appointed_by(envelope.compact())
             && self.newest.as_ref().is_none_or(|(known, _)| known.version < listing.version)
         {
             (self.newest, self.compared) = (Some((listing, envelope)), None);
+            self.sealed = Some(sealed);
         }
     }
 
@@ -56,7 +61,7 @@ impl Appointments {
     }
 
     /// Signs new ones if we are the owner, and our `own` listing names other staff.
-    pub fn renew(&mut self, core: &Core, own: &Listing) {
+    pub fn renew(&mut self, core: &mut Core, own: &Listing) {
         if self.owner != Some(core.key())
             || !self.has_read
             || self.compared.replace(own.version) == Some(own.version)
@@ -71,7 +76,19 @@ impl Appointments {
             let after = self.newest().map_or(0, |last| last.created_at.saturating_add(1));
             let (date, at) = (core.io.unix_s().max(after), [core.at(Place::Appointments)]);
             let envelope = Envelope::new(&core.me, KIND, date, &at, &Pass::appointments(own));
+            let content = key(core).seal(&pad(envelope.json().into()), &[], &mut core.io.rng);
+            self.sealed = Some(Envelope::new(&core.me, KIND, date, &at, &content));
             self.newest = Some((own.clone(), envelope));
         }
     }
+}
+
+fn key(core: &Core) -> Secret {
+    core.address.control.0.derive("folkmoot/1/appointments", &[])
+}
+
+fn open(core: &Core, sealed: &Envelope) -> Option<Envelope> {
+    let padded = key(core).open(&sealed.compact().content, &[]).ok()?;
+    let json = std::str::from_utf8(unpad(&padded).ok()?).ok()?;
+    Received::parse(json).ok()?.authenticate().ok()
 }

@@ -81,7 +81,7 @@ impl Passes {
             if self.listing.is_some() {
                 post(core, relay, &core.me.clone(), self.listing.clone(), enclosed);
             }
-            if let Some(envelope) = enclosed {
+            if let Some(envelope) = enclosed.and(self.appointments.sealed.as_ref()) {
                 core.net.post(
                     Priority::Control,
                     envelope.clone(),

@@ -168,6 +168,9 @@ fn so_does_one_whom_the_operator_does_not_name_with_the_files() {
     std::fs::write(&file, "the tides").unwrap();
     meg.ok(["send", "general", "a table", "--file", file.to_str().unwrap()]);
     let holder = world.relays.iter().position(|relay| relay.files() > 0).unwrap();
+    let stored = world.relays[holder].events().into_iter();
+    let mut stored = stored.filter_map(|json| folkmoot_feeds::Envelope::from_json(&json).ok());
+    assert!(stored.all(|(_, it)| folkmoot_feeds::Pass::appointed_by(&it).is_none()), "it is bare");
     world.relays[holder].restore(&[]);
 
     let steward = meg.steward();
