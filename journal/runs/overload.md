@@ -164,3 +164,16 @@ Release builds without link-time optimisation, with their files in memory. Each 
 - The last miss of `surge` 53032 was of a reader who left at 63 s, so nothing was lost.
 - In the last run of Movers, about ten misses lasted to the end. In the runs before it, the two authors of such misses whom we looked up [had left](../bugs/refill-marks-a-leavers-post.md). The rest were of readers who left a channel by 112 s.
 - In `rift` 53008, chat was up to 15 s late from 64 to 73 s, around a rotation during the partition. That was not traced.
+
+## From seed 53101, on an idle machine
+
+At f4c2df4f, four at once, with eight cores each. Figures are for seeds 53101, 53102 and 53103, which waited 87, 3 and 22 s for the host.
+
+| Scenario | Promises broken | Limits missed | Slowest adoption, s |
+| --- | --- | --- | --- |
+| `rift` | none | none | 3.8, 2.9, 0.4 |
+| `gatecrash` | none | none | 3.0, 2.9, 5.6 |
+| `stampede` | none | On 53101, catching up: 3.3 s of 3 at home, and 5.7 of 5 on a phone | 1.0, 0.4, 0.5 |
+| `surge` | `delivery`: 16, 167 and 4 of 2.7 million | On the last two, download amplification: 2.9 of 1.5 | 0.1 in each |
+
+In `surge` every saved message was retrievable, and every timed delivery came. The last misses were due at 53, 67 and 59 s. Whether those readers had left by then was not checked.

@@ -369,3 +369,5 @@ The two bold runs miss the limit of 250 ms. The host was busier in both, but as 
 One run of 9124ba18, which has them all, kept every promise and limit with a p99 of 178 ms, and waited 16 s for the host.
 One of ccd3d219, with the single record of gaps and most later fixes, did too, with 135 ms and a wait of 6 s.
 So did one of 3fe35494, with 117 ms and a wait of 6 s.
+One of e4124918 kept every promise and **missed three limits**, with 1,098 ms. It waited 93 s for the host.
+On one quiet host, 68ba752d then had 108 ms with a wait of 6 s, and 5dd0925d 75 ms with a wait of 2 s. Both kept every promise and limit.
