@@ -26,8 +26,8 @@ pub struct Record {
     pub(crate) gaps: Vec<Gap>,
     pub(crate) bans: BTreeMap<(Short, Slice), Spread>,
     pub(crate) sightings: Vec<Sighting>,
-    /// For each author who may be removed, when a client that had long been connected last showed them, and which.
-    pub(crate) last_shown: BTreeMap<Short, (Time, u32)>,
+    /// For each author who may be removed.
+    pub(crate) last_shown: BTreeMap<Short, LastShown>,
 }
 
 impl Record {
@@ -105,6 +105,17 @@ pub struct Sighting {
     pub author: Short,
     pub at: Time,
     pub despite: Short,
+}
+
+/// The last time that a client which had long been connected showed a message by some author.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LastShown {
+    pub at: Time,
+    pub reader: u32,
+    /// The date that its author gave the message.
+    pub written: Time,
+    /// When the reader next folded a removal of that author.
+    pub removed: Option<Time>,
 }
 
 /// When the clients of one process had an event.

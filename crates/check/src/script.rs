@@ -190,7 +190,11 @@ impl Stage {
 
     /// The [`Time`] that a signer claims with a Unix second.
     pub(crate) fn claimed(&self, unix_s: u64) -> Time {
-        let unix_ms = i64::try_from(unix_s).unwrap_or(i64::MAX).saturating_mul(1000);
+        self.claimed_ms(unix_s.saturating_mul(1000))
+    }
+
+    pub(crate) fn claimed_ms(&self, unix_ms: u64) -> Time {
+        let unix_ms = i64::try_from(unix_ms).unwrap_or(i64::MAX);
         (unix_ms - self.script.start_unix_ms as i64).saturating_mul(1000)
     }
 }

@@ -179,6 +179,14 @@ fn a_message_that_one_reader_never_shows() {
 #[test]
 fn a_message_that_was_saved_beyond_a_partition_is_owed_only_after_the_heal() {
     let (planned, (_, lost)) = (18 * SECOND, shown(SENDER).nth(3).unwrap());
+    let first_ok = |tape: &Tape| {
+        let is_ok = |entry: &Entry| match &entry.what {
+            Observation::Received(_, Frame::Text(text)) => text.starts_with("[\"OK\""),
+            _ => false,
+        };
+        let is_ours = |entry: &Entry| entry.account == SENDER && entry.at >= planned;
+        tape.entries.iter().position(|entry| is_ours(entry) && is_ok(entry)).unwrap()
+    };
     let misses = |crosses_at: Time, heals: bool| {
         let mut tape = TAPE.clone();
         tape.script.messages.iter_mut().filter(|it| it.at == planned).for_each(|it| it.side = 1);
@@ -189,13 +197,22 @@ fn a_message_that_was_saved_beyond_a_partition_is_owed_only_after_the_heal() {
         });
         let on = |side| Observation::Reach(Reach::Connected { side });
         [SENDER, READER].into_iter().for_each(|who| add(&mut tape, 11 * SECOND, who, on(1)));
+        // One relay answers a second before the others.
+        let others = first_ok(&tape) + 1;
+        for entry in &mut tape.entries[others..] {
+            let is_later =
+                entry.account == SENDER && (planned..planned + SECOND).contains(&entry.at);
+            entry.at += if is_later { SECOND } else { 0 };
+        }
         add(&mut tape, crosses_at, SENDER, on(2));
         let then = if heals { on(0) } else { Observation::Reach(Reach::Away) };
         add(&mut tape, planned + 15 * SECOND, READER, then);
         tape.entries.sort_by_key(|entry| entry.at);
         tape.judge().promises[&Promise::Delivery].violated
     };
-    assert_eq!(misses(planned + SECOND, false), 1, "it was saved on the reader's side");
+    assert_eq!(misses(planned + 2 * SECOND, false), 1, "it was saved on the reader's side");
+    let after_one_ok = TAPE.entries[first_ok(&TAPE)].at + 1;
+    assert_eq!(misses(after_one_ok, false), 1, "one of the three is on the reader's side");
     assert_eq!(misses(planned + 1, true), 1);
     assert_eq!(misses(planned + 1, false), 0);
 }

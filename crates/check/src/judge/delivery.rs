@@ -1,7 +1,6 @@
 //! What is sent gets saved, and what is saved is kept and reaches its readers.
 
 use std::cmp::Reverse;
-use std::ops::Range;
 
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::message::EpochRef;
@@ -11,7 +10,7 @@ use super::secrecy::removed_before;
 use crate::limits::GRACE;
 use crate::promise::{Promise, Tally};
 use crate::record::Slice;
-use crate::recorder::{Fate, Gap, Owed};
+use crate::recorder::{Fate, Gap, Owed, Spell};
 use crate::report::Observed;
 use crate::rules::Fold;
 use crate::{Time, seconds, short};
@@ -59,15 +58,25 @@ fn was_cut_short(case: &Case<'_>, number: u32) -> bool {
         )
 }
 
-/// Whether a partition kept a reader, all through `during`, from the side that a sender was on at its start.
-fn were_parted(case: &Case<'_>, sender: u32, reader: u32, during: Range<Time>) -> bool {
-    let on_a_side = |account| {
-        let spell = case.witness(account)?.presence.at(during.start)?;
-        matches!(spell.reach, crate::Reach::Connected { side: 1.. }).then_some(spell)
+/// Whether a message's sender crossed a partition before any reliable relay had acknowledged it, and stayed beyond the reader's
+/// reach up to `until`. The brief promises a message only while a relay that acknowledged it is in reach.
+fn was_kept_out_of_reach(case: &Case<'_>, number: u32, reader: u32, until: Time) -> bool {
+    let Some(kept) = case.sent(number).and_then(|sent| sent.first_kept) else { return false };
+    let spells = |account| {
+        let all = case.witness(account).map_or(&[][..], |witness| &witness.presence.spells);
+        all.iter().filter(move |spell| kept < spell.during.end && spell.during.start < until)
     };
-    on_a_side(sender).zip(on_a_side(reader)).is_some_and(|(sender, reader)| {
-        sender.reach != reader.reach && reader.during.end >= during.end
-    })
+    let side = |spell: &Spell| match spell.reach {
+        crate::Reach::Connected { side } => Some(side),
+        _ => None,
+    };
+    let mut readers = spells(reader).map(side);
+    let (Some(Some(near @ 1..)), None) = (readers.next(), readers.next()) else { return false };
+    let mut senders = spells(case.stage.planned(number).sender).map(side);
+    let is_far = |side| side != 0 && side != near;
+    was_cut_short(case, number)
+        && senders.next().flatten().is_some_and(is_far)
+        && senders.flatten().all(is_far)
 }
 
 /// Whether a message's sender kept it on its disk, stayed a member, and could reach every relay and send at the end.
@@ -154,9 +163,7 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
         let (promise, deadline, until) = match gap.owed {
             Owed::Fetch { asked, .. } => (Promise::Retrievable, asked, asked + GRACE),
             Owed::Follower { until, .. }
-                if was_cut_short(case, number)
-                    && secured
-                        .is_some_and(|at| were_parted(case, planned.sender, reader, at..until)) =>
+                if secured.is_some() && was_kept_out_of_reach(case, number, reader, until) =>
             {
                 continue;
             }

@@ -10,7 +10,7 @@ use super::epochs::could_know;
 use crate::histogram::Code;
 use crate::limits::{BATCH, GRACE, LOCKOUT};
 use crate::promise::{Promise, Tally};
-use crate::record::{Order, Sighting, Slice, Spread};
+use crate::record::{LastShown, Order, Sighting, Slice, Spread};
 use crate::report::{Lockout, Observed};
 use crate::rules::{Fold, accounts, removes};
 use crate::{SECOND, Short, Time, seconds, short};
@@ -98,7 +98,7 @@ fn silence(case: &Case<'_>, tally: &mut Tally) {
             });
         }
     }
-    for (&author, &(at, reader)) in &case.record.last_shown {
+    for (&author, &LastShown { at, reader, written, removed }) in &case.record.last_shown {
         let Some(author) = case.named(author) else { continue };
         for removal in case.whole.removals(Scope::Community, author) {
             let Some(saved) =
@@ -108,7 +108,12 @@ fn silence(case: &Case<'_>, tally: &mut Tally) {
             };
             tally.check(Promise::Silence, at <= saved + GRACE || !silences(removal, author, at), || {
                 let (at, removal) = (seconds(at), case.name(removal));
-                format!("at {at} s account {reader} showed a message by {author:.8}, long after removal {removal}")
+                let (written, saved) = (seconds(written), seconds(saved));
+                let removed = removed.map_or("never".into(), |at| format!("at {} s", seconds(at)));
+                format!(
+                    "at {at} s account {reader} showed a message of {written} s by {author:.8}, long after removal \
+                     {removal} was saved at {saved} s. It folded one {removed}"
+                )
             });
         }
     }

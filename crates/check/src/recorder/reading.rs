@@ -13,7 +13,7 @@ use super::{Presence, Reach};
 use crate::histogram::Code;
 use crate::limits::{CATCH_UP, GRACE};
 use crate::promise::{Promise, Tally};
-use crate::record::{Record, Sighting, Slice};
+use crate::record::{LastShown, Record, Sighting, Slice};
 use crate::rules::accounts;
 use crate::{Short, Stage, Time, seconds, short};
 
@@ -57,8 +57,8 @@ pub struct Reading {
     ended: Vec<Follow>,
     following: BTreeMap<u32, Follow>,
     fetches: Vec<(Time, u32, Option<usize>)>,
-    /// When it last showed something by each author who may be removed.
-    last_shown: HashMap<Short, Time>,
+    /// When it last showed something by each author who may be removed, and the `written_ms` of that.
+    last_shown: HashMap<Short, (Time, u64)>,
     shown: u64,
     /// The channels and positions of the messages that history brought as unverified, if those are recorded.
     pub unverified: Option<BTreeSet<(u32, u32)>>,
@@ -137,7 +137,7 @@ impl Reading {
                 && stage.script().channels[planned.channel as usize] == content.channel
         };
         let Some(number) = number.filter(as_planned) else {
-            self.last_shown.insert(short(&content.author.0), now);
+            self.last_shown.insert(short(&content.author.0), (now, content.written_ms));
             if !stage.is_insider(content.author) {
                 tally.violate(Promise::AsWritten, || {
                     let (author, at) = (content.author, seconds(now));
@@ -148,7 +148,7 @@ impl Reading {
         };
         let (planned, position) = (stage.planned(number), stage.position(number));
         if stage.account(planned.sender).removable && planned.sender != me {
-            self.last_shown.insert(short(&content.author.0), now);
+            self.last_shown.insert(short(&content.author.0), (now, content.written_ms));
         }
         let page = self.pages.entry((planned.channel, position / PAGE));
         let cell = &mut page.or_insert_with(|| Box::new([0; _]))[(position % PAGE) as usize];
@@ -195,7 +195,7 @@ impl Reading {
         for &(asked, channel, newest) in &self.fetches {
             self.reduce_fetch(stage, asked, channel, newest, record);
         }
-        self.reduce_silence(presence, knowledge, record);
+        self.reduce_silence(stage, presence, knowledge, record);
     }
 
     /// Judges the messages that were due in the first of `spells`.
@@ -272,21 +272,23 @@ impl Reading {
     }
 
     /// Whether a removal counts is for the judge to say, so this reports whatever would be wrong if it did.
-    fn reduce_silence(&self, presence: &Presence, knowledge: &Knowledge, record: &mut Record) {
+    fn reduce_silence(
+        &self,
+        stage: &Stage,
+        presence: &Presence,
+        knowledge: &Knowledge,
+        record: &mut Record,
+    ) {
         let reader = self.me;
-        for (&author, &at) in &self.last_shown {
-            let spell = presence.attending(at - GRACE).filter(|spell| spell.is_whole());
-            if spell.is_some() {
-                let latest = record.last_shown.entry(author).or_insert((at, reader));
-                *latest = (at, reader).max(*latest);
-            }
-        }
+        let mut removed_later: HashMap<Short, Time> = HashMap::default();
         for (folded, removal) in knowledge.removals().filter(|_| !self.last_shown.is_empty()) {
             for author in accounts(removal.action()) {
                 let author = short(&author.0);
-                let Some(&at) = self.last_shown.get(&author) else { continue };
+                let Some(&(at, _)) = self.last_shown.get(&author) else { continue };
                 record.tally.count(Promise::Silence, 1);
-                if at > folded && presence.kept_disk(folded, at) {
+                if at <= folded {
+                    removed_later.entry(author).or_insert(folded);
+                } else if presence.kept_disk(folded, at) {
                     record.sightings.push(Sighting {
                         reader,
                         author,
@@ -294,6 +296,15 @@ impl Reading {
                         despite: short(&removal.id().0),
                     });
                 }
+            }
+        }
+        for (&author, &(at, written_ms)) in &self.last_shown {
+            if presence.attending(at - GRACE).is_some_and(|spell| spell.is_whole()) {
+                let written = stage.claimed_ms(written_ms);
+                let removed = removed_later.get(&author).copied();
+                let shown = LastShown { at, reader, written, removed };
+                let latest = record.last_shown.entry(author).or_insert(shown);
+                *latest = shown.max(*latest);
             }
         }
     }

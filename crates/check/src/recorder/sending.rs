@@ -36,6 +36,8 @@ pub struct Sent {
     pub key: Option<Epochs>,
     /// The date on that, which orders a channel, as far as it is true to when it left the client.
     pub sealed: Option<Time>,
+    /// When a reliable relay first acknowledged it.
+    pub first_kept: Option<Time>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,7 +134,8 @@ impl Sending {
         let fate = answer
             .as_ref()
             .map_or_else(|why| Fate::Refused(why.to_string().into()), |_| Fate::Queued);
-        self.messages.insert(number, Sent { fate, envelopes: Vec::new(), key: None, sealed: None });
+        let sent = Sent { fate, envelopes: Vec::new(), key: None, sealed: None, first_kept: None };
+        self.messages.insert(number, sent);
     }
 
     pub fn progressed(
@@ -282,6 +285,7 @@ impl Sending {
                 let Some(sent) = self.messages.get_mut(&number) else { return };
                 let ours = sent.envelopes.iter_mut().filter(|(id, _)| short(id) == envelope);
                 ours.for_each(|(_, acks)| *acks |= 1 << relay);
+                sent.first_kept = sent.first_kept.or(stage.is_reliable(relay).then_some(now));
                 sent.secure(now, stage, number);
             }
             Some(&PayloadKind::Publication(index)) => {
