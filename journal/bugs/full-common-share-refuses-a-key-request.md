@@ -10,6 +10,6 @@
 
 **Still open.** It does not help if a banned member fills that part too, or if no staff have named her key to this release of the relay. A common share that is full at the upgrade has no such part until it is raised.
 
-**Test.** `shares::a_member_who_lacks_the_key_can_ask_for_it_though_strangers_have_filled_the_common_share`.
+**Test.** `shares::a_member_who_lacks_the_key_can_ask_for_it_though_strangers_have_filled_the_common_share`. Its end shows the open part, and is expected to fail.
 
 **Cost.** Strangers get 60 of the 64 MiB. The file `quotas` has up to 8 KB more for each community.

@@ -304,6 +304,10 @@ fn a_member_who_lacks_the_key_can_ask_for_it_though_strangers_have_filled_the_co
     let stored = metric(&relay.url(), "stored_bytes");
     assert!(stored <= 500_000, "{stored}");
     assert_eq!(metric(&relay.url(), "share_used_bytes{part=\"common\"}"), stored);
+
+    let request = Draft { bytes: 2_000, ..by(8).under(EPOCH) };
+    let is_taken = publish(&mut connect(&relay, MEMBER), &request).is_ok();
+    known_bug::known_bug("full-common-share-refuses-a-key-request", is_taken);
 }
 
 #[test]
