@@ -14,16 +14,16 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::kafka::{self, Head, Logged, Mark, PATIENCE, RETRY_PAUSE, Tail, patiently};
-use super::{Identity, Kafka, Link, Member, Record, Run, follow, unlogged};
+use super::{Identity, Kafka, Link, Member, Record, Restored, Run, follow, unlogged};
 use crate::config::Config;
 use crate::disk::{self, Slot, unless_missing, write_value};
 use crate::error::Error;
 use crate::event::{Verified, unix_now};
 use crate::feeds::Arrival;
-use crate::files;
 use crate::folder::{self, DIVERGED, FOLLOWED, IDENTITY, JOINING, LastLogged, Purpose};
 use crate::quota::Quotas;
 use crate::store::{Birth, Origin, Store, Txn};
+use crate::{backup, files};
 
 /// A process that serves appends a barrier every second, and losing a broker stops the log for three.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(10);
@@ -31,11 +31,16 @@ const SIGN_OF_LIFE: Duration = Duration::from_secs(10);
 /// An earlier release wrote an [`Identity`] without a checksum. With one it is longer than this.
 const MOST_BARE_BYTES: usize = 17;
 
+/// Holds the [`Restored`] of the last history that had one.
+const RESTORED: &str = "restored";
+
 /// What the next start needs, if this one is interrupted.
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Progress {
     /// The history that this process has asked to begin.
     proposal: Option<Identity>,
+    /// The single relay's store that it converts had begun as a backup or a copy.
+    converts_a_restored_store: bool,
     /// The log has every record that the discarded store had read. Whatever else that store held was imported.
     has_lost_nothing: bool,
     /// The present history began with a [`Record::Fill`], whose end has not been read.
@@ -51,6 +56,8 @@ struct Joiner<'a> {
     quotas: Quotas,
     identity: Option<Identity>,
     progress: Progress,
+    /// Those that have been read, of proposals that may not count.
+    restorations: Vec<Restored>,
     /// The offset of this process's first barrier.
     came_at: u64,
     /// Something shows that the log has all that was acknowledged under its name: a folder that has followed it, a process that
@@ -82,6 +89,7 @@ pub fn join(config: &Config, kafka: &Kafka) -> Result<(Store, Member), Error> {
         data,
         came_at: head.append(&[Record::Barrier { process, round: 0 }])?,
         is_vouched_for: false,
+        restorations: vec![],
         head,
         process,
         quotas: Quotas::open(config, String::new())?,
@@ -107,8 +115,11 @@ pub fn join(config: &Config, kafka: &Kafka) -> Result<(Store, Member), Error> {
         follow::run(shared, identity, (head, tail), (submissions, to_writer))
     });
     let link = Link::new(joiner.process, followed);
-    let birth = Birth { created_at: identity.created_at, is_restored: identity.generation > 1 };
-    Ok((store, Member { position, birth, link, run }))
+    let restored = read::<Restored>(data, RESTORED)?.filter(|it| it.history == identity);
+    let is_restored = restored.is_some() || identity.generation > 1;
+    let birth = Birth { created_at: identity.created_at, is_restored };
+    let backed_up_at = restored.and_then(|it| it.backed_up_at);
+    Ok((store, Member { position, birth, backed_up_at, link, run }))
 }
 
 impl Joiner<'_> {
@@ -132,18 +143,27 @@ impl Joiner<'_> {
     }
 
     /// The first history, under the name and date of a single relay's store if it has them.
-    fn first(&self, store: &Store) -> Result<Identity, Error> {
+    fn first(&mut self, store: &Store) -> Result<Identity, Error> {
         let (tables, mut first) = (store.tables()?, Identity { generation: 1, ..self.unnamed()? });
+        let mut is_restored = tables.stored_bytes() > 0;
         if let (None, Some(name)) = (self.identity, tables.name()?) {
+            let birth = tables.birth()?;
             first.incarnation = first.incarnation.on(name.store());
-            first.created_at = tables.birth()?.map_or(0, |birth| birth.created_at);
+            first.created_at = birth.map_or(0, |birth| birth.created_at);
+            is_restored = birth.is_some_and(|birth| birth.is_restored);
         }
+        self.progress.converts_a_restored_store = is_restored;
         Ok(first)
     }
 
     fn propose(&mut self, record: fn(Identity) -> Record, proposal: Identity) -> Result<(), Error> {
         self.progress.proposal = Some(proposal);
         write_value(self.data, JOINING, &self.progress)?;
+        // Every process must tell clients the same, whichever folder the history began in.
+        if proposal.generation > 1 || self.progress.converts_a_restored_store {
+            let backed_up_at = backup::date(self.data)?;
+            self.append(Record::Restored(Restored { history: proposal, backed_up_at }))?;
+        }
         self.append(record(proposal)).map(drop)
     }
 
@@ -342,12 +362,16 @@ impl Joiner<'_> {
             // Those of a process that joins have no round.
             Record::Barrier { round: 1.., .. } => self.is_vouched_for |= is_news,
             Record::Counted(counts) => self.quotas.count_at_least(counts),
+            Record::Restored(restored) => self.restorations.push(*restored),
             Record::Begin(next) | Record::Fill(next)
                 if next.generation >= self.next_generation() =>
             {
                 self.is_vouched_for |= is_news;
                 self.progress.is_being_filled = matches!(record, Record::Fill(_));
                 write_value(self.data, JOINING, &self.progress)?;
+                if let Some(restored) = self.restorations.iter().find(|it| it.history == *next) {
+                    write_value(self.data, RESTORED, restored)?;
+                }
                 write_value(self.data, IDENTITY, self.identity.insert(*next))?;
             }
             Record::Filled(whole) if self.identity == Some(*whole) => {

@@ -61,6 +61,13 @@ struct Identity {
     created_at: u64,
 }
 
+/// Says that a history began with events, though not with every one that its URL may have acknowledged.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Restored {
+    history: Identity,
+    backed_up_at: Option<u64>,
+}
+
 /// Appends the shards' submissions, and passes what the log holds to the writer, until the shards have stopped or that fails.
 pub type Run = Box<dyn FnOnce(&Shared, Receiver<Submission>, Sender<Submission>) + Send>;
 
@@ -69,6 +76,8 @@ pub struct Member {
     /// The cluster's incarnation, and the offset from which this process follows the log.
     pub position: Position,
     pub birth: Birth,
+    /// When the backup was made that the history began as.
+    pub backed_up_at: Option<u64>,
     pub link: Link,
     pub run: Run,
 }
@@ -100,6 +109,8 @@ enum Record {
     Listed(Key, Listing),
     /// What it had charged to the shares.
     Counted(Extract),
+    /// It comes just before the proposal that it is about.
+    Restored(Restored),
 }
 
 /// What a process's threads know of the log.

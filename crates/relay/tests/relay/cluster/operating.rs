@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::path::Path;
 
 use folkmoot_feeds::Key;
 use folkmoot_relay::{Config, Limits, Relay, backup, export, import};
@@ -54,6 +55,7 @@ fn an_operators_commands_lose_nothing() {
     rewritten_notes_do_not_fill_the_common_share(machines);
     a_backup_has_what_other_processes_acknowledged(machines);
     a_cluster_that_may_have_been_rolled_back_takes_a_new_name(machines);
+    every_process_gives_the_date_of_the_backup_that_the_cluster_began_as(machines);
     a_process_that_begins_to_carry_a_community_has_its_earlier_listing(machines);
     a_relay_with_files_is_not_converted(machines);
     an_import_reaches_every_process(machines);
@@ -195,6 +197,36 @@ fn a_cluster_that_may_have_been_rolled_back_takes_a_new_name(machines: &mut Mach
     fs::remove_dir_all(machines.relay_data(1)).unwrap();
     start(machines, &[1]);
     assert_eq!(store_at(&machines.urls()[1])["id"], fourth);
+}
+
+fn every_process_gives_the_date_of_the_backup_that_the_cluster_began_as(machines: &mut Machines) {
+    let original = tempfile::tempdir().unwrap();
+    import(original.path(), lines(&notes(3)).as_bytes()).unwrap();
+    let restore = |machines: &mut Machines, from: &Path, topic: &str, serves_alone_first: bool| {
+        let urls = begin_anew(machines, &format!("--kafka-topic={topic}"));
+        let began = now();
+        backup(from, &machines.relay_data(0)).unwrap();
+        let dates = began..=now();
+        if serves_alone_first {
+            Relay::start(Config::new(machines.relay_data(0))).unwrap().stop();
+        }
+        start(machines, &[0]);
+        start(machines, &[1]);
+        let store = store_at(&urls[0]);
+        let date = store["backed_up_at"].as_u64();
+        assert!(store["restored"] == true && date.is_some_and(|it| dates.contains(&it)), "{store}");
+        assert_eq!(store_at(&urls[1]), store);
+        save(machines, 1, 1);
+        machines.relays[1] = None;
+        start(machines, &[1]);
+        assert_eq!(store_at(&urls[1]), store);
+    };
+    restore(machines, original.path(), "restored-then-converted", true);
+    restore(machines, original.path(), "begun-on-a-backup", false);
+    let of_a_process = original.path().with_extension("backup");
+    backup(&machines.relay_data(1), &of_a_process).unwrap();
+    restore(machines, &of_a_process, "lost-whole", false);
+    fs::remove_dir_all(of_a_process).unwrap();
 }
 
 fn owner() -> String {
