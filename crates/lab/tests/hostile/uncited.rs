@@ -1,34 +1,68 @@
 //! Control events that nothing cites, and that few have seen.
 
 use folkmoot_client::StaffCommand;
-use folkmoot_protocol::control::{Action, Draft, Permissions, Rank};
+use folkmoot_protocol::control::{Action, Draft, Edit, Field, Permissions, Rank, Value};
+use folkmoot_protocol::ids::{ChannelId, EventId};
 use folkmoot_protocol::publish::Publisher;
 
 use crate::moot::*;
 use crate::witnesses::stop_everyone;
 
-/// One relay shows Xan alone a chain of events by Meg, which ends in a ban of Yul. It stores none of them.
-fn show_xan_a_ban(after: usize) -> Moot {
-    let mut moot = Moot::on(8, false);
-    moot.members[MEG].running = false;
-    let (key, date) = (moot.secret_key(MEG), moot.unix_s());
-    let ban = Action::Ban { targets: vec![moot.key(YUL)], purge: false, reason: None };
+/// One relay shows `reader` alone a chain of events by `signer`, which ends in `last`. It stores none of them. Gives the tip.
+fn show_a_chain(
+    moot: &mut Moot,
+    signer: usize,
+    reader: usize,
+    after: usize,
+    last: Action,
+) -> Vec<EventId> {
+    moot.members[signer].running = false;
+    let (key, date) = (moot.secret_key(signer), moot.unix_s());
     let mut parents = Vec::from_iter(moot.fold(OWNER).heads());
-    for action in vec![Action::Merge { packed: false }; after].into_iter().chain([ban]) {
-        let event = Draft { parents, ..moot.draft(MEG, action) }.sign(&key).unwrap();
+    for action in vec![Action::Merge { packed: false }; after].into_iter().chain([last]) {
+        let event = Draft { parents, ..moot.draft(signer, action) }.sign(&key).unwrap();
         let publisher = Publisher { control: &moot.address.control, key: &key, date };
         let envelope = publisher.control(&event, 0, &mut moot.rng).compact().clone();
-        let hears_meg = |asked: &&Asked| {
+        let hears_her = |asked: &&Asked| {
             let text = asked.text();
             text.contains(&hex::encode(key.public().0)) && text.contains("\"limit\":0")
         };
-        let said = moot.requests(0, XAN).filter(hears_meg).last().unwrap().answer(envelope);
-        moot.inject(0, XAN, said);
+        let said = moot.requests(0, reader).filter(hears_her).last().unwrap().answer(envelope);
+        moot.inject(0, reader, said);
         parents = vec![event.id()];
     }
+    parents
+}
+
+fn show_xan_a_ban(after: usize) -> Moot {
+    let mut moot = Moot::on(8, false);
+    let ban = Action::Ban { targets: vec![moot.key(YUL)], purge: false, reason: None };
+    show_a_chain(&mut moot, MEG, XAN, after, ban);
     moot.wait(1);
     assert!(moot.fold(XAN).is_banned(moot.key(YUL)));
     moot
+}
+
+#[test]
+fn the_third_steward_gives_out_the_void_past_that_she_alone_was_shown() {
+    let mut moot = Moot::on(8, false);
+    let (to, rank, permissions) = (moot.key(XAN), Rank::ADMIN, Permissions::ADMIN);
+    moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
+    for steward in [ANN, MEG] {
+        moot.members[steward].is_steward = true;
+        moot.restart_with_records(steward);
+    }
+    moot.wait(30);
+    let demotion = moot.draft(OWNER, Action::Demote { target: to });
+    let field = Field::ChannelName(ChannelId([0x7f; 16]));
+    let edits = vec![Edit { field, value: Value::Text(b"raced"[..].into()) }];
+    let parents = show_a_chain(&mut moot, XAN, MEG, 1, Action::Merge { packed: true });
+    moot.forge(XAN, Draft { parents, ..moot.draft(XAN, Action::Edit { edits }) });
+    moot.forge(OWNER, demotion);
+    moot.wait(30);
+    moot.ban(MEG, moot.key(YUL));
+    moot.wait(30);
+    assert!([OWNER, ANN].iter().all(|&member| moot.fold(member).is_banned(moot.key(YUL))));
 }
 
 #[test]
