@@ -128,17 +128,23 @@ impl Community {
     }
 
     /// Whether the relay has not heard from the owner herself, as after a wipe.
-    pub fn awaits(&self, owner: Key) -> bool {
-        owner == self.carried.owner
-            && self.listings.0.get(&owner).is_none_or(|(listing, _)| listing.rank == SECOND_HAND)
+    fn awaits_the_owner(&self) -> bool {
+        let listing = self.listings.0.get(&self.carried.owner);
+        listing.is_none_or(|(listing, _)| listing.rank == SECOND_HAND)
+    }
+
+    /// Whether they name other staff than the owner's last word here, and are newer. Anyone can show old ones, which must cost no write.
+    pub fn lacks_appointments(&self, signer: Key, listing: &Listing) -> bool {
+        let is_news = |(known, _): &(Listing, u64)| {
+            known.version < listing.version && known.juniors != listing.juniors
+        };
+        signer == self.carried.owner && self.listings.0.get(&signer).is_none_or(is_news)
     }
 
     pub fn take_appointments(&mut self, signer: Key, listing: &Listing, now: u64) -> bool {
-        // Anyone can show them again, which must cost no write.
-        let is_news = |(known, _): &(Listing, u64)| known.juniors != listing.juniors;
-        self.awaits(signer)
-            && self.listings.0.get(&signer).is_none_or(is_news)
-            && self.take(signer, &Listing { rank: SECOND_HAND, ..listing.clone() }, now)
+        let rank = if self.awaits_the_owner() { SECOND_HAND } else { OWNER_RANK };
+        self.lacks_appointments(signer, listing)
+            && self.take(signer, &Listing { rank, ..listing.clone() }, now)
     }
 
     /// The listings of the staff, seniors first. From the owner down, each rank is filled by the newest listing from above it. So a
@@ -147,7 +153,7 @@ impl Community {
         let (Carried { owner, staff: named_by_operator, .. }, listings) =
             (&self.carried, &self.listings.0);
         let mut ranks = BTreeMap::from([(*owner, OWNER_RANK)]);
-        if self.awaits(*owner) {
+        if self.awaits_the_owner() {
             let claimed =
                 |key| listings.get(key).map_or(0, |(own, _)| own.rank.min(OWNER_RANK - 1));
             ranks.extend(

@@ -253,10 +253,12 @@ impl Quotas {
 
     /// Takes the `listing` of a pass, after any appointments that it encloses. Returns whether any community has taken either.
     fn take_shown(&self, pass: &Envelope, listing: &Listing) -> bool {
-        let is_awaited = |owner| self.communities.lock().iter().any(|each| each.awaits(owner));
-        let enclosed =
-            Pass::enclosed_in(pass).filter(|it| is_awaited(it.author) && it.is_authentic());
-        let appointed = enclosed.and_then(|it| Some((it.author, Pass::appointed_by(&it)?)));
+        let appointed = Pass::enclosed_in(pass).and_then(|enclosed| {
+            let (owner, appointed) = (enclosed.author, Pass::appointed_by(&enclosed)?);
+            let is_news =
+                self.communities.lock().iter().any(|it| it.lacks_appointments(owner, &appointed));
+            (is_news && enclosed.is_authentic()).then_some((owner, appointed))
+        });
         let has_appointed = appointed.is_some_and(|(owner, appointed)| {
             self.change_rights(|each, now| each.take_appointments(owner, &appointed, now))
         });

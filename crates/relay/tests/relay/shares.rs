@@ -350,6 +350,16 @@ fn spends_the_share(relay: &Relay, author: u8) -> bool {
 }
 
 #[test]
+fn appointments_count_on_a_relay_that_has_only_an_older_listing_of_the_owners() {
+    let (data, removed) = (tempfile::tempdir().unwrap(), 3);
+    let relay = carrying(data.path(), Limits::DEFAULT);
+    list(&relay, OWNER, 2, &[removed], EPOCH);
+    assert!(!show_appointments(&relay, MODERATOR, OWNER, 2));
+    assert!(show_appointments(&relay, MODERATOR, OWNER, 3));
+    assert!(!show_appointments(&relay, removed, OWNER, 2));
+}
+
+#[test]
 fn the_owners_newest_appointments_count_until_she_lists_the_staff_herself() {
     let (data, banned) = (tempfile::tempdir().unwrap(), 3);
     let relay = carrying(data.path(), Limits::DEFAULT);
@@ -363,7 +373,8 @@ fn the_owners_newest_appointments_count_until_she_lists_the_staff_herself() {
     let relay = carrying(data.path(), Limits::DEFAULT);
     assert!(spends_the_share(&relay, MODERATOR));
     list(&relay, OWNER, 3, &[], EPOCH);
-    assert!(!show_appointments(&relay, MODERATOR, OWNER, 4));
+    assert!(!show_appointments(&relay, MODERATOR, OWNER, 2));
+    assert!(!show_appointments(&relay, MODERATOR, OWNER, 3));
 }
 
 #[test]
