@@ -68,6 +68,8 @@ pub struct Io {
     pub outputs: VecDeque<Output>,
     /// What to add to the local clock to agree with the relays.
     pub correction_ms: i64,
+    /// The furthest that the local clock has been set back in this run.
+    pub set_back_ms: u64,
     /// When the client last ran again after being suspended, or starved of processor time.
     pub resumed: Option<Duration>,
     pub agenda: Agenda,
@@ -83,6 +85,7 @@ impl Io {
             rng: ChaCha20Rng::from_seed(seed),
             outputs: VecDeque::new(),
             correction_ms: 0,
+            set_back_ms: 0,
             resumed: None,
             notices: VecDeque::new(),
             local_ms: now.unix_ms,
@@ -100,6 +103,9 @@ impl Io {
         }
         (self.now, self.local_ms) = (self.now + passed, now.unix_ms);
         self.paused &= passed.is_zero();
+        if jump_ms <= -CLOCK_JUMP_MS {
+            self.set_back_ms = self.set_back_ms.max(jump_ms.unsigned_abs());
+        }
         (jump_ms.abs() >= CLOCK_JUMP_MS).then_some(jump_ms)
     }
 

@@ -66,6 +66,28 @@ pub fn pickable_since(authority: &Authority, role: RoleId, key: MemberKey) -> u6
     taken.map_or(0, |at| at.saturating_add(1))
 }
 
+/// Whether a request to have a role, or to be rid of it, can be met and is no replay: one from before a removal, or one to
+/// be rid of a role that was given since.
+pub fn is_pick_current(
+    authority: &Authority,
+    (role, member): (RoleId, MemberKey),
+    round: u32,
+    at: u64,
+    on: bool,
+) -> bool {
+    let was_given_before =
+        || authority.admissions(role.scope(), member).last().is_some_and(|last| last.at() <= at);
+    authority.is_member(Scope::Community, member)
+        && round == rules::round_in(authority, role.scope(), member)
+        && match (on, holds(authority, member, role)) {
+            (true, false) => {
+                is_open(authority, role) && at >= pickable_since(authority, role, member)
+            }
+            (false, true) => was_given_before(),
+            _ => true,
+        }
+}
+
 pub fn is_mentionable(authority: &Authority, crowd: Crowd) -> bool {
     matches!(crowd, Crowd::Holders(role) if rules::flag(authority, Field::RoleMentionable(role)))
 }

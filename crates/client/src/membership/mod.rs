@@ -1,6 +1,8 @@
 //! Joining and leaving, and showing the stewards when we are stuck.
 
+mod later_request;
 mod offer;
+mod overruling;
 pub mod picks;
 mod recheck;
 mod retraction;
@@ -17,9 +19,10 @@ use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::request::{Ask, Endorsement};
 
+use self::later_request::LaterRequest;
 use self::offer::Offer;
 use self::recheck::Recheck;
-use self::retraction::{LaterRequest, Retraction};
+use self::retraction::Retraction;
 pub use self::wish::Wish;
 use crate::core::Core;
 use crate::keys::Keys;
@@ -30,7 +33,7 @@ use crate::record::Key;
 use crate::replication::crossing;
 use crate::sync::Readiness;
 use crate::wake::{Change, Part};
-use crate::withdrawals::{self, Name, Picks, Withdrawn};
+use crate::withdrawals::{self, Name, Picks};
 use crate::{Joining, Membership, Refusal};
 
 #[derive(Debug)]
@@ -99,25 +102,27 @@ impl Standing {
         let invite = Box::new(invite.key());
         let declined =
             rules::number(&fold.authority, folkmoot_protocol::control::Field::Declined(core.key()));
-        let admitted =
-            fold.authority.admissions(Scope::Community, core.key()).last().map(|it| it.at());
+        let admitted = wish::admitted_at(core, fold);
         // Nor may an admission that she has had already pass for the answer.
         let declined = declined.max(admitted.filter(|_| !fold.is_member()).unwrap_or(0));
         let at = match &self.wish {
+            // No request has been made for the earlier wish, and a leave since then must not end this one.
+            Some(Wish::Join { at, .. }) if fold.is_member() => core.io.unix_s().max(*at),
             // Opening the same link again repeats the request, which may be older than the invite's expiry.
             Some(Wish::Join { invite: same, at }) if *same == invite && *at > declined => *at,
             Some(
-                Wish::Leave { round, .. } | Wish::Retract(Retraction { stays: true, round, .. }),
+                Wish::Leave { round, at: earlier, .. }
+                | Wish::Retract(Retraction { stays: true, round, made_at: earlier, .. }),
             ) if fold.is_member() => {
-                let (round, now) = (*round, core.io.unix_s());
+                let (round, earlier, now) = (*round, *earlier, core.io.unix_s());
                 let at = match self.wish {
                     Some(Wish::Leave { at, .. }) => wish::date_of_leave(at, now).max(now),
                     _ => now,
                 };
-                let retraction = Retraction::new(core, true, invite, round, at);
-                if let Some(Wish::Leave { at, .. }) = self.wish {
-                    wish::withdraw_leaves(core, round, at);
-                }
+                let made_at = now.max(earlier);
+                let retraction =
+                    Retraction { made_at, ..Retraction::new(core, true, invite, round, at) };
+                wish::withdraw_leaves(core, round, earlier.max(now.saturating_sub(1)));
                 self.set(core, fold, keys, Wish::Retract(retraction));
                 return Ok(());
             }
@@ -128,6 +133,8 @@ impl Standing {
             None => core.io.unix_s().max(declined.max(admitted.unwrap_or(0)).saturating_add(1)),
             _ => core.io.unix_s().max(declined.saturating_add(1)),
         };
+        // Whatever our clock says, a removal that we know of was earlier.
+        let at = wish::ending(core, fold).map_or(at, |removal| at.max(removal.at()));
         self.made = Some(core.io.now);
         self.set(core, fold, keys, Wish::Join { invite, at });
         Ok(())
@@ -151,7 +158,10 @@ impl Standing {
             }
             Some(_) => {}
             None => {
-                let mut at = core.io.unix_s();
+                let now = core.io.unix_s();
+                wish::withdraw_joins(core, now.saturating_sub(1));
+                // Whatever our clock says, an admission that we know of was earlier.
+                let mut at = now.max(wish::admitted_at(core, fold).unwrap_or(0));
                 if let Some(staying @ Wish::Retract(retraction @ Retraction { stays: true, .. })) =
                     &self.wish
                 {
@@ -190,9 +200,10 @@ impl Standing {
     pub fn hear_of(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, wish: Wish) -> bool {
         let now = rules::round(&fold.authority, core.key());
         let is_new = match (&self.wish, &wish) {
-            (None | Some(Wish::Retract(_)), &Wish::Leave { round, at, is_saved }) => {
-                let is_of_now = || rounds::is_of_this_round(core, fold, Scope::Community, at);
-                fold.is_member() && (round == now || round < now && !is_saved && is_of_now())
+            // One of an earlier round is moved to this one or ended. Left on the disk, it would be judged again later.
+            (None | Some(Wish::Retract(_)), &Wish::Leave { round, is_saved, .. }) => {
+                let is_unjudged = || !is_saved && self.ended != Some(wish.name(core));
+                fold.is_member() && (round == now || round < now && is_unjudged())
             }
             (Some(Wish::Leave { .. }), Wish::Retract(theirs)) => theirs.stays,
             (Some(Wish::Join { at, .. }), Wish::Retract(theirs)) => {
@@ -245,9 +256,12 @@ impl Standing {
         why: &Refusal,
         picks: Picks<'_>,
     ) {
-        if !self.queued_name(core).is_some_and(picks) {
-            return;
+        if self.queued_name(core).is_some_and(picks) {
+            self.abandon(core, fold, keys, why);
         }
+    }
+
+    fn abandon(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, why: &Refusal) {
         self.ended = self.queued_name(core);
         let what = match self.wish.take() {
             Some(Wish::Join { .. }) => "join",
@@ -256,30 +270,9 @@ impl Standing {
         };
         tracing::warn!("your request to {what} is not repeated: {why}");
         self.offer.withdraw(core);
+        self.later_request.forget(core);
         core.io.delete(Key::Wish);
         self.assess(core, fold, keys);
-    }
-
-    /// The date of the wish, which has `at` for one.
-    fn date(&self, core: &Core, at: u64) -> u64 {
-        let by_the_clock =
-            |made| core.io.unix_ms().saturating_sub((core.io.now - made).as_millis() as u64) / 1000;
-        self.made.map_or(at, |made: Duration| at.max(by_the_clock(made)))
-    }
-
-    /// Ends a wish to leave that the member has taken back elsewhere.
-    pub fn heed(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, withdrawn: &Withdrawn) {
-        let (round, at) = match self.wish {
-            Some(Wish::Leave { round, at, .. }) => (round, self.date(core, at)),
-            Some(Wish::Retract(Retraction { stays: false, round, made_at, .. })) => {
-                (round, made_at)
-            }
-            _ => return,
-        };
-        if wish::is_leave_withdrawn(core, withdrawn, round, at) {
-            let why = Refusal::Invalid("you have taken it back".into());
-            self.give_up(core, fold, keys, &why, &|_| true);
-        }
     }
 
     fn set(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, wish: Wish) {
@@ -291,7 +284,7 @@ impl Standing {
     fn take_up(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, wish: Wish) {
         self.offer.withdraw(core);
         self.later_request.forget(core);
-        (self.wish, self.asks, self.round) = (Some(wish), 0, None);
+        (self.wish, self.asks, self.round, self.recheck) = (Some(wish), 0, None, Recheck::Needed);
         self.assess(core, fold, keys);
     }
 
@@ -326,8 +319,7 @@ impl Standing {
         }
         self.offer.withdraw(core);
         core.io.delete(Key::Wish);
-        let admitted =
-            fold.authority.admissions(Scope::Community, core.key()).last().map(|event| event.at());
+        let admitted = wish::admitted_at(core, fold);
         let (round, now) = (rules::round(&fold.authority, core.key()), core.io.unix_s());
         let made = self.made.is_some().then(|| self.date(core, 0));
         (self.made, self.ended) = (None, self.wish.as_ref().map(|wish| wish.name(core)));
@@ -344,7 +336,8 @@ impl Standing {
             {
                 let (invite, at) =
                     (Box::new(SecretKey::random(&mut core.io.rng)), made.unwrap_or(at).min(now));
-                let retraction = Retraction::new(core, false, invite, round, at);
+                let retraction =
+                    Retraction { made_at: at, ..Retraction::new(core, false, invite, round, at) };
                 self.set(core, fold, keys, Wish::Retract(retraction));
             }
             // She has become the owner. The request must not wait on the relays until she no longer is.
@@ -362,19 +355,6 @@ impl Standing {
             }
             _ => {}
         }
-    }
-
-    /// Whether the wish to join was granted, and she has left or been removed since, all unseen by this device.
-    fn has_come_and_gone(&self, core: &Core, fold: &Fold) -> bool {
-        matches!(self.wish, Some(Wish::Join { at, .. })
-            if !fold.is_member() && wish::was_admitted_since(core, fold, self.date(core, at)))
-    }
-
-    /// Whether she is in, in spite of a retraction that is unsaved, and we have yet to learn if that was a later wish of hers.
-    fn may_have_asked_again(&self, fold: &Fold) -> bool {
-        matches!(self.wish, Some(Wish::Retract(Retraction { stays: false, saved_at: None, .. })))
-            && fold.is_member()
-            && !self.later_request.is_known()
     }
 
     /// Why no message of ours will ever be sent, if that is so.
@@ -398,12 +378,15 @@ impl Standing {
                 inside || authority.is_banned(me) || self.has_come_and_gone(core, fold)
             }
             Some(Wish::Leave { round, .. }) => {
-                !inside || rules::round(authority, me) > round || core.owner(fold) == me
+                !inside
+                    || rules::round(authority, me) > round
+                    || core.owner(fold) == me
+                    || self.later_request == LaterRequest::Found
             }
             Some(Wish::Retract(ref retraction)) => retraction.is_overtaken(core, fold),
             None => false,
         };
-        if answered && fold.is_settled() && !self.may_have_asked_again(fold) {
+        if answered && fold.is_settled() && !self.may_have_asked_again(core, fold) {
             self.conclude(core, fold, keys);
         }
         // She is out, and nobody has removed her, so her admission has turned void.
@@ -450,13 +433,13 @@ impl Standing {
         in_doubt: bool,
     ) {
         // To join while she is in makes no request, but withdraws every leave.
-        if self.may_have_asked_again(fold) && (self.recheck.is_awaited(core) || in_doubt) {
-            return;
-        }
-        if let Some(Wish::Retract(retraction)) = &self.wish
-            && self.may_have_asked_again(fold)
+        if !self.later_request.is_known()
+            && let Some((round, at)) = self.overtaken_by_admission(core, fold)
         {
-            self.later_request.drive(core, retraction);
+            if self.recheck.is_awaited(core) || in_doubt {
+                return;
+            }
+            self.later_request.drive(core, &core.applicant_key(round), at);
             if !self.later_request.is_known() {
                 return;
             }
@@ -490,16 +473,12 @@ impl Standing {
         }
     }
 
-    /// While we are behind, the request may name a round that is over.
     fn watch_leave(&mut self, core: &mut Core, readiness: &Readiness) {
         if let Some(Wish::Leave { round, at, is_saved }) = self.wish
-            && readiness.is_caught_up()
-            && self.offer.saved(core).is_some()
+            && self.offer.take_saved(core, readiness)
+            && !is_saved
         {
-            self.offer.release(core);
-            if !is_saved {
-                core.io.put(Key::Wish, self.wish.insert(Wish::Leave { round, at, is_saved: true }));
-            }
+            core.io.put(Key::Wish, self.wish.insert(Wish::Leave { round, at, is_saved: true }));
         }
     }
 
@@ -524,11 +503,12 @@ impl Standing {
         matches!(self.wish, Some(Wish::Retract(_))) && self.offer.saved(core).is_some()
     }
 
-    /// Whether a request to join has yet to go out, and will once the slower relays have answered.
+    /// Whether a request to join has yet to go out, and will once the slower relays have answered, or a leave may follow.
     pub fn is_about_to_ask(&self, fold: &Fold) -> bool {
-        matches!(self.membership, Membership::Joining(joining) if joining.is_waiting())
-            && self.round.is_none()
-            && !fold.authority.is_request_key_stale()
+        self.wish.is_some() && self.later_request.is_asking()
+            || matches!(self.membership, Membership::Joining(joining) if joining.is_waiting())
+                && self.round.is_none()
+                && !fold.authority.is_request_key_stale()
     }
 
     fn ask(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, readiness: &Readiness) {
@@ -542,10 +522,7 @@ impl Standing {
         if !outdated && !core.io.due(self.ask_at) {
             return;
         }
-        if matches!(self.wish, Some(Wish::Leave { .. }))
-            && self.asks > 0
-            && self.recheck.is_awaited(core)
-        {
+        if self.may_be_taken_back(core, fold) && self.recheck.is_awaited(core) {
             return;
         }
         let (at, ask) = match &self.wish {

@@ -8,6 +8,7 @@ use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::CONTROL_LIFETIME;
 use crate::log::fold::Fold;
+use crate::sync::Readiness;
 
 /// The envelope, and the request's date.
 #[derive(Debug, Default)]
@@ -25,6 +26,15 @@ impl Offer {
     pub fn saved(&self, core: &Core) -> Option<u64> {
         let (envelope, at) = self.0?;
         (core.net.acks(&envelope) >= core.net.quorum().min(core.net.most_liars() + 1)).then_some(at)
+    }
+
+    /// Releases it if it has been saved, and says so. While we are behind, it may name a round that is over.
+    pub fn take_saved(&mut self, core: &mut Core, readiness: &Readiness) -> bool {
+        let is_saved = readiness.is_caught_up() && self.saved(core).is_some();
+        if is_saved {
+            self.release(core);
+        }
+        is_saved
     }
 
     /// Stops counting acknowledgements. The relays that lack it are still offered it for a while.

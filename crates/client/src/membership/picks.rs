@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use folkmoot_protocol::codec::{Codec, DecodeError};
 use folkmoot_protocol::codec_struct;
+use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::RoleId;
 use folkmoot_protocol::request::Ask;
 
+use super::later_request::LaterRequest;
 use super::offer::Offer;
 use super::recheck::Recheck;
 use crate::Refusal;
@@ -30,11 +32,11 @@ pub struct Wish {
     at: u64,
     /// An honest relay has had the request, so the next removal ends it.
     is_saved: bool,
-    /// It takes back a pick that a steward may grant before hearing of this.
-    takes_back: bool,
+    /// The relays may have an earlier pick of this device's, which a steward may grant before hearing of this.
+    follows_a_pick: bool,
 }
 
-codec_struct!(Wish { on, round, at, is_saved, takes_back });
+codec_struct!(Wish { on, round, at, is_saved, follows_a_pick });
 
 impl Wish {
     /// Earlier versions stored neither of the last two flags.
@@ -42,23 +44,35 @@ impl Wish {
         Self::from_bytes(record).or_else(|_| Self::from_bytes(&[record, &[0, 0]].concat()))
     }
 
-    /// What to ask instead, if stewards would take this for a replay though nothing has overruled it.
-    fn corrected(self, core: &Core, fold: &Fold, role: RoleId) -> Option<Self> {
+    /// The same in the present round, if it was made in that by a device that was behind.
+    fn in_this_round(self, core: &Core, fold: &Fold, role: RoleId) -> Option<Self> {
         let round = rules::round_in(&fold.authority, role.scope(), core.key());
-        let anew = Self { round, is_saved: false, takes_back: false, ..self };
-        if self.round < round {
-            let is_newer = !self.is_saved && is_of_this_round(core, fold, role.scope(), self.at);
-            return is_newer.then_some(anew);
-        }
-        let at = self.takes_back.then(|| self.given_since(core, fold, role))??;
-        Some(Self { at, ..anew })
+        (self.round < round
+            && !self.is_saved
+            && is_of_this_round(core, fold, role.scope(), self.at))
+        .then_some(Self { round, follows_a_pick: false, ..self })
     }
 
-    /// When the member was first given the role after this wish.
-    fn given_since(self, core: &Core, fold: &Fold, role: RoleId) -> Option<u64> {
-        let admissions = fold.authority.admissions(role.scope(), core.key());
-        admissions.last().filter(|last| last.at() > self.at)?;
-        admissions.iter().map(|it| it.at()).find(|&at| at > self.at)
+    /// The same drop, dated by the admission that has come since, if that may be the answer to the pick that it takes back.
+    fn after_the_grant(self, core: &Core, fold: &Fold, role: RoleId) -> Option<Self> {
+        let (authority, me) = (&fold.authority, core.key());
+        if self.on
+            || !self.follows_a_pick
+            || self.round != rules::round_in(authority, role.scope(), me)
+        {
+            return None;
+        }
+        let grant =
+            authority.admissions(role.scope(), me).into_iter().find(|it| it.at() > self.at)?;
+        let closing =
+            authority.edition(Field::RoleOpen(role)).filter(|_| !roles::is_open(authority, role));
+        let is_a_gift = closing.is_some_and(|(_, edit)| authority.in_past(edit, grant.id()));
+        (!is_a_gift).then_some(Self {
+            at: grant.at(),
+            is_saved: false,
+            follows_a_pick: false,
+            ..self
+        })
     }
 
     /// What the like of it are withdrawn as.
@@ -75,15 +89,7 @@ impl Wish {
 
     /// Whether a steward would grant it, unless it is met already.
     fn applies(self, core: &Core, fold: &Fold, role: RoleId) -> bool {
-        let (authority, me) = (&fold.authority, core.key());
-        fold.is_member()
-            && self.round == rules::round_in(authority, role.scope(), me)
-            && self.at >= roles::pickable_since(authority, role, me)
-            && match (self.on, roles::holds(authority, me, role)) {
-                (true, false) => roles::is_open(authority, role),
-                (false, true) => self.given_since(core, fold, role).is_none(),
-                _ => true,
-            }
+        roles::is_pick_current(&fold.authority, (role, core.key()), self.round, self.at, self.on)
     }
 }
 
@@ -93,6 +99,7 @@ struct Asking {
     offer: Offer,
     /// None until a wish that was made in this run has been sent.
     recheck: Option<Recheck>,
+    later_pick: LaterRequest,
     /// Another process has deleted its record.
     is_off_the_disk: bool,
     asks: u32,
@@ -105,10 +112,22 @@ impl Asking {
             wish,
             offer: Offer::default(),
             recheck,
+            later_pick: LaterRequest::UNASKED,
             is_off_the_disk: false,
             asks: 0,
             next: Duration::ZERO,
         }
+    }
+
+    fn stop(&mut self, core: &mut Core) {
+        self.offer.withdraw(core);
+        self.later_pick.forget(core);
+    }
+
+    /// Whether a pick of this device's may be on the relays.
+    fn may_be_picking(&self, core: &Core) -> bool {
+        let is_on_its_way = self.asks > 0 && !core.net.open().is_empty();
+        self.wish.follows_a_pick || self.wish.on && (self.wish.is_saved || is_on_its_way)
     }
 
     /// Returns whether it goes on.
@@ -121,8 +140,16 @@ impl Asking {
         withdrawals: &Withdrawals,
         role: RoleId,
     ) -> bool {
-        if let Some(wish) = self.wish.corrected(core, fold, role) {
-            self.offer.withdraw(core);
+        let mut corrected = self.wish.in_this_round(core, fold, role);
+        if let Some(drop) = self.wish.after_the_grant(core, fold, role) {
+            self.later_pick.drive(core, &core.picker_key(role, drop.round), self.wish.at);
+            if !self.later_pick.is_known() {
+                return true;
+            }
+            corrected = (self.later_pick == LaterRequest::NotFound).then_some(drop);
+        }
+        if let Some(wish) = corrected {
+            self.stop(core);
             core.io.put(Key::Pick(role), &wish);
             *self = Self::new(wish, self.recheck);
         }
@@ -142,11 +169,7 @@ impl Asking {
             );
             return false;
         }
-        // While we are behind, the request may name a round that is over.
-        if readiness.is_caught_up() && self.offer.saved(core).is_some() {
-            self.offer.release(core);
-            self.wish.is_saved = true;
-        }
+        self.wish.is_saved |= self.offer.take_saved(core, readiness);
         // One that is met already must reach the relays all the same, since it may take back another.
         if is_met && self.wish.is_saved {
             if !was_saved {
@@ -188,15 +211,21 @@ impl Picks {
     fn take_up(&mut self, core: &mut Core, role: RoleId, wish: Wish, recheck: Option<Recheck>) {
         self.dated.insert(role, (wish.at, wish.on));
         if let Some(mut earlier) = self.asking.insert(role, Asking::new(wish, recheck)) {
-            earlier.offer.withdraw(core);
+            earlier.stop(core);
         }
     }
 
     /// Takes up a wish that another process has stored, and says whether it was new to this one.
     pub fn hear_of(&mut self, core: &mut Core, fold: &Fold, role: RoleId, wish: Wish) -> bool {
-        // That process may have more of the log, and then we are told again once we have it too.
+        // That process may have more of the log, and then we are told again once we have it too. One of an earlier round
+        // is moved to this one or ended. Left on the disk, it would be judged again later.
+        let is_earlier = wish.round < rules::round_in(&fold.authority, role.scope(), core.key());
         let is_new = self.dated.get(&role) < Some(&(wish.at, wish.on))
-            && wish.corrected(core, fold, role).unwrap_or(wish).applies(core, fold, role);
+            && (is_earlier && !wish.is_saved
+                || wish
+                    .after_the_grant(core, fold, role)
+                    .unwrap_or(wish)
+                    .applies(core, fold, role));
         if is_new {
             self.restore(core, role, wish);
         }
@@ -242,10 +271,10 @@ impl Picks {
         let gives_up = !on && roles::holds(authority, me, role);
         let at = after.max(if gives_up { given.max(now + 1) } else { now });
         let at = at.max(roles::pickable_since(authority, role, me));
-        let is_picking = self.asking.get(&role).is_some_and(|it| it.wish.on || it.wish.takes_back);
-        let takes_back = !on && !gives_up && is_picking;
+        let follows_a_pick =
+            !gives_up && self.asking.get(&role).is_some_and(|it| it.may_be_picking(core));
         let round = rules::round_in(authority, role.scope(), me);
-        let wish = Wish { on, round, at, is_saved: false, takes_back };
+        let wish = Wish { on, round, at, is_saved: false, follows_a_pick };
         core.io.put(Key::Pick(role), &wish);
         self.take_up(core, role, wish, None);
         Ok(())
@@ -254,7 +283,7 @@ impl Picks {
     /// For a disk that is a copy.
     pub fn give_up(&mut self, core: &mut Core) {
         for (role, mut asking) in std::mem::take(&mut self.asking) {
-            asking.offer.withdraw(core);
+            asking.stop(core);
             tracing::warn!(
                 "your request about the role {role:.8} is not repeated: this home was copied or restored"
             );
@@ -276,7 +305,8 @@ impl Picks {
     }
 
     pub fn is_about_to_ask(&self, fold: &Fold) -> bool {
-        fold.is_settled() && self.asking.values().any(|asking| asking.recheck.is_none())
+        fold.is_settled()
+            && self.asking.values().any(|it| it.recheck.is_none() || it.later_pick.is_asking())
     }
 
     /// See [`Recheck::begins`].
@@ -301,6 +331,7 @@ impl Picks {
             let goes_on = asking.drive(core, fold, keys, readiness, withdrawals, role);
             self.dated.insert(role, (asking.wish.at, asking.wish.on));
             if !goes_on {
+                asking.later_pick.forget(core);
                 core.io.delete(Key::Pick(role));
             }
             goes_on
@@ -308,5 +339,20 @@ impl Picks {
         if expected != self.expects_an_answer() {
             core.io.raise(Change::Progress(Part::Sync));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pick_that_was_stored_without_its_flags_is_read() {
+        for on in [true, false] {
+            let wish = Wish::read(&((on, 7_u32), 1_800_000_000_u64).to_bytes()).unwrap();
+            assert_eq!((wish.on, wish.round, wish.at), (on, 7, 1_800_000_000));
+            assert!(!wish.is_saved && !wish.follows_a_pick);
+        }
+        assert!(Wish::read(&[]).is_err());
     }
 }

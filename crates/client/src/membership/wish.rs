@@ -2,6 +2,7 @@
 
 use folkmoot_protocol::codec::{Codec, DecodeError};
 use folkmoot_protocol::codec_enum;
+use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
 
@@ -54,12 +55,17 @@ fn name_of_leave(core: &Core, round: u32, at: u64) -> Name {
     withdrawals::name(core, &((1_u8, round), at))
 }
 
-/// Whether the member was admitted in this Unix second or later.
-pub fn was_admitted_since(core: &Core, fold: &Fold, second: u64) -> bool {
-    fold.authority
-        .admissions(Scope::Community, core.key())
-        .last()
-        .is_some_and(|it| it.at() >= second)
+/// The Unix second of the member's last admission.
+pub fn admitted_at(core: &Core, fold: &Fold) -> Option<u64> {
+    fold.authority.admissions(Scope::Community, core.key()).last().map(|it| it.at())
+}
+
+/// The first removal since her last admission.
+pub fn ending<'a>(core: &Core, fold: &'a Fold) -> Option<&'a ControlEvent> {
+    let (authority, me) = (&fold.authority, core.key());
+    let admission = authority.admissions(Scope::Community, me).last()?.id();
+    let mut removals = authority.removals(Scope::Community, me).into_iter().map(|it| &**it.event);
+    removals.find(|removal| !authority.in_past(removal.id(), admission))
 }
 
 /// The date for a request to leave that was made `at`. A new one would beat a retraction, but stewards do not read an old request.
@@ -78,6 +84,18 @@ pub fn withdraw_leaves(core: &mut Core, round: u32, until: u64) {
 
 pub fn is_leave_withdrawn(core: &Core, withdrawn: &Withdrawn, round: u32, at: u64) -> bool {
     withdrawn.covers(name_of_leave(core, round, u64::MAX), at)
+}
+
+fn kind_of_joins(core: &Core) -> Name {
+    withdrawals::name(core, &0_u8)
+}
+
+pub fn withdraw_joins(core: &mut Core, until: u64) {
+    withdrawals::withdraw(core, withdrawals::all_until(kind_of_joins(core), until));
+}
+
+pub fn is_join_withdrawn(core: &Core, withdrawn: &Withdrawn, at: u64) -> bool {
+    withdrawn.covers(kind_of_joins(core), at)
 }
 
 #[cfg(test)]

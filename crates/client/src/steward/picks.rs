@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, Admission, Permissions};
-use folkmoot_protocol::ids::{MemberKey, RoleId, Scope};
+use folkmoot_protocol::ids::{EventId, MemberKey, RoleId, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
 use folkmoot_protocol::request::{Ask, Request};
 
@@ -36,6 +36,8 @@ pub struct Picks {
     latest: Recent<Asker, Pick>,
     /// Each with when its member's allowance lets it be answered.
     waiting: BTreeMap<Asker, (Pick, Duration)>,
+    /// The picks that we have answered, each with its admission. The log does not say which request one answers.
+    granted: Recent<Asker, (Pick, EventId)>,
     /// Until when each member's requests so far have used up their allowance.
     spent: Recent<MemberKey, Duration>,
     batches: Batches,
@@ -44,7 +46,8 @@ pub struct Picks {
 impl Default for Picks {
     fn default() -> Self {
         let (latest, spent) = (Recent::new(KEPT_REQUESTS), Recent::new(KEPT_REQUESTS));
-        Self { latest, waiting: BTreeMap::new(), spent, batches: Batches::default() }
+        let granted = Recent::new(KEPT_REQUESTS);
+        Self { latest, waiting: BTreeMap::new(), granted, spent, batches: Batches::default() }
     }
 }
 
@@ -121,10 +124,17 @@ impl Picks {
             return;
         }
         for ((role, on), mut members) in due {
-            members.iter().for_each(|&member| _ = self.waiting.remove(&(role, member)));
+            let askers = members.iter().map(|&member| (role, member));
+            let picks =
+                Vec::from_iter(askers.filter_map(|asker| self.waiting.remove_entry(&asker)));
             members.sort_unstable();
             match tools.pen.sign(core, fold, action(role.scope(), on, &members)) {
-                Ok(_) if on => key_delivery.welcome(role.scope(), members),
+                Ok(admission) if on => {
+                    for (asker, (pick, _)) in picks {
+                        self.granted.insert(asker, (pick, admission));
+                    }
+                    key_delivery.welcome(role.scope(), members)
+                }
                 Ok(_) => {}
                 Err(refusal) => tracing::warn!(%refusal, "cannot answer a request for a role"),
             }
@@ -162,7 +172,7 @@ impl Picks {
                 Some(members) => members.len() < MAX_BATCH,
                 None => due.len() < PICK_EVENTS,
             };
-            if has_room && is_able(me, asker, pick.on) && applies(&authority, asker, pick) {
+            if has_room && is_able(me, asker, pick.on) && self.applies(&authority, asker, pick) {
                 due.entry((role, pick.on)).or_default().push(member);
             } else if has_room {
                 self.waiting.remove(&asker);
@@ -170,23 +180,15 @@ impl Picks {
         }
         due
     }
-}
 
-/// A request from before a removal, or one to be rid of a role that was given since, is a replay.
-fn applies(authority: &Authority, (role, member): Asker, pick: Pick) -> bool {
-    let was_given_before = || {
-        let admissions = authority.admissions(role.scope(), member);
-        admissions.last().is_some_and(|last| last.at() <= pick.at)
-    };
-    authority.is_member(Scope::Community, member)
-        && roles::holds(authority, member, role) != pick.on
-        && rules::round_in(authority, role.scope(), member) == pick.round
-        && if pick.on {
-            roles::is_open(authority, role)
-                && pick.at >= roles::pickable_since(authority, role, member)
-        } else {
-            was_given_before()
-        }
+    fn applies(&self, authority: &Authority, asker @ (role, member): Asker, pick: Pick) -> bool {
+        // A drop that came after the pick that we granted counts from that admission, which it may have crossed.
+        let granted = self.granted.get(&asker).filter(|(granted, _)| !pick.on && *granted < pick);
+        let admission = granted.and_then(|&(_, admission)| authority.event(admission));
+        let at = admission.map_or(pick.at, |admission| pick.at.max(admission.at()));
+        roles::holds(authority, member, role) != pick.on
+            && roles::is_pick_current(authority, asker, pick.round, at, pick.on)
+    }
 }
 
 fn action(scope: Scope, on: bool, members: &[MemberKey]) -> Action {

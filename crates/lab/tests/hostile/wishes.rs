@@ -1,10 +1,12 @@
 //! What a member asks for is done, though her device is behind, offline or soon closed, unless she has decided otherwise since.
 
-use folkmoot_client::{Command, Membership, Setting};
+use folkmoot_client::{Command, Membership, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Field};
 use folkmoot_protocol::ids::{RoleId, Scope};
 use folkmoot_protocol::message::Body;
+use folkmoot_protocol::request::Ask;
 
+use crate::known_bug::known_bug;
 use crate::member_roles::{audited, give, role, take, view};
 use crate::moot::*;
 use crate::moves::stop;
@@ -332,4 +334,291 @@ fn minority_post_is_dropped_by_a_lockdown() {
         come_back(&mut moot, true);
         assert_eq!(moot.members[XAN].client.status().at_risk, at_risk);
     }
+}
+
+#[test]
+fn old_join_undoes_a_leave() {
+    for is_kicked in [false, true] {
+        each_way(|mut moot, _, phone, restarts| {
+            moot.restart_with_records(XAN);
+            let invite = moot.invite();
+            let notices = left_by(&mut moot, Command::Join(Box::new(invite)));
+            match restarts {
+                true => moot.members[XAN].records.extend(notices.clone()),
+                false => come_back(&mut moot, false),
+            }
+            match is_kicked {
+                true => {
+                    let (scope, targets) = (Scope::Community, vec![moot.key(XAN)]);
+                    moot.order(ANN, StaffCommand::Kick { scope, targets, reason: String::new() });
+                }
+                false => ask(&mut moot, phone, Command::Leave),
+            }
+            moot.wait(5);
+            if !restarts {
+                read_disk(&mut moot, &notices);
+            }
+            come_back(&mut moot, restarts);
+            let expected = if is_kicked { Membership::Kicked } else { Membership::Left };
+            assert_eq!(moot.members[XAN].client.status().membership, expected);
+            assert_eq!(moot.members[OWNER].client.applicants().len(), 0);
+        });
+    }
+}
+
+#[test]
+fn an_offline_join_undoes_an_earlier_leave_that_was_answered_later() {
+    each_way(|mut moot, _, phone, restarts| {
+        let invite = moot.invite();
+        stop(&mut moot, [OWNER]);
+        ask(&mut moot, phone, Command::Leave);
+        moot.restart_with_records(XAN);
+        ask(&mut moot, XAN, Command::Join(Box::new(invite)));
+        moot.restart_with_records(OWNER);
+        moot.wait(30);
+        assert!(!is_in(&moot));
+        come_back(&mut moot, restarts);
+        assert!(is_in(&moot));
+    });
+}
+
+/// What becomes of a laptop's clock, which was two minutes fast while it was offline.
+#[derive(Debug, Clone, Copy)]
+enum Clock {
+    IsSetRightSoon,
+    IsSetRightLate,
+    IsSetRightUnderTheApp,
+    IsNeverChecked,
+}
+
+/// Whether a leave, a pick and a post each stay undone, when the opposite has been decided since.
+fn gives_way(clock: Clock) -> [bool; 3] {
+    [0, 1, 2].map(|work| {
+        let (mut moot, blue, phone) = offline(false);
+        if matches!(clock, Clock::IsNeverChecked) {
+            moot.boast = Box::new(|_, info| info.unix_ms = None);
+        }
+        moot.members[XAN].fast_ms = 120_000;
+        moot.restart_with_records(XAN);
+        let post = Command::Send { channel: moot.general(), body: Body::text("old") };
+        let pick = Command::PickRole { role: blue, on: true };
+        ask(&mut moot, XAN, [Command::Leave, pick, post][work].clone());
+        moot.restart_with_records(XAN);
+        if work == 1 {
+            give(&mut moot, ANN, blue, &[XAN]);
+            take(&mut moot, ANN, blue, XAN);
+        } else {
+            ask(&mut moot, phone, Command::Leave);
+            rejoin(&mut moot, phone);
+        }
+        if matches!(clock, Clock::IsSetRightLate | Clock::IsSetRightUnderTheApp) {
+            moot.wait(200);
+        }
+        if !matches!(clock, Clock::IsNeverChecked) {
+            moot.members[XAN].fast_ms = 0;
+        }
+        come_back(&mut moot, !matches!(clock, Clock::IsSetRightUnderTheApp));
+        is_in(&moot) && !ends_with(&moot, blue) && moot.shown(YUL).is_empty()
+    })
+}
+
+#[test]
+fn fast_clock_revives_old_work() {
+    let clocks = [Clock::IsSetRightSoon, Clock::IsSetRightUnderTheApp, Clock::IsNeverChecked];
+    assert_eq!(clocks.map(gives_way), [[true; 3]; 3]);
+    known_bug("fast-clock-revives-old-work", gives_way(Clock::IsSetRightLate) == [true; 3]);
+}
+
+#[test]
+fn an_offline_leave_stands_on_relays_that_tell_no_time() {
+    let (mut moot, _, phone) = offline(false);
+    moot.boast = Box::new(|_, info| info.unix_ms = None);
+    ask(&mut moot, phone, Command::Leave);
+    rejoin(&mut moot, phone);
+    moot.wait(300);
+    ask(&mut moot, XAN, Command::Leave);
+    come_back(&mut moot, true);
+    assert!(!is_in(&moot));
+}
+
+#[test]
+fn a_running_client_does_not_wait_for_the_date_of_a_fast_clocks_work() {
+    for leaves in [true, false] {
+        let (mut moot, blue, phone) = offline(true);
+        moot.members[XAN].fast_ms = 200_000;
+        moot.restart_with_records(XAN);
+        let pick = Command::PickRole { role: blue, on: true };
+        let notices = left_by(&mut moot, if leaves { Command::Leave } else { pick });
+        ask(&mut moot, phone, Command::Leave);
+        rejoin(&mut moot, phone);
+        give(&mut moot, ANN, blue, &[XAN]);
+        take(&mut moot, ANN, blue, XAN);
+        moot.members[XAN].fast_ms = 0;
+        come_back(&mut moot, true);
+        for _ in 0..3 {
+            read_disk(&mut moot, &notices);
+            moot.wait(100);
+        }
+        assert!(is_in(&moot) && !ends_with(&moot, blue));
+    }
+}
+
+/// With no steward online he picks the role, and drops it offline. The pick reaches the relays if it `is_sent`.
+fn pick_and_drop(moot: &mut Moot, role: RoleId, is_sent: bool) {
+    stop(moot, [OWNER]);
+    pick(moot, XAN, role, true);
+    if is_sent {
+        come_back(moot, true);
+        moot.part(XAN, 0..3);
+    }
+    pick(moot, XAN, role, false);
+}
+
+#[test]
+fn offline_drop_beats_a_later_gift() {
+    each_way(|mut moot, blue, _, restarts| {
+        pick_and_drop(&mut moot, blue, false);
+        give(&mut moot, ANN, blue, &[XAN]);
+        moot.restart_with_records(OWNER);
+        come_back(&mut moot, restarts);
+        assert!(ends_with(&moot, blue));
+    });
+    each_way(|mut moot, blue, _, restarts| {
+        pick_and_drop(&mut moot, blue, true);
+        moot.set(ANN, Field::RoleOpen(blue), Setting::Flag(false));
+        give(&mut moot, ANN, blue, &[XAN]);
+        moot.restart_with_records(OWNER);
+        come_back(&mut moot, restarts);
+        assert!(ends_with(&moot, blue));
+    });
+}
+
+#[test]
+fn an_offline_drop_tells_a_gift_from_the_answer_to_its_pick() {
+    let (mut moot, blue, _) = offline(true);
+    pick_and_drop(&mut moot, blue, true);
+    give(&mut moot, ANN, blue, &[XAN]);
+    moot.restart_with_records(OWNER);
+    assert!(view(&moot, ANN).holds(moot.key(XAN), blue));
+    come_back(&mut moot, true);
+    known_bug("offline-drop-beats-a-later-gift", ends_with(&moot, blue));
+}
+
+#[test]
+fn an_offline_drop_gives_way_to_a_later_pick_that_waited_for_a_steward() {
+    each_way(|mut moot, blue, phone, restarts| {
+        pick_and_drop(&mut moot, blue, true);
+        pick(&mut moot, phone, blue, true);
+        moot.restart_with_records(OWNER);
+        moot.wait(30);
+        come_back(&mut moot, restarts);
+        assert!(ends_with(&moot, blue));
+    });
+}
+
+/// The steward signs his pick before it hears of his drop, which he does not repeat.
+fn keeps_a_role_whose_drop_crossed_its_grant(steward_restarts: bool) -> bool {
+    let (mut moot, role, _) = offline(true);
+    let (key, now) = (moot.secret_key(XAN), moot.unix_s());
+    // A drop from before the pick is a replay.
+    for (at, on) in [(now - 2, true), (now - 3, false)] {
+        moot.ask_as_of(&key, at, Ask::Role { role, on });
+        moot.wait(5);
+        assert!(ends_with(&moot, role));
+    }
+    if steward_restarts {
+        moot.restart_with_records(OWNER);
+    }
+    moot.ask_as_of(&key, now - 1, Ask::Role { role, on: false });
+    moot.wait(30);
+    ends_with(&moot, role)
+}
+
+#[test]
+fn drop_crosses_a_granted_pick() {
+    assert!(!keeps_a_role_whose_drop_crossed_its_grant(false));
+    known_bug("drop-crosses-a-granted-pick", !keeps_a_role_whose_drop_crossed_its_grant(true));
+}
+
+#[test]
+fn second_leave_undoes_a_later_join() {
+    for is_offline in [false, true] {
+        each_way(|mut moot, _, phone, restarts| {
+            ask(&mut moot, phone, Command::Leave);
+            come_back(&mut moot, true);
+            moot.part(XAN, (0..3).filter(|_| is_offline));
+            moot.restart_with_records(XAN);
+            moot.command(XAN, Command::Leave);
+            moot.wait(if is_offline { 40 } else { 4 });
+            rejoin(&mut moot, phone);
+            come_back(&mut moot, restarts);
+            assert!(is_in(&moot));
+            assert_eq!(moot.members[XAN].client.status().membership, Membership::Member);
+        });
+    }
+}
+
+#[test]
+fn an_offline_leave_undoes_an_earlier_join_that_was_answered_later() {
+    each_way(|mut moot, _, phone, restarts| {
+        ask(&mut moot, phone, Command::Leave);
+        come_back(&mut moot, true);
+        moot.part(XAN, 0..3);
+        moot.restart_with_records(XAN);
+        let invite = moot.invite();
+        stop(&mut moot, [OWNER]);
+        ask(&mut moot, phone, Command::Join(Box::new(invite)));
+        stop(&mut moot, [phone]);
+        ask(&mut moot, XAN, Command::Leave);
+        moot.restart_with_records(OWNER);
+        moot.wait(70);
+        assert!(is_in(&moot));
+        come_back(&mut moot, restarts);
+        assert!(!is_in(&moot));
+    });
+}
+
+#[test]
+fn an_offline_change_of_mind_gives_way_to_a_later_leave() {
+    for is_answered in [true, false] {
+        each_way(|mut moot, _, phone, restarts| {
+            let invite = moot.invite();
+            moot.restart_with_records(XAN);
+            ask(&mut moot, XAN, Command::Leave);
+            ask(&mut moot, XAN, Command::Join(Box::new(invite)));
+            stop(&mut moot, (!is_answered).then_some(OWNER));
+            ask(&mut moot, phone, Command::Leave);
+            stop(&mut moot, [phone]);
+            come_back(&mut moot, restarts);
+            moot.restart_with_records(OWNER);
+            moot.wait(90);
+            assert!(!is_in(&moot));
+        });
+    }
+}
+
+#[test]
+fn a_join_that_is_given_again_undoes_a_leave_in_between() {
+    each_way(|mut moot, _, phone, restarts| {
+        let join = Command::Join(Box::new(moot.invite()));
+        moot.restart_with_records(XAN);
+        ask(&mut moot, XAN, join.clone());
+        ask(&mut moot, phone, Command::Leave);
+        ask(&mut moot, XAN, join);
+        come_back(&mut moot, restarts);
+        assert!(is_in(&moot));
+    });
+}
+
+#[test]
+fn staying_ends_the_leaves_of_both_devices() {
+    let (mut moot, _, phone) = offline(true);
+    let invite = moot.invite();
+    come_back(&mut moot, true);
+    stop(&mut moot, [OWNER]);
+    ask(&mut moot, phone, Command::Leave);
+    ask(&mut moot, XAN, Command::Leave);
+    ask(&mut moot, phone, Command::Join(Box::new(invite)));
+    come_back(&mut moot, true);
+    assert_eq!(moot.members[XAN].client.status().membership, Membership::Member);
 }
