@@ -24,5 +24,8 @@ The profile keeps the date of the choice, and a name that is taken up keeps its 
 
 **Cost.** A second connection to each relay and two round trips for those commands, at most 3 s. A member with one device pays that once after each change.
 
+**A fast clock.** A name that was dated two hours ahead overruled every choice in those hours. A date that has yet to come by the relays' clocks is now set back to the present before it is first shared (`Home::dated_name`), at the cost of one write to the profile.
+It stays after the date of the name that it replaced. `e2e::direct::a_name_that_a_fast_clock_dated` shows it.
+
 **Still open.** A device that has no reason to look posts under the old name, which the first test's last line is expected to show. Looking every time would double the connections of every member's every `send`.
-As for every entry in the record, a change under a fast clock wins over a later one that had not seen it. The command says that it has taken the name, and `moot name` then wins.
+If no relay has told the time when a name is first used, a change under a fast clock still wins over a later one that had not seen it. The command says that it has taken the name, and `moot name` then wins.

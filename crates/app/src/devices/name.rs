@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 
 use super::Devices;
 use crate::limits::{NAME_PATIENCE, NAME_STRAGGLER_WAIT};
-use crate::lock;
+use crate::{lock, now_ms};
 
 /// Call it before posting. If the name may have changed, here or on another device, it is settled by the devices' record.
 ///
@@ -25,7 +25,8 @@ pub async fn settle_name(home: &Home, community: &Community) -> Result<()> {
     if status.membership != Membership::Member {
         return Ok(());
     }
-    let ((name, named_ms), view) = (home.dated_name(), community.latest_view().await?);
+    let now_ms = now_ms().saturating_add_signed(community.clock_correction_ms().await?);
+    let ((name, named_ms), view) = (home.dated_name(now_ms), community.latest_view().await?);
     let is_noted = devices.stored.lock().await.as_ref().is_some_and(|notes| notes.name == name);
     // Earlier releases did not date a change, so it may be older or newer than any in the record.
     if named_ms.is_none() && !is_noted && name != names::account(&view, view.me()).name {

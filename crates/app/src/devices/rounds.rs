@@ -176,7 +176,7 @@ impl Devices {
         // A backup will look for the list on the relays that it names, however old.
         let named = self.home.backed_up_relays().into_values().flatten();
         let mut tour = Tour::from_iter(named.map(|url| (url, Vec::new())));
-        let mut is_changed = lock(&self.notes).note_name(self.home.dated_name(), now_ms());
+        let mut is_changed = false;
         let (mut disputed, mut corrections) = (BTreeMap::new(), Vec::new());
         for seat in account.seats() {
             let Ok(Snapshot { status, view, address }) = seat.community.stored_snapshot().await
@@ -218,8 +218,14 @@ impl Devices {
         if let Some(&median) = corrections.get(corrections.len() / 2) {
             self.correction_ms.store(median, Ordering::Relaxed);
         }
+        is_changed |= self.note_name(&mut lock(&self.notes));
         lock(&self.wishes).is_changed |= is_changed;
         tour
+    }
+
+    fn note_name(&self, notes: &mut notes::Notes) -> bool {
+        let now_ms = now_ms().saturating_add_signed(self.correction_ms());
+        notes.note_name(self.home.dated_name(now_ms), now_ms)
     }
 
     async fn note_earlier_marks(&self, seat: &Seat) -> Result<()> {
@@ -237,7 +243,7 @@ impl Devices {
     pub async fn apply(&self, account: &Account) -> Result<()> {
         let (name, lacking) = {
             let mut notes = lock(&self.notes);
-            lock(&self.wishes).is_changed |= notes.note_name(self.home.dated_name(), now_ms());
+            lock(&self.wishes).is_changed |= self.note_name(&mut notes);
             let listed = notes::addresses(&notes.account);
             let lacking = listed.filter(|address| !notes.has_held(address.community));
             (notes.new_name(), Vec::from_iter(lacking))

@@ -170,6 +170,26 @@ fn renamed_on_one_device() {
 }
 
 #[test]
+fn a_name_that_a_fast_clock_dated_gives_way_to_a_later_one() {
+    let world = World::on(Kind::Ours, 1);
+    let [laptop] = world.admit(["ana"]);
+    let phone = laptop.second_device("phone");
+    phone.ok(["recover", &world.owner.field(["address"], "address")]);
+    laptop.ok(["name", "Older"]);
+    let path = laptop.home.join("profile.json");
+    let mut profile: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    profile["named_ms"] = (profile["named_ms"].as_u64().unwrap() + 7_200_000).into();
+    std::fs::write(path, profile.to_string()).unwrap();
+    laptop.say("one");
+    phone.ok(["name", "Newer"]);
+    phone.say("two");
+    laptop.read();
+    laptop.say("three");
+    assert_eq!(world.owner.list(["read", "general"], "name"), ["Older", "Newer", "Newer"]);
+}
+
+#[test]
 fn a_name_that_an_earlier_release_has_changed_neither_spreads_nor_gives_way() {
     let world = World::on(Kind::Ours, 1);
     let [laptop] = world.admit(["ana"]);
