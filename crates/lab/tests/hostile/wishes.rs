@@ -385,17 +385,17 @@ fn an_offline_join_undoes_an_earlier_leave_that_was_answered_later() {
 /// What becomes of a laptop's clock, which was two minutes fast while it was offline.
 #[derive(Debug, Clone, Copy)]
 enum Clock {
-    IsSetRightSoon,
-    IsSetRightLate,
-    IsSetRightUnderTheApp,
-    IsNeverChecked,
+    SetRightSoon,
+    SetRightLate,
+    SetRightUnderTheApp,
+    NeverChecked,
 }
 
 /// Whether a leave, a pick and a post each stay undone, when the opposite has been decided since.
 fn gives_way(clock: Clock) -> [bool; 3] {
     [0, 1, 2].map(|work| {
         let (mut moot, blue, phone) = offline(false);
-        if matches!(clock, Clock::IsNeverChecked) {
+        if matches!(clock, Clock::NeverChecked) {
             moot.boast = Box::new(|_, info| info.unix_ms = None);
         }
         moot.members[XAN].fast_ms = 120_000;
@@ -411,22 +411,22 @@ fn gives_way(clock: Clock) -> [bool; 3] {
             ask(&mut moot, phone, Command::Leave);
             rejoin(&mut moot, phone);
         }
-        if matches!(clock, Clock::IsSetRightLate | Clock::IsSetRightUnderTheApp) {
+        if matches!(clock, Clock::SetRightLate | Clock::SetRightUnderTheApp) {
             moot.wait(200);
         }
-        if !matches!(clock, Clock::IsNeverChecked) {
+        if !matches!(clock, Clock::NeverChecked) {
             moot.members[XAN].fast_ms = 0;
         }
-        come_back(&mut moot, !matches!(clock, Clock::IsSetRightUnderTheApp));
+        come_back(&mut moot, !matches!(clock, Clock::SetRightUnderTheApp));
         is_in(&moot) && !ends_with(&moot, blue) && moot.shown(YUL).is_empty()
     })
 }
 
 #[test]
 fn fast_clock_revives_old_work() {
-    let clocks = [Clock::IsSetRightSoon, Clock::IsSetRightUnderTheApp, Clock::IsNeverChecked];
+    let clocks = [Clock::SetRightSoon, Clock::SetRightUnderTheApp, Clock::NeverChecked];
     assert_eq!(clocks.map(gives_way), [[true; 3]; 3]);
-    known_bug("fast-clock-revives-old-work", gives_way(Clock::IsSetRightLate) == [true; 3]);
+    known_bug("fast-clock-revives-old-work", gives_way(Clock::SetRightLate) == [true; 3]);
 }
 
 #[test]
