@@ -443,7 +443,20 @@ Tests of open bugs that only lost their mark, and those that only follow a chang
 | `renamed_on_one_device` asserts its old expected failure, and has a new one | Stricter | It gains a third device and a change back |
 | `offline-forget-unlists-for-good` asks only the laptop for rounds again | Stricter | That is its first form |
 | `events_pass_through_import`, `an_import_reaches_every_process`, `one_address_leaves_a_quarter` and `markup.spec.ts` | Stricter | They only add cases |
-| Under load, `prompt_read` and `recovery` excuse a read that reports a loss, once six relays were wiped in one outage | **Weaker** | Such a loss can be real, so some excuse is right. An app's read must have no other cause, but a command's may have any other warning too, such as a timeout. No self-test covers it |
+| Under load, `prompt_read` and `recovery` excuse a read that reports a loss, once six relays were wiped in one outage | **Weaker, so mended** | Such a loss can be real, so some excuse is right. At first a command's read could have any other warning too, such as a timeout, and no self-test covered it. See below |
 | `no_answer_is_sure_until_relays_that_were_all_wiped` lets a silent channel read as lost | **Weaker** | It had required exit code 0, and now tolerates [`silent-channel-is-called-lost`](bugs/silent-channel-is-called-lost.md) with no mark. The loss must be the only warning, and `channels` must succeed |
 | `what_was_read_while_the_relays_ran_on_temporary_folders` and `a_backup_of_a_busy_relay` require exit code 4 | Stricter | They had accepted exit code 0 without a saved post. The posts are compared as before |
 | A stock front in `blackbox/front.py` no longer calls its software `folkmoot` | As strict | No stock relay does. The client uses that name only to tell whether a relay may hold files |
+
+## Changes that came with the last fixes
+
+An independent review read every change to an existing test, checker or scenario after 7b095218. It judged from the diffs, and ran nothing.
+Tests of open bugs that only lost their mark, and those that only gained cases or share their set-up, are not listed.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| Under load, a reported loss is excused only if all the relays of one list lost their disks in one outage, and it is the read's only doubt | Stricter, but for two cases | Seven relays, or a timeout beside the loss, now fail, and self-tests show both. Restored disks and the list after a move count too, since reads must report those losses |
+| `delivery` excuses a sender who crosses a partition only if no reliable relay had acknowledged her message | Stricter | It went by the third OK. The doctored test delays the later OKs by 1 s, so its old case crosses 1 s later, and a new case crosses after the first |
+| Under load, `silence` counts a readmission from its signing, on its signer's device | Narrower, accepted | That device holds the readmission before a slow proxy lets it out. Others are judged as before, and self-tests show both limits |
+| Under load, `no_hang` leaves the machine's busy seconds out of a command's 75 s | **Weaker on a starved machine** | It was changed after three seeds failed. The other deadlines are not judged then either, and such a seed does not count. Only those seconds are left out, and a seed without any is judged as before |
+| `the_owners_newest_appointments_count_until` requires that older and equally new appointments do not count, where it had required that of newer ones | As strict | The old assertion was [the bug](bugs/restored-relay-ignores-appointments.md). Removed staff can still replay nothing, and a new test requires that newer ones count |

@@ -320,6 +320,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A running app did not take up a command's request to join](app-leaves-a-queued-join.md)
 - [An old join undoes a later leave](old-join-undoes-a-leave.md)
 - [A second leave undoes a later join](second-leave-undoes-a-later-join.md)
+- [Someone who has left reads on until the next rotation](leaver-reads-on.md)
 - [Short commands went on saying "leaving" after a leave was taken back](stay-is-never-recorded.md)
 - [A queued join was dropped if several stewards answered the leave](twice-answered-leave-drops-a-join.md)
 - [A leave, pick or post from a device that was behind was dropped](offline-leave-vanishes.md)
@@ -421,10 +422,12 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A rolling restart lost a listing](rolling-restart-loses-the-listing.md)
 - [An import during an upgrade renamed a cluster](import-while-upgrading-renames-the-cluster.md)
 - [Brokers that were rolled back kept a cluster down for minutes](rolled-back-brokers-cost-minutes.md)
+- [A cluster hid that it had begun as a backup](cluster-hides-a-restore.md)
 - [A full common share refused a request for the key](full-common-share-refuses-a-key-request.md)
 - [A relay believed damaged files beside its store](damaged-side-file-is-believed.md)
 - [Wiped relays with `--carry` got no files back](wiped-carrying-relays-get-no-files-back.md)
 - [Strangers can read who is staff](strangers-read-the-staff.md)
+- [A restored relay with `--carry` ignored later appointments](restored-relay-ignores-appointments.md)
 
 ## Mentions and unread marks
 
@@ -633,6 +636,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A connection that began without the relay's document never learned its terms](no-pass-after-a-restart.md)
 - [After a void ban, the app went on catching up](void-ban-keeps-catching-up.md)
 - [A post by someone whose admission is void kept members catching up](thiefs-guest-keeps-members-catching-up.md)
+- [A steward's ban never reached the others, since she alone held its past](third-steward-withholds-a-past.md)
 - [An invite's last place stays taken](invites-last-place.md)
 
 ## Tests and checks
