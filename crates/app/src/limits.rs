@@ -53,6 +53,9 @@ pub const HISTORY_PATIENCE: Duration = Duration::from_secs(12);
 /// The same for all the fetches of a page, of which junk can make any number. No call should take 20 s.
 pub const PAGE_PATIENCE: Duration = Duration::from_secs(19);
 
+/// How long a linked post that this device has waits for its changes. Without them it is given as `unchecked`.
+pub const STORED_POST_PATIENCE: Duration = Duration::from_secs(3);
+
 /// How long a new reply is held back while the relays are asked whether the old post that it quotes has changed, and the least time
 /// between two such questions about one channel. Without an answer it is pushed as `unchecked`.
 pub const QUOTE_PATIENCE: Duration = Duration::from_millis(1_500);
