@@ -445,6 +445,8 @@ Tests of open bugs that only lost their mark, and those that only follow a chang
 | `events_pass_through_import`, `an_import_reaches_every_process`, `one_address_leaves_a_quarter` and `markup.spec.ts` | Stricter | They only add cases |
 | Under load, `prompt_read` and `recovery` excuse a read that reports a loss, once six relays were wiped in one outage | **Weaker, so mended** | Such a loss can be real, so some excuse is right. At first a command's read could have any other warning too, such as a timeout, and no self-test covered it. See below |
 | `no_answer_is_sure_until_relays_that_were_all_wiped` lets a silent channel read as lost | **Weaker** | It had required exit code 0, and now tolerates [`silent-channel-is-called-lost`](bugs/silent-channel-is-called-lost.md) with no mark. The loss must be the only warning, and `channels` must succeed |
+| That test requires exit code 0 again, of a channel that is made after the wipe. The silent channel has an expected failure of its own | As strict, but for that marked failure | The time before the wipe cannot be known to be silent |
+| `hostile::emptied_pages::a_channel_that_was_silent` asserts its case with a member online, and `lost_relays_that_come_back_empty` goes on with a relay down and removed | Stricter | They only add assertions |
 | `what_was_read_while_the_relays_ran_on_temporary_folders` and `a_backup_of_a_busy_relay` require exit code 4 | Stricter | They had accepted exit code 0 without a saved post. The posts are compared as before |
 | A stock front in `blackbox/front.py` no longer calls its software `folkmoot` | As strict | No stock relay does. The client uses that name only to tell whether a relay may hold files |
 

@@ -33,8 +33,10 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Relays that were dropped one by one lost messages](relays-dropped-one-by-one-lose-messages.md)
 - [Whole history is called lost](whole-history-is-called-lost.md)
 - [A former relay that came back empty counted as copied](emptied-former-relay-counts-as-copied.md)
-- [A loss is forgotten while a relisted relay is down](relisted-relay-forgets-the-loss.md)
-- [After a wipe, a new device denies a channel](no-such-channel-after-a-wipe.md)
+- [A loss was forgotten while a relisted relay was down](relisted-relay-forgets-the-loss.md)
+- [A loss is not reported if the other relays were down](majority-restored-while-the-third-was-down.md)
+- [`relays set` with one more relay passed for a finished move](set-with-one-more-relay-exits-0.md)
+- [After a wipe, a new device denied a channel](no-such-channel-after-a-wipe.md)
 - [An added relay cleared a private channel's loss](added-relay-clears-a-private-channels-loss.md)
 - [Restored stock relays never got the log back](restored-stock-relays-never-get-the-log-back.md)
 - [An added stock relay never got a token](added-relay-never-gets-a-token.md)
@@ -342,7 +344,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Leaving in the web app dropped posts that waited for their files](leave-in-the-tab-drops-sent-posts.md)
 - [A suspended process held up the others on its home](suspended-process.md)
 - [A follower on hung lines called its pages whole](hung-follower-calls-a-page-whole.md)
-- [A link to a stored post waits 12 s](stored-post-waits-12-s.md)
+- [A returner's threads waited 5 s](returner-waits-5-s.md)
+- [A link to a stored post waited 12 s](stored-post-waits-12-s.md)
 - [The app never filled a gap that a command had left](commands-gap-is-never-filled-by-the-app.md)
 - [A leave or a block overtook accepted messages](leave-overtakes-a-goodbye.md)
 

@@ -1,10 +1,13 @@
-# After a wipe, a new device denies a channel (open)
+# After a wipe, a new device denied a channel
 
 Found by a model that tested moves and restored relays from outside.
 
-**How it shows.** The only relay is wiped, and the owner's and an admin's stewards run for 15 s. A new device of the admin's then recovers the community.
-`read general` exits with 1 and says that there is no such channel, and `channels` exits with 0. That showed in 5 runs of 12, and ended within 6 s.
+**How it showed.** The only relay was wiped and refilled, and an admin's new device recovered the community. `read general` exited with 1 and said that there was no such channel, and `channels` exited with 0 and gave it no name.
 
-**Cause.** Not traced. Most likely the key that opens the channel's name has yet to come.
+**Cause.** The wipe took the key out of her inbox. Her new device made a new one, which could not lead to the old. So it had the current key, which was all that commands asked for, and not the one that opens the names. That lasted until a steward delivered it.
 
-No fix has been tried.
+**Fix.** While a public channel's name is under a key that has not arrived, `channels` and `read` exit with 4, and other commands say so beside their refusal.
+
+**Test.** `e2e::moved_history::a_channel_whose_name_cannot_be_opened`.
+
+**Cost.** Staff who may name channels can make `channels` exit with 4, by sealing a name under a made-up key.

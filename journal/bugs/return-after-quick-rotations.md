@@ -15,7 +15,8 @@ That mark was also up to 14 s in the future, which a quick restart would take fo
 
 **What is not known.** The first delays were before the first fault existed, and did not come back. On the virtual clock, a returner who is owed 1,800 addresses has all 300 posts after 3 s, or 7 s beside three silent relays. So we put those delays down to the busy machine.
 
-**What is left** (`first-follow-has-no-mark`). A first follow has no mark until some relay has been read, since the device's clock may be wrong. Nor has one that is killed in its first second, before its backlog. Pages still fetch what lies between.
+**The second fix** (`first-follow-has-no-mark`). A first follow had no mark until some relay had been read, nor in its first second. It now stores one at once, by the device's clock, and replaces it when the relays have told the time.
+It stores none if the log shows that clock to be slow, since old posts would then be news. A clock that is fast at that moment still skips as much as it is ahead. `nor_does_one_who_stops_before_any_relay_has_answered` tests it.
 
 **Wrong guess.** The lost posts were all in a channel with slow mode, so we first suspected its turns.
 

@@ -115,3 +115,38 @@ async fn a_follower_who_stops_before_its_first_backlog_has_come_misses_nothing()
         .unwrap()
         .unwrap();
 }
+
+#[tokio::test]
+async fn nor_does_one_who_stops_before_any_relay_has_answered() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
+    let (slow, is_slow) = watch::channel(false);
+    let url = front(relay.address().to_string(), is_slow).await;
+    let home = |name| Home::create(folder.path().join(name), name, Identity::generate(), None);
+    let owner = home("owner")?.found("Commons", vec![url], Duty::Steward).await?;
+    let Outcome::Invite(invite) = owner.staff(StaffCommand::Invite(InviteTerms::default())).await?
+    else {
+        panic!("no invite");
+    };
+    let general = names::channel(&owner.view().await?, "general")?.id;
+    let home = home("bot")?;
+    let bot = home.join(*invite, Duty::Member).await?;
+    bot.until(|status| status.hold.is_none()).await?;
+    bot.close().await?;
+
+    slow.send_replace(true);
+    let bot = home.connect(bot.id(), Duty::Member).await?;
+    bot.follow(general).await?;
+    bot.close().await?;
+    slow.send_replace(false);
+    owner.send_tracked(general, Body::text("while it was away")).await?.saved().await?;
+    // Even a first follow goes two seconds back.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+
+    let bot = home.connect(bot.id(), Duty::Member).await?;
+    let mut updates = bot.updates();
+    bot.follow(general).await?;
+    while !matches!(updates.next().await.unwrap(), Update::Following(_)) {}
+    assert_eq!(bot.stored_after(0, 9).await?.len(), 1);
+    Ok(())
+}

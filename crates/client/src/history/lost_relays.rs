@@ -17,6 +17,8 @@ use crate::{Cause, Gap, RelayList};
 
 struct Rescue<'a> {
     event: &'a ControlEvent,
+    /// The place of its list among all.
+    at: usize,
     /// How many relays saved a message until then.
     saved_acks: usize,
     lost: Vec<String>,
@@ -29,15 +31,9 @@ pub fn gap(
     channel: ChannelId,
     answered: &[String],
 ) -> Option<Gap> {
-    let emptied = |url: &String, unix_s| {
-        core.net.emptied_after(core.net.named(std::slice::from_ref(url)).iter().next()?, unix_s)
-    };
-    let rescued = rescues(authority, &emptied).into_iter().filter_map(
-        |Rescue { event, saved_acks, mut lost }| {
-            lost.retain(|url| !answered.contains(url));
-            (lost.len() >= saved_acks).then_some((event, lost))
-        },
-    );
+    let emptied = |url: &String, unix_s| emptied_after(core, url, unix_s);
+    let rescued = rescues(authority, answered, &emptied).into_iter();
+    let rescued = rescued.filter(|it| it.lost.len() >= it.saved_acks).map(|it| (it.event, it.lost));
     let losses = rescued.chain(abandoned::losses(authority, channel.scope(), &emptied));
     let losses = losses.filter(|(event, _)| !was_made_after(authority, channel, event));
     let (event, relays) = losses.max_by_key(|(event, _)| event.at())?;
@@ -45,21 +41,40 @@ pub fn gap(
     Some(Gap { from: 0, until, cause: Cause::Lost { relays } })
 }
 
-fn rescues<'a>(authority: &'a Authority, emptied: EmptiedAfter<'_>) -> Vec<Rescue<'a>> {
+fn emptied_after(core: &Core, url: &String, unix_s: u64) -> Option<u64> {
+    core.net.emptied_after(core.net.named(std::slice::from_ref(url)).iter().next()?, unix_s)
+}
+
+/// See [`crate::Client::relays_back_empty`].
+pub fn back_empty(core: &Core, authority: &Authority) -> Vec<String> {
+    abandoned::newly_back_empty(authority, &|url, unix_s| emptied_after(core, url, unix_s))
+}
+
+fn rescues<'a>(
+    authority: &'a Authority,
+    answered: &[String],
+    emptied: EmptiedAfter<'_>,
+) -> Vec<Rescue<'a>> {
     let (mut rescues, mut lost, mut listed_before) = (Vec::new(), BTreeMap::new(), 0);
-    for change in RelayList::history(authority) {
+    let all = Vec::from_iter(RelayList::history(authority));
+    for (at, change) in all.iter().enumerate() {
         let (event, list) = (change.0, &change.1);
         if list.lost.iter().any(|url| !lost.contains_key(url)) {
             let saved_acks = saved_acks_among(listed_before);
-            rescues.push(Rescue { event, saved_acks, lost: list.lost.clone() });
+            rescues.push(Rescue { event, at, saved_acks, lost: list.lost.clone() });
         }
         lost.retain(|url, &mut loss| {
-            list.lost.contains(url) || !abandoned::brings_back(&change, url, loss, emptied)
+            list.lost.contains(url) || !abandoned::brings_back(change, url, loss, emptied)
         });
         list.lost.iter().for_each(|url| _ = lost.entry(url.clone()).or_insert(event));
         listed_before = list.listed.len();
     }
-    rescues.iter_mut().for_each(|rescue| rescue.lost.retain(|url| lost.contains_key(url)));
+    for rescue in &mut rescues {
+        rescue.lost.retain(|url| {
+            lost.contains_key(url) && !answered.contains(url)
+                || abandoned::came_back_empty(&all[rescue.at..], url)
+        });
+    }
     rescues
 }
 

@@ -64,7 +64,7 @@ impl View {
     }
 }
 
-type Lists<'a> = [(&'a ControlEvent, RelayList)];
+pub type Lists<'a> = [(&'a ControlEvent, RelayList)];
 
 /// For a URL and a Unix second, the date of the relay's store if it has lost what it held then.
 pub type EmptiedAfter<'a> = &'a dyn Fn(&String, u64) -> Option<u64>;
@@ -80,14 +80,33 @@ pub fn brings_back(
         && emptied(url, loss.at()).is_none_or(|date| date > event.at())
 }
 
-/// Those of `relays` that no list after the one `at` brings back.
-fn gone(all: &Lists<'_>, at: usize, relays: &[String], emptied: EmptiedAfter<'_>) -> Vec<String> {
-    let is_gone = |url: &&String| {
-        let listed = all[..at].iter().rposition(|(_, list)| list.listed.contains(url));
-        let dropped_by = all[listed.map_or(at, |last| last + 1)].0;
-        !all[at + 1..].iter().any(|later| brings_back(later, url, dropped_by, emptied))
+/// Whether one of these lists says that a relay has come back without its data.
+pub fn came_back_empty(lists: &Lists<'_>, url: &String) -> bool {
+    lists.iter().any(|(_, list)| list.emptied.contains(url))
+}
+
+/// The listed relays that have come back without what was lost or given up with them, and of which no list says so yet.
+pub fn newly_back_empty(authority: &Authority, emptied: EmptiedAfter<'_>) -> Vec<String> {
+    let all = Vec::from_iter(RelayList::history(authority));
+    let is_news = |url: &&String| {
+        let names = |list: &RelayList| list.lost.contains(url) || list.abandoned.contains(url);
+        all.iter().rposition(|(_, list)| names(list)).is_some_and(|at| {
+            let later = &all[at + 1..];
+            !came_back_empty(later, url) && is_gone(&all, at, url, emptied)
+        })
     };
-    relays.iter().filter(is_gone).cloned().collect()
+    all.last().into_iter().flat_map(|(_, list)| &list.listed).filter(is_news).cloned().collect()
+}
+
+/// Whether no list after the one `at` brings back this former relay of it.
+fn is_gone(all: &Lists<'_>, at: usize, url: &String, emptied: EmptiedAfter<'_>) -> bool {
+    let listed = all[..at].iter().rposition(|(_, list)| list.listed.contains(url));
+    let (dropped_by, later) = (all[listed.map_or(at, |last| last + 1)].0, &all[at + 1..]);
+    came_back_empty(later, url) || !later.iter().any(|it| brings_back(it, url, dropped_by, emptied))
+}
+
+fn gone(all: &Lists<'_>, at: usize, relays: &[String], emptied: EmptiedAfter<'_>) -> Vec<String> {
+    relays.iter().filter(|url| is_gone(all, at, url, emptied)).cloned().collect()
 }
 
 /// The relays that the first `count` lists have given up for good with what they held of `scope`.

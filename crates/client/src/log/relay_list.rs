@@ -36,6 +36,8 @@ pub struct RelayList {
     /// The former relays that the owner gives up, and the scopes of which they may hold the only copies. None means all.
     pub abandoned: Vec<String>,
     pub uncopied: Vec<Scope>,
+    /// The listed relays that were lost or given up, and that the owner has found without their data. One list says so for good.
+    pub emptied: Vec<String>,
 }
 
 impl RelayList {
@@ -80,6 +82,8 @@ impl RelayList {
         }
         let scope = |name: String| name.parse().map_or(Scope::Community, Scope::Channel);
         let scopes = after(&[UNCOPIED]).into_iter().map(scope).collect();
+        let emptied = after(&[LOST]).into_iter().filter(|url| list.listed.contains(url));
+        let list = Self { emptied: emptied.collect(), ..list };
         Ok(list.with_lost(&after(&[LOST])).abandoning(&after(&[ABANDONED]), scopes))
     }
 
@@ -89,6 +93,7 @@ impl RelayList {
             _ if self.abandoned.contains(url) => format!("{ABANDONED}{url}"),
             _ => format!("{LEAVING}{url}"),
         });
+        let former = former.chain(self.emptied.iter().map(|url| format!("{LOST}{url}")));
         let uncopied = self.uncopied.iter().map(|scope| match scope {
             Scope::Community => format!("{UNCOPIED}{COMMUNITY}"),
             Scope::Channel(channel) => format!("{UNCOPIED}{channel}"),

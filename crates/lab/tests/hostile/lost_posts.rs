@@ -8,6 +8,7 @@ use folkmoot_protocol::ids::ChannelId;
 
 use crate::filled_gaps::stored_gaps;
 use crate::moot::*;
+use crate::moves::{Move, VAULT, urls, with_a_private_channel};
 use crate::witnesses::{Stopped, start, stop, stop_everyone, wipe};
 
 const QUIET: ChannelId = ChannelId([2; 16]);
@@ -106,5 +107,76 @@ fn a_folder_that_was_moved_to_another_disk_has_lost_nothing() {
     stopped[0].1.as_mut().unwrap().restore(Duration::from_secs(moot.unix_s()));
     start(&mut moot, stopped);
     moot.wait(120);
+    assert_eq!(loss(&mut moot, general), None);
+}
+
+#[test]
+fn a_silent_private_channel_is_lost_only_if_no_member_refilled_the_restored_relays_in_turn() {
+    for (is_in_turn, is_member_online) in [(true, true), (true, false), (false, true)] {
+        let mut moot = with_a_private_channel(true);
+        crate::moves::stop(&mut moot, ANN + usize::from(is_member_online)..=YUL);
+        moot.wait(60);
+        let (made_s, backups) = back_up(&mut moot);
+        for backup in backups {
+            restore(&mut moot, made_s, vec![backup]);
+            moot.wait(if is_in_turn { 120 } else { 0 });
+        }
+        moot.wait(120);
+        let is_lost = loss(&mut moot, VAULT).is_some();
+        assert_eq!(is_lost, !(is_in_turn && is_member_online), "{is_in_turn} {is_member_online}");
+    }
+}
+
+#[test]
+fn a_refill_from_a_relay_that_had_lost_the_same_time_ends_no_loss() {
+    let mut moot = with_a_private_channel(true);
+    moot.wait(60);
+    wipe(&mut moot, 0..3);
+    moot.wait(120);
+    wipe(&mut moot, [1]);
+    moot.wait(120);
+    assert!(loss(&mut moot, VAULT).is_some());
+}
+
+#[test]
+fn a_time_that_has_expired_is_not_called_lost() {
+    let mut moot = with_a_quiet_channel(3);
+    let general = moot.general();
+    moot.boast = Box::new(|_, info| info.features.retention_s = Some(600));
+    moot.post(XAN, "dates the stores", moot.now().unix_ms);
+    wipe(&mut moot, 0..3);
+    post(&mut moot, "was on its way");
+    assert!(loss(&mut moot, general).is_some());
+    moot.wait(600);
+    assert_eq!(loss(&mut moot, general), None);
+}
+
+#[test]
+fn a_post_is_called_lost_if_the_two_relays_that_saved_it_are_restored() {
+    let mut moot = with_a_quiet_channel(3);
+    let (general, (made_s, mut backups)) = (moot.general(), back_up(&mut moot));
+    let third = stop(&mut moot, [2]);
+    post(&mut moot, "lost");
+    backups.truncate(2);
+    restore(&mut moot, made_s, backups);
+    start(&mut moot, third);
+    moot.wait(120);
+    let is_told = loss(&mut moot, general).is_some();
+    crate::known_bug::known_bug("majority-restored-while-the-third-was-down", is_told);
+}
+
+#[test]
+fn relays_that_were_filled_before_any_post_answer_for_the_first_once_it_is_wiped() {
+    let mut moot = Moot::on(1, true);
+    moot.wait(60);
+    let mut change = Move::new(&mut moot);
+    change.list(0..3, 0..0);
+    change.finish(Command::Fill(urls(1..3)));
+    drop(change);
+    moot.wait(60);
+    post(&mut moot, "on all three");
+    wipe(&mut moot, [0]);
+    moot.wait(60);
+    let general = moot.general();
     assert_eq!(loss(&mut moot, general), None);
 }

@@ -119,6 +119,7 @@ impl Command {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         let view = session.community.view().await?;
         let Self::Channel(change) = self else {
+            session.doubt_names(&view);
             let (channels, keys) = (view.channels(), view.channel_keys());
             channels
                 .iter()

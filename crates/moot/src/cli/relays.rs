@@ -61,7 +61,13 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
             let anyway = anyway && !urls.is_empty();
             set(session, [listed, urls].concat(), anyway).await?
         }
-        Some(Change::Set(Urls { urls })) => set(session, urls, anyway).await?,
+        Some(Change::Set(Urls { urls })) => {
+            set(session, urls, anyway).await?;
+            // A list that only adds relays leaves those of an earlier try, which this must not pass for copied.
+            if !anyway && !community.latest_view().await?.former_relays().is_empty() {
+                finish(session, community.retire_former_relays(false)).await?;
+            }
+        }
         Some(Change::Remove(Urls { urls })) => {
             let mut list = finish(session, community.list_to_change()).await?;
             let is_repeated = urls.iter().all(|url| list.former.contains(url));

@@ -407,3 +407,22 @@ fn keyless_steward_refills_no_files() {
     world.relays[1].restore(&[]);
     until("both files are back", || world.relays.iter().all(|relay| relay.files() == 2));
 }
+
+#[test]
+fn a_lost_file_and_a_server_that_is_down_keep_no_other_relay_from_retiring() {
+    let mut world = World::on(Kind::Ours, 4);
+    let olive = world.owner.clone();
+    post(&olive, ["send", "general"]);
+    world
+        .relays
+        .iter_mut()
+        .filter(|it| it.data().join("files").exists())
+        .for_each(Relay::lose_files);
+    world.relays[3].kill();
+    let mut removal = olive.start(["relays", "remove", world.relays[0].url()]);
+    let is_retired = removal.wait().success();
+    assert!(is_retired || removal.errors().contains("file"), "{}", removal.errors());
+    world.relays[3].start();
+    olive.ok(["relays", "remove", world.relays[0].url()]);
+    crate::operating::known_bug::known_bug("move-after-a-flood-is-late", is_retired);
+}

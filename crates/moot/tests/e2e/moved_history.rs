@@ -3,6 +3,7 @@
 use rustix::process::Signal;
 
 use crate::harness::{Kind, Member, Relay, World, together, until};
+use crate::operating::known_bug::known_bug;
 
 #[test]
 fn given_up_history_reads_as_whole() {
@@ -32,6 +33,55 @@ fn dropping_a_dead_relay_whose_history_the_others_have_marks_nothing() {
     let phone = olive.second_device("phone");
     phone.ok(["recover", &olive.field(["address"], "address")]);
     assert_eq!(phone.read(), ["on the first"]);
+}
+
+#[test]
+fn nor_does_dropping_one_that_has_been_installed_again() {
+    let mut world = World::on(Kind::Ours, 1);
+    let (olive, added) = (world.owner.clone(), ["a", "b"].map(|name| world.spare_relay(name)));
+    olive.say("on the first");
+    olive.ok(["relays", "add", added[0].url(), added[1].url()]);
+    world.only([]);
+    olive.fails(["relays", "remove", world.relays[0].url()], "out of reach");
+    wipe(&mut world.relays[0]);
+    olive.ok(["relays", "retire", "--anyway"]);
+    assert_eq!(new_device(&world, &olive, "phone").read(), ["on the first"]);
+}
+
+#[test]
+fn relays_that_a_command_filled_before_any_post_answer_for_the_first_once_it_is_wiped() {
+    let mut world = World::on(Kind::Ours, 1);
+    let (olive, added) = (world.owner.clone(), ["a", "b"].map(|name| world.spare_relay(name)));
+    world.admit(["ada"]);
+    std::thread::sleep(std::time::Duration::from_millis(1_100));
+    olive.ok(["relays", "add", added[0].url(), added[1].url()]);
+    // A mark is told from a later store's only by more than two clocks can differ.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    olive.say("on all three");
+    wipe(&mut world.relays[0]);
+    let mut read = new_device(&world, &olive, "phone").start(["read", "general"]);
+    let is_whole = read.wait().success();
+    assert!(read.output().contains("on all three"));
+    known_bug("whole-history-is-called-lost", is_whole);
+}
+
+#[test]
+fn a_private_channel_that_was_spread_between_two_replacements_is_whole() {
+    let mut world = World::on(Kind::Ours, 3);
+    let (ada, olive) = (admit_ada_to_a_board(&world), world.owner.clone());
+    let [a, b] = ["a", "b"].map(|name| world.spare_relay(name));
+    ada.ok(["send", "board", "the minutes"]);
+    let _steward = ada.steward();
+    world.only(1..3);
+    let [second, third] = [1, 2].map(|relay| world.relays[relay].url().to_owned());
+    olive.ok(["relays", "set", "--anyway", &second, &third, a.url()]);
+    new_device(&world, &ada, "phone").ok(["read", "board"]);
+    world.only([2]);
+    olive.ok(["relays", "set", "--anyway", &third, a.url(), b.url()]);
+    let mut read = new_device(&world, &ada, "laptop").start(["read", "board"]);
+    let is_whole = read.wait().success();
+    assert!(read.output().contains("the minutes"));
+    known_bug("whole-history-is-called-lost", is_whole);
 }
 
 #[test]
@@ -138,6 +188,12 @@ fn lost_relays_that_come_back_empty_stay_lost() {
     olive.fails(["relays", "retire"], "lost its data");
     olive.ok(["relays", "add", world.relays[1].url(), world.relays[2].url()]);
     new_device(&world, &olive, "laptop").start(["read", "general"]).exits(4);
+    world.only([0, 2]);
+    let read = new_device(&world, &olive, "tablet").start(["read", "general"]).exits(4);
+    assert!(read.errors().contains("gone"), "{}", read.errors());
+    world.only(0..3);
+    olive.ok(["relays", "remove", world.relays[1].url()]);
+    new_device(&world, &olive, "desk").start(["read", "general"]).exits(4);
 }
 
 #[test]
@@ -187,6 +243,17 @@ fn naming_one_relay_gives_up_no_other_former_one() {
 }
 
 #[test]
+fn a_move_that_is_given_again_with_one_more_relay_still_owes_the_old_ones() {
+    let world = World::on(Kind::Ours, 1);
+    let (ada, olive) = (admit_ada_to_a_board(&world), &world.owner);
+    let [a, b] = ["a", "b"].map(|name| world.spare_relay(name));
+    olive.fails(["relays", "set", a.url()], "not wholly copied");
+    olive.fails(["relays", "set", a.url(), b.url()], "not wholly copied");
+    ada.ok(["relays", "copy"]);
+    olive.ok(["relays", "set", a.url(), b.url()]);
+}
+
+#[test]
 fn what_was_said_since_the_only_relays_backup_reads_as_lost() {
     let mut world = World::on(Kind::Ours, 1);
     let olive = world.owner.clone();
@@ -209,4 +276,23 @@ fn a_move_to_a_relay_that_fills_up_fails() {
     let mut small = world.spare_relay("small");
     small.restart_with(&["--max-storage-bytes", "400KB"]);
     world.owner.fails(["relays", "set", small.url(), "--timeout", "5s"], "cannot store anything");
+}
+
+/// The wipe takes the key out of her inbox, and her new device rotates past it.
+#[test]
+fn a_channel_whose_name_cannot_be_opened_is_not_denied() {
+    let mut world = World::on(Kind::Ours, 1);
+    let ([ada], olive) = (world.admit(["ada"]), world.owner.clone());
+    olive.ok(["grant", "ada", "admin"]);
+    wipe(&mut world.relays[0]);
+    let steward = olive.steward();
+    until("the relay is refilled", || ada.start(["channels"]).wait().success());
+    drop(steward);
+    let phone = new_device(&world, &ada, "phone");
+    phone.start(["read", "general"]).exits(4);
+    phone.start(["channels"]).exits(4);
+    phone.fails(["send", "general", "hello"], "has not arrived");
+    let _steward = olive.steward();
+    until("the name has come", || phone.start(["channels"]).wait().success());
+    phone.say("hello");
 }

@@ -213,24 +213,41 @@ fn wss_works_with_a_trusted_certificate_and_with_no_other() {
     assert_eq!(phone.read(), [long]);
 }
 
+/// Nothing has been said in `notes`.
+fn with_every_relay_wiped() -> (World, crate::harness::Member) {
+    let mut world = World::on(Kind::Ours, 3);
+    let [ana] = world.admit(["ana"]);
+    world.owner.ok(["channel", "create", "notes"]);
+    // Stores are dated by the second.
+    std::thread::sleep(std::time::Duration::from_millis(1_100));
+    world.relays.iter_mut().for_each(|relay| relay.restore(&[]));
+    (world, ana)
+}
+
 #[test]
 fn no_answer_is_sure_until_relays_that_were_all_wiped_have_been_refilled() {
-    let mut world = World::on(Kind::Ours, 3);
-    let olive = world.owner.clone();
-    let [ana] = world.admit(["ana"]);
-    olive.ok(["channel", "create", "notes"]);
-    world.relays.iter_mut().for_each(|relay| relay.restore(&[]));
+    let (world, ana) = with_every_relay_wiped();
     for question in ["read notes", "channels"] {
         let asked = ana.start(question.split(' ')).exits(4);
         assert!(asked.errors().contains("have lost their data"), "{}", asked.errors());
     }
-    let _steward = olive.steward();
+    let _steward = world.owner.steward();
     until("the relays have been refilled", || ana.start(["channels"]).wait().success());
-    // Nobody can tell whether something had been said there.
+    world.owner.ok(["channel", "create", "later"]);
+    until("a read is whole", || ana.start(["read", "later"]).wait().success());
+    ana.say("sending works again");
+}
+
+#[test]
+fn a_channel_that_was_silent_until_every_relay_was_wiped_is_whole_after_the_refill() {
+    let (world, ana) = with_every_relay_wiped();
+    let _steward = world.owner.steward();
+    let mut is_whole = false;
     until("a read doubts only what the wipe has lost", || {
         let mut read = ana.start(["read", "notes"]);
-        read.wait().success()
+        is_whole = read.wait().success();
+        is_whole
             || read.errors().matches("warning:").count() == 1 && read.errors().contains("are gone")
     });
-    ana.say("sending works again");
+    crate::operating::known_bug::known_bug("silent-channel-is-called-lost", is_whole);
 }

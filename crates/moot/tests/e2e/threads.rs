@@ -58,3 +58,19 @@ fn only_staff_pin_and_a_pin_shows_only_what_would_be_shown_anyway() {
     assert_eq!(bo.list(["pins", "general"], "text"), ["new rules"]);
     assert!(bo.ok(["log"]).contains("unpinned a message in #general"));
 }
+
+#[test]
+fn a_thread_waits_for_no_key_from_a_members_absence() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ann], olive) = (world.admit(["ann"]), &world.owner);
+    let root = olive.say("root");
+    ann.read();
+    let _steward = olive.steward();
+    ann.ok(["leave"]);
+    crate::harness::until("she has left", || olive.roster() == ["olive"]);
+    olive.ok(["rotate"]);
+    olive.ok(["reply", &root, "in her absence", "--thread"]);
+    ann.ok(["join", &olive.invite([])]);
+    // Under the 5 s for which a key is awaited.
+    assert_eq!(ann.list(["thread", &root, "--timeout", "4s"], "text"), ["root"]);
+}
