@@ -10,9 +10,10 @@ Known since [processes share a home](../several-processes-on-one-home.md).
 
 **Test.** `e2e::suspended::ctrl_z_leaves_no_database_locked`.
 
-**Cost.** One shared lock in memory for each commit. A shell reports the job as stopped by a signal.
+**Cost.** One shared lock in memory for each commit.
 
 **Still open.** SIGSTOP, a debugger and a frozen container cannot be put off. SQLite's lock cannot be taken from a live process, whose write would go on afterwards.
 A read could be answered from a private copy of the archive, but that copies all of it, and was not built. `e2e::operating::a_process_that_is_suspended` is expected to fail.
 
-A model that tested the fix found that a SIGCONT within about 1 ms of SIGTSTP left the process stopped, in 5 tries of 48, and never after 10 ms. A process cannot look for that signal and stop itself in one step. The fix stays, since a second SIGCONT ends this and no other process is held up. No test shows it every time.
+**What the fix broke.** A model that tested it found that a SIGCONT within about 1 ms of SIGTSTP left the process stopped, in 5 tries of 48. A process cannot look for that signal and stop itself in one step, but the kernel can.
+So SIGTSTP is blocked and left pending, where a SIGCONT cancels it, and one thread unblocks it between writes. That costs a thread, and a browser that `moot app` starts inherits the blocked signal. The test is `e2e::suspended::a_resumption_is_never_missed_however_soon_it_comes`.

@@ -54,8 +54,7 @@ const INCOMPLETE: u8 = 4;
 /// A message was given up after it may have gone out, or the disk failed after the client had the command.
 const UNCONFIRMED: u8 = 5;
 
-#[tokio::main(worker_threads = 2)]
-async fn main() -> ExitCode {
+fn main() -> ExitCode {
     let Moot { command, options } = Moot::parse();
     // Huge pages spare a relay, whose every connection is cold, but a member would only use more memory.
     if !matches!(command, Command::Relay(_)) {
@@ -73,14 +72,18 @@ async fn main() -> ExitCode {
         .with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr()))
         .log_internal_errors(false)
         .init();
-    // Under `ulimit -f` a write then fails as on a full disk, instead of killing the process.
-    let _too_large = signal(SignalKind::from_raw(SIGXFSZ));
     if matches!(command, Command::App(_) | Command::Member(_))
         && let Err(error) = suspension::defer()
     {
         tracing::debug!("Ctrl-Z will not wait for writes: {error}");
     }
+    run(command, options)
+}
 
+#[tokio::main(worker_threads = 2)]
+async fn run(command: Command, options: Options) -> ExitCode {
+    // Under `ulimit -f` a write then fails as on a full disk, instead of killing the process.
+    let _too_large = signal(SignalKind::from_raw(SIGXFSZ));
     let result = match command {
         Command::App(args) => app::run(args, &options).await,
         Command::Member(command) => command.run(&options).await,

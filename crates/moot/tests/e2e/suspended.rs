@@ -2,7 +2,7 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
@@ -31,4 +31,23 @@ fn ctrl_z_leaves_no_database_locked() {
     assert_eq!(ana.read(), ["one", "two"]);
     follower.signal(Signal::CONT);
     follower.prints("two");
+}
+
+#[test]
+fn a_resumption_is_never_missed_however_soon_it_comes() {
+    let world = World::on(Kind::Ours, 1);
+    let mut job = Command::new(MOOT);
+    job.process_group(0);
+    let follower = world.owner.start_with(job, ["read", "general", "--follow"]);
+    follower.prints("Following");
+    for micros in 0..600 {
+        follower.signal(Signal::TSTP);
+        let sent = Instant::now();
+        while sent.elapsed() < Duration::from_micros(micros) {}
+        follower.signal(Signal::CONT);
+        std::thread::sleep(Duration::from_millis(3));
+        assert!(!follower.is_stopped(), "it missed one after {micros} µs");
+    }
+    follower.signal(Signal::TSTP);
+    until("it has stopped", || follower.is_stopped());
 }
