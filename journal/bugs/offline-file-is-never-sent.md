@@ -29,4 +29,5 @@
 - `file-post-mutes-the-channel`. A server that hung held later posts for 30 s or more, until the try failed. They pass once next to nothing has been uploaded for 7 s. An answer to the post still waits for it, on purpose: nobody could see what it answers. The test is `a_server_that_hangs_does_not_mute_the_channel`.
 - `short-commands-never-send-a-queued-file`. The timeout counted from the start, though it is for time in which nothing moves. A command stays while the upload moves, says so, and warns if it leaves one. Blossom cannot resume an upload, but a later try leaves out the servers that have the file. The test is in `e2e::moved_files`. So a command can stay for minutes after its answer.
 
-**What is left of `closed-tab-loses-post`.** A page can read a picked file only while it lives, so a tab that dies before the file has been read once cannot send it. Putting the `File` in IndexedDB at once would leave it unencrypted beside a passphrase. The page asks before it closes. The expected failure is in `files.spec.ts`.
+**What is left of `closed-tab-loses-post`.** A page can read a picked file only while it lives, so a tab that dies before the file has been read once cannot send it. Putting the `File` in IndexedDB at once would leave it unencrypted beside a passphrase. The page asks before it closes.
+Its words are kept with the tab's sealed drafts, so a reload or a restored tab has them in the box again, and says that the files must be attached again. The rest is the expected failure in `files.spec.ts`.

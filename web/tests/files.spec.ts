@@ -95,9 +95,24 @@ test("closed-tab-loses-post, while its file is being read", NATIVE, async ({ wor
   await expect(ada.text("Keep this tab open until the files are read: The minutes")).toBeVisible();
   ada.page.on("dialog", (dialog) => dialog.accept());
   await ada.page.reload();
-  await expect(ada.box).toBeVisible();
+  await expect(ada.box).toHaveValue("The minutes");
+  await expect(ada.page.getByText("Attach its files again")).toBeVisible();
+  await ada.page.reload();
+  await expect(ada.box).toHaveValue("The minutes");
   test.fail();
   await expect(ada.post("The minutes")).toBeVisible({ timeout: 3000 });
+});
+
+test("messages that come back to the box keep their order", NATIVE, async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await ada.page.route("**/files/**", () => {});
+  for (const text of ["First", "Second", "Third"]) {
+    await pick(ada, [given(`${text}.txt`, text)]);
+    await ada.say(text);
+  }
+  await ada.box.fill("Typed since");
+  for (const place of [1, 0, 0]) await ada.button("Take the message back").nth(place).click();
+  await expect(ada.box).toHaveValue("First\nSecond\nThird\nTyped since");
 });
 
 test("leave-in-the-tab-drops-sent-posts", NATIVE, async ({ world }) => {

@@ -137,7 +137,8 @@ function Editor({ channel, feed, onIntent }: Props) {
       ...(answered ? [answered.author] : []),
     ];
     const mentions = [...new Set(people.map(({ key }) => key))].filter((key) => key !== me.key);
-    const restore = () => giveBack(feed.draft, text, editing ? [] : named);
+    const sentAt = performance.now();
+    const restore = () => giveBack(feed.draft, text, sentAt, editing ? [] : named);
     const deliver = (files?: string[], unplaced?: string[]) => {
       const sent = editing
         ? ask("edit", { channel: channel.id, post: editing.id, text: said })

@@ -2,6 +2,7 @@
 
 import { create } from "zustand";
 import type { Person, Post } from "../api/types";
+import { complain } from "../state/overlays";
 import { keepSealed } from "../state/sealed";
 import { useStore } from "../state/store";
 
@@ -23,6 +24,8 @@ export interface Draft {
   /** Who each completed `@name` meant. */
   named: Person[];
   intent?: Intent;
+  /** The words of the messages that were sent, and that only this page has. */
+  waiting?: string;
 }
 
 const EMPTY: Draft = { text: "", named: [] };
@@ -36,8 +39,20 @@ function takeBare(): Record<string, Draft> {
   return bare ? JSON.parse(bare).state : {};
 }
 
+const joined = (...texts: string[]) => texts.filter(Boolean).join("\n");
+
+/** A page's files end with it, so only the words of its waiting messages come back. */
+function revive(drafts: Record<string, Draft>): Record<string, Draft> {
+  for (const [channel, { waiting, ...draft }] of Object.entries(drafts)) {
+    if (waiting === undefined) continue;
+    drafts[channel] = { ...draft, text: joined(waiting, draft.text) };
+    complain("A message was not sent before the page closed, and is back in its box. Attach its files again");
+  }
+  return drafts;
+}
+
 const useDrafts = create<Record<string, Draft>>(() => ({}));
-keepSealed(STORED_AS, useDrafts, takeBare);
+keepSealed(STORED_AS, useDrafts, takeBare, revive);
 
 export const useChannelDraft = (channel: string) => useDrafts((drafts) => drafts[channel] ?? EMPTY);
 
@@ -47,10 +62,23 @@ export function amend(channel: string, change: Partial<Draft>) {
   useDrafts.setState({ [channel]: { ...draftIn(channel), ...change } });
 }
 
-/** Puts words back in the box, ahead of anything typed since. */
-export function giveBack(channel: string, text: string, named: Person[] = []) {
+export function noteWaiting(channel: string, texts: string[]) {
+  amend(channel, { waiting: texts.length > 0 ? joined(...texts) : undefined });
+}
+
+/** What was last put back in each box. */
+const returned = new Map<string, { text: string; sentAt: number }[]>();
+
+/** Puts words back in the box in the order in which they were sent, ahead of anything typed since. */
+export function giveBack(channel: string, text: string, sentAt: number, named: Person[] = []) {
   const since = draftIn(channel);
-  amend(channel, { text: `${text}\n${since.text}`.trim(), named: [...named, ...since.named] });
+  const wordsOf = (all: { text: string }[]) => joined(...all.map((one) => one.text));
+  const last = returned.get(channel) ?? [];
+  const kept = `${since.text}\n`.startsWith(`${wordsOf(last)}\n`) ? last : [];
+  const typed = since.text.slice(wordsOf(kept).length).replace(/^\n/, "");
+  const all = [...kept, { text: text.trim(), sentAt }].sort((one, other) => one.sentAt - other.sentAt);
+  returned.set(channel, all);
+  amend(channel, { text: joined(wordsOf(all), typed), named: [...named, ...since.named] });
 }
 
 /** For a tab that is leaving this origin, which others may serve next. */

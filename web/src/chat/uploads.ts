@@ -7,6 +7,7 @@ import { call } from "../api/connection";
 import { pack, place } from "../api/files";
 import type { Uploaded } from "../api/types";
 import { complain, messageOf } from "../state/overlays";
+import { noteWaiting } from "./drafts";
 
 const MOST_FILES = 10;
 const MOST_BYTES = 100 << 20;
@@ -47,6 +48,15 @@ const messages = () => useUploads.getState().messages;
 let nextId = 0;
 
 addEventListener("beforeunload", (event) => messages().length > 0 && event.preventDefault());
+
+useUploads.subscribe((now, before) => {
+  if (now.messages === before.messages) return;
+  for (const draft of new Set([...before.messages, ...now.messages].map((one) => one.draft)))
+    noteWaiting(
+      draft,
+      now.messages.flatMap((one) => (one.draft === draft ? one.text : [])),
+    );
+});
 
 function change(which: (one: Staged) => boolean, to: Partial<Staged>) {
   useUploads.setState({ all: all().map((one) => (which(one) ? { ...one, ...to } : one)) });

@@ -24,12 +24,12 @@ async function unseal(key: CryptoKey, text: string) {
   return JSON.parse(new TextDecoder().decode(await crypto.subtle.decrypt({ name: "AES-GCM", iv }, key, sealed)));
 }
 
-async function keep<T extends object>(name: string, store: StoreApi<T>, otherwise: () => T) {
+async function keep<T extends object>(name: string, store: StoreApi<T>, otherwise: () => T, revive: (stored: T) => T) {
   const secret = Uint8Array.from(await call("draftKey", {}));
   const key = await crypto.subtle.importKey("raw", secret, "AES-GCM", false, ["encrypt", "decrypt"]);
   const stored = sessionStorage.getItem(name);
   // What does not open is another account's.
-  const earlier = stored ? await unseal(key, stored).catch(console.warn) : otherwise();
+  const earlier = stored ? await unseal(key, stored).then(revive).catch(console.warn) : otherwise();
   store.subscribe(async (state) => {
     const sealed = await seal(key, state);
     if (state === store.getState()) sessionStorage.setItem(name, sealed);
@@ -37,13 +37,18 @@ async function keep<T extends object>(name: string, store: StoreApi<T>, otherwis
   store.setState((since) => ({ ...earlier, ...since }));
 }
 
-/** From when the account is open. `otherwise` gives what to start from if nothing is stored. */
-export function keepSealed<T extends object>(name: string, store: StoreApi<T>, otherwise: () => T) {
+/** From when the account is open. `otherwise` gives what to start from if nothing is stored, and `revive` if something is. */
+export function keepSealed<T extends object>(
+  name: string,
+  store: StoreApi<T>,
+  otherwise: () => T,
+  revive: (stored: T) => T,
+) {
   let isKept = false;
   useStore.subscribe(({ account }, before) => {
     if (isKept || account === before.account || account?.state !== "ready") return;
     isKept = true;
-    keep(name, store, otherwise).catch((error) => {
+    keep(name, store, otherwise, revive).catch((error) => {
       console.warn(error);
       isKept = false;
     });
