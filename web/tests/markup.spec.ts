@@ -76,6 +76,8 @@ test("asterisks-vanish, leading-number-loses-digits and link-is-not-shown-as-typ
     "* * * * * backup.sh",
     `'_' to '_', "*" or "*"`,
     "[*] a [*] b",
+    'apiGroups: ["*"], verbs: ["*"]',
+    '{"*": 1} and {"*": 2}',
     "*_*",
   ];
   for (const text of [...code, "9500. That is my offer", "007. Bond", "https://a.example/a%20b%22c"])

@@ -54,7 +54,7 @@ parser.core.ruler.after("block", "indentation", ({ src, tokens }) => {
 });
 
 /** A backslash stops the next mark from formatting, and both are shown. `__init__` is a name, `"*"` a quoted mark, and `*_*` a face. */
-const LITERAL = /\\[\\`*_~[\]]|__[a-z]+__|(?<=(?:^|[\s(=,])(["']))[*_]+(?=\1)|(?<=\[)[*_]+(?=\])|\*_+\*/y;
+const LITERAL = /\\[\\`*_~[\]]|__[a-z]+__|(?<=(?:^|[\s(=,[{])(["']))[*_]+(?=\1)|(?<=\[)[*_]+(?=\])|\*_+\*/y;
 const RUN = /\*+|_+/y;
 
 /** A space, or a character of a script that is written without any. */
