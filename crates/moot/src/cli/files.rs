@@ -144,6 +144,7 @@ async fn download(
     );
     let is_shown = session.options.json || io::stdout().is_terminal();
     ensure!(!is_output || !is_shown, "--to - needs a pipe or a redirection, and no --json");
+    ensure!(to.exists() || !to.is_symlink(), "{} is a link that leads nowhere", to.display());
     if is_folder {
         std::fs::create_dir_all(to).with_context(|| format!("cannot make {}", to.display()))?;
     }
@@ -235,9 +236,9 @@ pub async fn tend(session: &Session<'_>) {
     let Some(status) = community.status().await.ok().filter(|status| status.caught_up) else {
         return;
     };
-    // It needs a moment even to find that nothing was deleted.
+    // Each needs a moment even to find that it has nothing to do.
     let deleting = timeout(patience.max(LEAST_TENDING), community.discard_deleted_files());
-    let carrying = timeout(patience, async {
+    let carrying = timeout(patience.max(LEAST_TENDING), async {
         // Unlike a deletion, an upload needs the present key.
         if status.hold.is_none() { community.follow_file_servers().await } else { Ok(()) }
     });
@@ -250,7 +251,11 @@ pub async fn tend(session: &Session<'_>) {
              and a copy that another member made goes when they hear of the deletion. A server that refuses keeps them",
         );
     }
-    if matches!(carried, Ok(Err(Error::Files(_))) | Err(_)) {
+    if carried.is_err() {
+        note(
+            "warning: there was no time to see that the servers in use have all of your files. `moot servers copy` does that",
+        );
+    } else if matches!(carried, Ok(Err(Error::Files(_)))) {
         note(
             "warning: the servers have changed, and some of your files are not on the new ones yet. `moot servers copy` copies them, or says why not",
         );

@@ -137,3 +137,31 @@ fn a_stock_relay_is_not_counted_among_the_servers() {
     olive.fails(["relays", "set", stock.url()], "none of the community's relays takes files");
     assert_eq!(download(olive, &post), "hello");
 }
+
+#[test]
+fn a_download_does_not_replace_a_dangling_link() {
+    let world = World::on(Kind::Ours, 1);
+    let olive = &world.owner;
+    let [file, link] = ["minutes", "link"].map(|name| olive.home.with_file_name(name));
+    fs::write(&file, "minutes").unwrap();
+    let id = olive.field(["send", "general", "--file", file.to_str().unwrap()], "id");
+    std::os::unix::fs::symlink("unmounted/minutes", &link).unwrap();
+    olive.fails(["download", &id, "--to", link.to_str().unwrap()], "leads nowhere");
+    assert!(link.is_symlink());
+}
+
+#[test]
+fn no_patience_is_no_sign_that_the_servers_have_changed() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, file) = (&world.owner, world.owner.home.with_file_name("minutes"));
+    fs::write(&file, "minutes").unwrap();
+    olive.ok(["send", "general", "--file", file.to_str().unwrap()]);
+    let folder = fs::read_dir(olive.home.join("communities")).unwrap().next().unwrap().unwrap();
+    for _ in 0..10 {
+        // As in a home's first run, nothing says that the servers have been looked into.
+        _ = fs::remove_file(folder.path().join("file-servers"));
+        let mut send = olive.start(["send", "general", "hi", "--timeout", "0s"]);
+        send.wait();
+        assert!(!send.errors().contains("have changed"), "{}", send.errors());
+    }
+}
