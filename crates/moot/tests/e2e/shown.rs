@@ -126,3 +126,27 @@ fn a_reaction_that_was_fetched_during_its_authors_timeout_is_exported_after_it()
     olive.ok(["timeout", &cy.key(), "0"]);
     assert!(export().contains("👍"));
 }
+
+#[test]
+fn deleted_words_leave_the_search_index() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, [bo]) = (&world.owner, world.admit(["bo"]));
+    let folder = std::fs::read_dir(bo.home.join("communities")).unwrap().next().unwrap().unwrap();
+    let is_on_the_disk = |word: &[u8]| {
+        let files = std::fs::read_dir(folder.path()).unwrap();
+        let mut files = files.filter_map(|file| std::fs::read(file.unwrap().path()).ok());
+        files.any(|bytes| bytes.windows(word.len()).any(|it| it == word))
+    };
+    let id = olive.say("zebrafish is my password");
+    olive.ok(["edit", &id, "quagga is my password"]);
+    for round in 0..6 {
+        let lines = String::from_iter((0..150).map(|line| format!("tide{round}x{line} ebb\n")));
+        olive.start(["send", "general", "-", "--lines"]).input(&lines).exits(0);
+        assert_eq!(bo.list(["search", "password", "--all"], "id"), [id.clone()]);
+    }
+    assert!(is_on_the_disk(b"zebrafish") && is_on_the_disk(b"quagga"));
+    olive.ok(["delete", &id]);
+    assert!(bo.list(["search", "password"], "id").is_empty());
+    assert!(!is_on_the_disk(b"zebrafish") && !is_on_the_disk(b"quagga"));
+    assert_eq!(bo.list(["search", "tide3x149"], "text"), ["tide3x149 ebb"]);
+}

@@ -19,7 +19,8 @@ pub(super) fn prepare(
     database.set_transaction_behavior(TransactionBehavior::Immediate);
     database.set_prepared_statement_cache_capacity(32);
     database.pragma_update(None, "synchronous", synchronous)?;
-    database.pragma_update(None, "secure_delete", "FAST")?;
+    // A freed page could otherwise keep a copy of the recovery key, or of deleted words.
+    database.pragma_update(None, "secure_delete", "ON")?;
     let format: usize = database.pragma_query_value(None, "user_version", |row| row.get(0))?;
     let steps = if format == 0 {
         database.pragma_update(None, "page_size", PAGE_BYTES)?;

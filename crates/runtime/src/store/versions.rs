@@ -17,6 +17,7 @@ use crate::limits::{MOST_POSTS_PER_INDEXING, POST_SKEW_S};
 pub(super) const UPGRADE: &str = "
     DROP TRIGGER IF EXISTS reindex;
     INSERT INTO search (search) VALUES ('delete-all');
+    INSERT INTO search (search, rank) VALUES ('secure-delete', 1);
     UPDATE indexed SET serial = 0;
     CREATE VIEW versions (post, version, words) AS
         SELECT serial, serial, with_names(text, files) FROM posts WHERE NOT deleted
