@@ -1,11 +1,15 @@
-# `moot dms` is incomplete after leaving (open)
+# `moot dms` was incomplete after leaving
 
-Found by a model that tested the clients from outside.
+**Found by** a model that tested the clients from outside.
 
-**How it shows.** After `moot leave`, `moot dms` exits with 4 while every relay is up.
+**How it showed.** After `moot leave`, `moot dms` exited with 4 while every relay was up.
 
-**Cause.** Choices, notes and new messages come by streams that only a member opens, so `Direct::knows_all` never holds. The doubt is true of a device that was away before the leave, but nothing ends it.
+**Cause.** Choices, notes and new messages come by streams that only a member opens, so `Direct::knows_all` never held. The doubt is true of a device that was away before the leave, but nothing ended it.
 
-No fix has been tried. One would have to search for all three, and first get the keys of the rotations that the device missed. Dropping the doubt alone would give wrong answers.
+**Fix.** After a leave each run searches once for all three (`direct/parting.rs`). The doubt stays if too few relays answer, if the device lacks a key from before the leave, and after a kick or a ban.
 
-**Test.** `e2e::direct::dms_are_listed_in_full_after_leaving`, expected to fail.
+**Wrong at first.** A conversation counted as fetched once nothing of it was unkept, but a request is never kept. And the backlog of someone who had left ended at once, so a command could exit while the messages were still held for their relay's log.
+
+**Test.** `e2e::direct::dms_are_listed_in_full_after_leaving`.
+
+**Cost.** Each command in a community that the member has left makes two searches, and one for each conversation.

@@ -14,4 +14,10 @@ Found by a model that tried to break the fixes made since 0fc936e.
 
 **Tried first.** Sealing it with fresh randomness moved every later random draw. `hostile::costs::thirty_direct_conversations…` then counted 132 requests against its 130, because in a reconnection a quarter of an hour later one relay's six streams were opened twice. Deriving the envelope from the full one leaves the draws alone. So that bound holds for its seed, and not for all.
 
-**Still open.** `old-close-new-answer`, found by a model that tested this fix. The old device takes a closed conversation for open, so its post there reopens nothing, and the answer is a request, or with requests off is not listed. The expected failure has that name.
+**What that left.** `old-close-new-answer`, found by a model that tested this fix. The old device takes a closed conversation for open, so its post there came with no opening, and the answer was a request. An upgraded device that had yet to hear of the closing did the same.
+
+Any device that sees a post of the member's own, written after the closing was made, now makes the opening, with that post's date. It goes by when the post was written, or a queued goodbye would undo the closing after it. That costs one choice from each such device. The tests are `old_close_new_answer`, `a_post_from_a_device_that_had_not_heard_of_the_closing_reopens` and `a_post_that_was_queued_before_a_closing_does_not_reopen`.
+
+Not chosen: a closing in the short form. To cover the other's posts it needs their date, and would then lift blocks that it did not know of.
+
+**Still open.** While requests are off no upgraded device listens to a closed conversation, so none sees the old device's post. Listening would let in the posts that the switch is meant to keep out, and was not tried. The second half of `old_close_new_answer` is expected to fail.

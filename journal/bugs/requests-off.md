@@ -14,7 +14,10 @@ Found by a model that tried to break the fixes made since 0fc936e.
 
 **Too narrow at first.** A model that tested the fix found that the post can outrun the closing too (`requests-off-still-differs`). So the dates of an open conversation's last posts are remembered as well.
 
-**What is left.** If he wrote before the switch, a device that hears of the switch first does not list the request until requests are on again, since it has stopped listening there.
+**The other way round.** If he wrote before the switch, a device that heard of the switch first did not list the request until requests were on again, since it had stopped listening there. A first request was missed in the same way.
 
-Reading closed conversations up to the date of the switch would list it. That was not built, because an altered client can give a later post that date, and a device that was away gets the same bytes in both cases. The sender whom she switched requests off for would be back on her list.
-A sound fix has the switch name the requests that it leaves standing, which is a new format.
+Reading up to the date of the switch would list it. That was not built, because an altered client can give a later post that date, and a device that was away gets the same bytes in both cases.
+
+So a device that lists a request while requests are off says so, in a choice with a fourth stance, *standing*. It has the dates of the closing that it replaces, or 0, so it overrules nothing else. The tests are `a_request_from_before_the_switch_is_listed_on_every_device` and `so_is_a_first_request_that_the_switching_device_had_not_seen`.
+
+That costs two envelopes for each such request, and a new value in the format. 0fc936e ignores it.

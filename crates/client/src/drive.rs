@@ -128,9 +128,7 @@ impl Client {
                     self.standing.assess(core, &self.fold, &self.keys);
                 }
             }
-            Part::Direct => {
-                self.direct.drive(core, &mut self.fold, &self.keys, self.following.has_backlog())
-            }
+            Part::Direct => self.direct.drive(core, &mut self.fold, &self.keys, &self.following),
             Part::Following => self.following.drive(core, &self.fold, &self.keys, &self.epochs),
             Part::Reader => {
                 self.reader.drive(core, &self.fold, &self.keys, &self.epochs);

@@ -27,6 +27,7 @@ pub struct Said {
     pub date: u64,
     /// When it was sent, if it is a post.
     pub post_ms: Option<u64>,
+    pub written_ms: u64,
     pub is_own: bool,
     /// The envelope is on our disk.
     pub is_kept: bool,

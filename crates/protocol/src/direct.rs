@@ -147,11 +147,13 @@ impl Voucher {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stance {
     Closed,
+    /// It was a request when requests were switched off, and stays one. No member chooses this.
+    Standing,
     Open,
     Blocked,
 }
 
-codec_enum!(Stance { 0 => Closed, 1 => Open, 2 => Blocked });
+codec_enum!(Stance { 0 => Closed, 1 => Open, 2 => Blocked, 3 => Standing });
 
 /// One entry in a member's list. With the member's own key as `peer`, it says whether requests are blocked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -217,7 +219,9 @@ impl Choice {
     pub fn overrules(&self, other: &Self) -> bool {
         let rank = |it: &Self| match it.stance {
             Stance::Blocked => (it.at_ms, u64::MAX, it.stance, !it.as_of_ms),
-            Stance::Open | Stance::Closed => (it.at_ms, it.made_ms, it.stance, it.as_of_ms),
+            Stance::Open | Stance::Standing | Stance::Closed => {
+                (it.at_ms, it.made_ms, it.stance, it.as_of_ms)
+            }
         };
         rank(self) > rank(other)
     }

@@ -20,6 +20,8 @@ pub struct Status {
     pub knows_conversations: bool,
     /// The key is on its way that opens the name of one of the member's private channels.
     pub awaits_names: bool,
+    /// The relays are being asked for the pieces of some key, and have not failed to give one.
+    pub is_opening_a_key: bool,
     /// This device has the recovery key, which should be written down and then forgotten.
     pub holds_recovery_key: bool,
     /// Some relay has been reached since the start.

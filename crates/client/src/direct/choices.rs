@@ -21,6 +21,7 @@ use crate::keys::Keys;
 use crate::limits::{
     CHOICE_AGAIN, CONTROL_LIFETIME, MARK_SLACK_S, ONLY_HOLDER_WAIT, SEARCH_AGAIN, STRAGGLER_WAIT,
 };
+use crate::log::conversations::Entry;
 use crate::log::earlier_lists::EarlierList;
 use crate::log::fold::Fold;
 use crate::net::{Purpose, RelaySet, Search, SearchId, Topic, saved_acks_among};
@@ -82,6 +83,10 @@ pub fn short_lists<'a>(core: &'a Core, fold: &'a Fold) -> impl Iterator<Item = &
     })
 }
 
+fn search(core: &Core) -> Search {
+    Search::new(Purpose::Direct, vec![Choice::address(&core.me)])
+}
+
 fn could_save(core: &Core, list: &EarlierList, relays: RelaySet) -> bool {
     (relays & core.net.named(&list.relays)).len() >= saved_acks_among(list.relays.len())
 }
@@ -130,7 +135,8 @@ impl Choices {
         let after = |ms: Option<u64>| ms.map_or(now_ms, |ms| now_ms.max(ms.saturating_add(1)));
         let at_ms =
             before.map_or(0, |it| it.at_ms.saturating_add((it.stance == Stance::Blocked).into()));
-        let made_ms = after(before.map(|it| it.made_ms.max(it.at_ms)));
+        let written_ms = fold.conversations.with(peer).map(|entry| entry.activity.written_ms);
+        let made_ms = after(before.map(|it| it.made_ms.max(it.at_ms)).max(written_ms));
         let as_of = |as_of_ms| Choice { peer, stance, at_ms, as_of_ms, made_ms };
         let choice = match (stance, fold.conversations.with(peer)) {
             (Stance::Open, Some(_)) => as_of(now_ms),
@@ -196,13 +202,23 @@ impl Choices {
         if fold.is_settled() && fold.is_member() {
             self.read(core, fold);
             self.tell(core, fold, keys);
+        } else if fold.is_settled() && matches!(self.reading, Reading::Searching(_)) {
+            self.read(core, fold);
         }
     }
 
+    /// For someone who has no stream.
+    pub fn search(&mut self, core: &mut Core) {
+        self.reading = Reading::Searching(core.net.search(search(core), &core.io));
+    }
+
+    pub fn have_failed(&self) -> bool {
+        matches!(self.reading, Reading::Resting(_))
+    }
+
     fn read(&mut self, core: &mut Core, fold: &Fold) {
-        let search = |core: &Core| Search::new(Purpose::Direct, vec![Choice::address(&core.me)]);
         if matches!(self.reading, Reading::Searching(last) if core.net.was_dropped(last)) {
-            self.reading = Reading::Searching(core.net.search(search(core), &core.io));
+            self.search(core);
         }
         if let Reading::Searching(search) = self.reading {
             let Some(found) = core.net.finished(search) else { return };
@@ -213,7 +229,7 @@ impl Choices {
         }
         if let Reading::Resting(until) = self.reading {
             if core.io.due(until) {
-                self.reading = Reading::Searching(core.net.search(search(core), &core.io));
+                self.search(core);
             }
             return;
         }
@@ -271,11 +287,7 @@ impl Choices {
                         core.net.post(Priority::Admission, short, core.net.all(), expires);
                     }
                     // An unblocking may have been overruled before it went out, and it says where this block begins.
-                    let earlier =
-                        fold.conversations.with(peer).into_iter().flat_map(|it| &it.before_block);
-                    for &lifting in
-                        earlier.filter(|it| it.stance != Stance::Blocked && it.at_ms > 0)
-                    {
+                    if let Some(lifting) = fold.conversations.with(peer).and_then(Entry::lifting) {
                         let [lifting] = seal(core, [None], lifting);
                         core.net.post(Priority::Admission, lifting, core.net.all(), expires);
                     }

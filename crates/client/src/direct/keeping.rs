@@ -57,11 +57,18 @@ pub struct Keeping {
     fetching: BTreeMap<ChannelId, Fetch>,
     /// When each conversation may next be fetched, open or not. So a request that is accepted is kept at once.
     resting: BTreeMap<(ChannelId, bool), Duration>,
+    /// Too few relays have answered some fetch.
+    pub has_failed: bool,
 }
 
 impl Default for Keeping {
     fn default() -> Self {
-        Self { seen: Recent::new(KEPT_IDS), fetching: BTreeMap::new(), resting: BTreeMap::new() }
+        Self {
+            seen: Recent::new(KEPT_IDS),
+            fetching: BTreeMap::new(),
+            resting: BTreeMap::new(),
+            has_failed: false,
+        }
     }
 }
 
@@ -128,6 +135,7 @@ impl Keeping {
                 return true;
             }
             core.net.cancel(search);
+            self.has_failed |= answered < core.net.quorum();
             if answered >= core.net.quorum() && was_open == is_open(fold, channel) {
                 table.update(core, fold, channel, |activity| activity.unkept_from = more);
             }

@@ -1,8 +1,10 @@
 //! Direct conversations: which there are, and keeping them on the relays. Their messages go the way of any channel's.
 
 mod choices;
+mod implied;
 pub mod keeping;
 pub mod notes;
+mod parting;
 mod restoring;
 pub mod salvage;
 mod table;
@@ -17,12 +19,15 @@ use folkmoot_protocol::ids::{ChannelId, MemberKey};
 use folkmoot_protocol::message::{Body, PostParts};
 
 use self::choices::Choices;
+use self::implied::Implied;
 use self::keeping::Keeping;
 use self::notes::Notes;
+use self::parting::Parting;
 use self::restoring::Restoring;
 use self::table::Table;
 use self::vouching::Vouching;
 use self::wipes::Wipes;
+use crate::chat::Following;
 use crate::core::Core;
 use crate::io::Said;
 use crate::keys::Keys;
@@ -31,14 +36,17 @@ use crate::log::departures::Departures;
 use crate::log::fold::Fold;
 use crate::net::{Incoming, Purpose};
 use crate::record::Key;
+use crate::wake::{Change, Part};
 use crate::{ConversationState, Event, Refusal};
 
 #[derive(Debug, Default)]
 pub struct Direct {
     table: Table,
     choices: Choices,
+    implied: Implied,
     notes: Notes,
     keeping: Keeping,
+    parting: Parting,
     restoring: Restoring,
     vouching: Vouching,
     wipes: Wipes,
@@ -128,6 +136,9 @@ impl Direct {
         if peer == core.key() {
             return Err(Refusal::Invalid("a direct message needs someone else to go to".into()));
         }
+        if stance == Some(Stance::Standing) {
+            return Err(Refusal::Invalid("only the other member can make a request".into()));
+        }
         let state = fold.conversations.with(peer).map(|entry| entry.state());
         if (state, stance) == (Some(ConversationState::Blocked), Some(Stance::Closed)) {
             let why =
@@ -204,8 +215,12 @@ impl Direct {
         let Said { channel, post_ms, is_own, .. } = said;
         // All of history was kept when the conversation was opened.
         let is_unkept = self.keeping.note_seen(said) && !said.is_history;
-        if let Some(post_ms) = post_ms.filter(|_| !is_own) {
-            self.table.note_waking(core, fold, channel, post_ms);
+        match post_ms {
+            Some(post_ms) if is_own => {
+                self.implied.note_own_post(channel, said.written_ms.min(post_ms))
+            }
+            Some(post_ms) => self.table.note_waking(core, fold, channel, post_ms),
+            None => {}
         }
         self.table.update(core, fold, channel, |activity| {
             let latest = if is_own { &mut activity.written_ms } else { &mut activity.heard_ms };
@@ -234,7 +249,10 @@ impl Direct {
 
     /// Whether the member's list and notes have been read, so that no conversation or block is yet to be heard of.
     pub fn knows_all(&self) -> bool {
-        self.choices.are_read() && !self.notes.is_digging() && !self.keeping.may_find_a_request()
+        self.choices.are_read()
+            && !self.notes.is_digging()
+            && !self.keeping.may_find_a_request()
+            && self.parting.lacks_nothing()
     }
 
     /// The Unix second that the mentions' mark may not pass, since a note from then is only in memory.
@@ -242,14 +260,52 @@ impl Direct {
         self.notes.oldest_waiting().unwrap_or(u64::MAX)
     }
 
+    /// Whether searches are doing the work of the streams, for someone who has left.
+    pub fn is_parting(&self) -> bool {
+        matches!(self.parting, Parting::Listing | Parting::Fetching)
+    }
+
     pub fn is_busy(&self, core: &Core, fold: &Fold) -> bool {
         let has_untold = !self.choices.are_told() || self.vouching.is_busy();
         let is_telling = has_untold && fold.is_settled() && fold.is_member();
-        is_telling || self.keeping.is_fetching() || self.restoring.is_busy(core)
+        is_telling
+            || self.is_parting()
+            || self.keeping.is_fetching()
+            || self.restoring.is_busy(core)
     }
 
-    /// `has_backlog` says that the streams have yet to bring what was sent while we were away.
-    pub fn drive(&mut self, core: &mut Core, fold: &mut Fold, keys: &Keys, has_backlog: bool) {
+    /// Streams have brought all that was sent before the Unix second `since`.
+    fn drive_parting(&mut self, core: &mut Core, fold: &mut Fold, keys: &Keys, since: u64) {
+        let next = match self.parting {
+            _ if fold.is_member() => Parting::NotBegun,
+            Parting::NotBegun if !self.choices.are_read() && parting::has_left(core, fold) => {
+                self.choices.search(core);
+                self.notes.note_unheard(core, fold, keys, since);
+                Parting::Listing
+            }
+            Parting::Listing if self.choices.have_failed() => Parting::Over { is_whole: false },
+            Parting::Listing if self.choices.are_read() && !self.notes.is_digging() => {
+                for channel in fold.conversations.heard.clone() {
+                    self.keeping.owe(core, fold, &mut self.table, channel, since);
+                }
+                self.keeping.has_failed = false;
+                Parting::Fetching
+            }
+            Parting::Fetching if fold.is_settled() && !self.keeping.is_fetching() => {
+                let is_whole = !self.keeping.has_failed
+                    && !self.notes.has_buried()
+                    && parting::has_keys(core, fold, keys);
+                Parting::Over { is_whole }
+            }
+            same => same,
+        };
+        if std::mem::replace(&mut self.parting, next) != next {
+            core.io.raise(Change::Progress(Part::Direct));
+        }
+    }
+
+    pub fn drive(&mut self, core: &mut Core, fold: &mut Fold, keys: &Keys, following: &Following) {
+        let has_backlog = following.has_backlog();
         if core.net.take_mentions_incomplete() {
             self.choices.may_have_missed = true;
             self.notes.note_buried(core, fold, keys);
@@ -261,9 +317,16 @@ impl Direct {
         }
         if self.choices.are_read() {
             self.notes.drive(core, fold, &mut self.table, &mut self.keeping);
-            self.keeping.drive(core, fold, &mut self.table);
+            for choice in self.implied.choices(fold) {
+                self.choices.take_up(core, fold, &mut self.table, choice);
+            }
+            if self.parting != Parting::Listing {
+                self.keeping.drive(core, fold, &mut self.table);
+            }
             let has_choices = choices::all(fold).next().is_some();
-            let is_all_kept = !self.keeping.is_fetching() && self.choices.are_told();
+            let is_all_kept = !self.keeping.is_fetching()
+                && self.choices.are_told()
+                && self.parting.lacks_nothing();
             if has_choices {
                 self.restoring.drive(core, fold, keys, is_all_kept && fold.is_member());
             }
@@ -278,6 +341,7 @@ impl Direct {
             }
         }
         self.table.drive(core, fold);
+        self.drive_parting(core, fold, keys, following.mentions_owed_from());
     }
 
     /// A conversation that has ended, and of which nothing is left behind, cannot come to lack anything on this device.

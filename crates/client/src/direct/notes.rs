@@ -89,12 +89,20 @@ impl Notes {
 
     /// Notes share their addresses with the mentions, of which the stream brings only the newest.
     pub fn note_buried(&mut self, core: &Core, fold: &Fold, keys: &Keys) {
-        for (_, secret) in keys.keyring.addresses(&fold.authority, Scope::Community) {
-            let address = Tag::mentions(&secret, core.key());
+        for address in addresses(core, fold, keys) {
             if let Some(since) = core.net.owed_since(&address) {
                 self.buried.entry(address).or_insert(since);
             }
         }
+    }
+
+    /// No stream has brought those from this Unix second on.
+    pub fn note_unheard(&mut self, core: &Core, fold: &Fold, keys: &Keys, since: u64) {
+        self.buried.extend(addresses(core, fold, keys).into_iter().map(|address| (address, since)));
+    }
+
+    pub fn has_buried(&self) -> bool {
+        !self.buried.is_empty()
     }
 
     pub fn is_digging(&self) -> bool {
@@ -142,6 +150,11 @@ impl Notes {
             end_deferrals(core, fold, table);
         }
     }
+}
+
+fn addresses(core: &Core, fold: &Fold, keys: &Keys) -> Vec<Tag> {
+    let secrets = keys.keyring.addresses(&fold.authority, Scope::Community).into_iter();
+    secrets.map(|(_, secret)| Tag::mentions(&secret, core.key())).collect()
 }
 
 fn dig_page(core: &mut Core, places: &BTreeMap<Tag, u64>, until: Option<u64>) -> SearchId {

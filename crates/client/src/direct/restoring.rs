@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::codec_struct;
-use folkmoot_protocol::direct::{Choice, Voucher};
+use folkmoot_protocol::direct::{Choice, Stance, Voucher};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey};
 use folkmoot_protocol::wire::{Envelope, Received, ShortId};
 use tracing::warn;
@@ -55,6 +55,8 @@ impl Restored {
 struct Lacking {
     envelopes: BTreeSet<ShortId>,
     choices: BTreeMap<MemberKey, Choice>,
+    /// Another device may have given it a block without the unblocking before that.
+    liftings: BTreeMap<MemberKey, Choice>,
 }
 
 #[derive(Debug)]
@@ -174,10 +176,14 @@ impl Restoring {
         let will_expire = event.write_key().is_some()
             && core.net.expired_at(0, core.io.unix_s()).contains(receipt.relay);
         if let Ok(shown) = Choice::open(&event.content, &core.me)
-            && lacking.choices.get(&shown.peer).is_some_and(|ours| !ours.overrules(&shown))
             && !will_expire
         {
-            lacking.choices.remove(&shown.peer);
+            let lifts = (shown.stance != Stance::Blocked).then_some(&mut lacking.liftings);
+            for all in lifts.into_iter().chain([&mut lacking.choices]) {
+                if all.get(&shown.peer).is_some_and(|ours| !ours.overrules(&shown)) {
+                    all.remove(&shown.peer);
+                }
+            }
         }
     }
 
@@ -316,9 +322,11 @@ impl Restoring {
         let searches = searches.map(|search| core.net.search(search.on(relay.into()), &core.io));
         let choices = choices::all(fold).chain(fold.conversations.carried);
         let choices = choices.map(|choice| (choice.peer, choice)).collect();
+        let liftings = fold.conversations.iter().filter_map(|entry| entry.lifting());
+        let liftings = liftings.map(|lifting| (lifting.peer, lifting)).collect();
         Some(Stage::Listing(
             searches.into(),
-            Lacking { envelopes: kept.keys().copied().collect(), choices },
+            Lacking { envelopes: kept.keys().copied().collect(), choices, liftings },
         ))
     }
 
@@ -345,6 +353,9 @@ impl Restoring {
             let earlier = entry.into_iter().flat_map(|it| it.before_block.iter().copied());
             [choice].into_iter().chain(choice.short_opening()).chain(earlier).map(Gift::Choice)
         });
+        let liftings =
+            lacking.liftings.values().filter(|it| !lacking.choices.contains_key(&it.peer));
+        let choices = choices.chain(liftings.copied().map(Gift::Choice));
         choices.chain(notes).chain(lacking.envelopes.iter().copied().map(Gift::Envelope)).collect()
     }
 

@@ -202,7 +202,8 @@ impl Table {
             self.note_begun(core, fold, channel, choice.as_of_ms / 1000);
         }
         let was = |stance| before.filter(|before| before.stance == stance);
-        if choice.stance == Stance::Open && was(Stance::Open).is_none() {
+        if matches!(choice.stance, Stance::Open | Stance::Standing) && was(choice.stance).is_none()
+        {
             self.update(core, fold, channel, |activity| activity.unkept_from = Some(0));
         }
         true

@@ -99,6 +99,7 @@ impl Entry {
         match self.choice.map(|choice| choice.stance) {
             Some(Stance::Open) => ConversationState::Open,
             Some(Stance::Blocked) => ConversationState::Blocked,
+            Some(Stance::Standing) => ConversationState::Request,
             _ if heard_ms > self.closed_ms() && !is_deferred => ConversationState::Request,
             _ => ConversationState::Closed,
         }
@@ -106,7 +107,17 @@ impl Entry {
 
     /// The date of the other's last post that the member has closed it on, or 0.
     pub fn closed_ms(&self) -> u64 {
-        self.choice.filter(|choice| choice.stance == Stance::Closed).map_or(0, |it| it.as_of_ms)
+        self.closing().map_or(0, |it| it.as_of_ms)
+    }
+
+    /// Its choice, if that leaves it closed or a request.
+    pub fn closing(&self) -> Option<Choice> {
+        self.choice.filter(|it| matches!(it.stance, Stance::Closed | Stance::Standing))
+    }
+
+    /// The choice that ended the block before the present one.
+    pub fn lifting(&self) -> Option<Choice> {
+        self.before_block.iter().copied().find(|it| it.stance != Stance::Blocked && it.at_ms > 0)
     }
 
     pub fn used_ms(&self) -> u64 {

@@ -35,6 +35,7 @@ impl DirectFlight {
             envelope: self.envelope.id.short(),
             date: self.envelope.created_at,
             post_ms: content.body.is_post().then_some(*sent_ms),
+            written_ms: content.written_ms,
             is_own: true,
             is_kept: true,
             is_history: false,

@@ -62,12 +62,12 @@ pub fn history(moot: &mut Moot, device: usize, peer: usize) -> Vec<&str> {
     got(moot, device)
 }
 
-fn pair(moot: &Moot, one: usize, other: usize) -> Pair {
+pub fn pair(moot: &Moot, one: usize, other: usize) -> Pair {
     Pair::new(&moot.secret_key(one), moot.key(other), moot.address.community).unwrap()
 }
 
 /// Writes in a conversation without the checks of any client, under the newest key that `keys_of` holds.
-fn force(moot: &mut Moot, pair: &Pair, keys_of: usize, signer: usize, content: Content) {
+pub fn force(moot: &mut Moot, pair: &Pair, keys_of: usize, signer: usize, content: Content) {
     let view = moot.members[keys_of].client.view();
     let mut epochs = view.authority().rotations(Scope::Community).rev().map(|it| it.event.id());
     let epoch = epochs.find(|&epoch| view.keyring().secret(epoch).is_some()).unwrap();

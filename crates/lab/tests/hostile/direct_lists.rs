@@ -1,15 +1,16 @@
 //! A saved direct message is listed for its recipient, and a block holds, whichever device knew what when.
 
 use folkmoot_client::ConversationState::{Blocked, Closed, Open, Request};
-use folkmoot_client::{Act, Command, StaffCommand};
+use folkmoot_client::{Act, Command, Event, StaffCommand};
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::direct::{Choice, Stance};
-use folkmoot_protocol::wire::Received;
+use folkmoot_protocol::message::{Body, Content};
+use folkmoot_protocol::wire::{Envelope, KIND, Received};
 
-use crate::direct::{conversation, decide, dm, got, state};
+use crate::direct::{conversation, decide, dm, force, got, pair, state};
 use crate::known_bug::known_bug;
 use crate::moot::*;
-use crate::moves::stop;
+use crate::moves::{Move, OLD, stop};
 
 fn in_conversation() -> Moot {
     let mut moot = Moot::on(3, true);
@@ -245,8 +246,34 @@ fn a_request_from_before_the_switch_is_listed_on_every_device() {
     moot.wait(5);
     let phone = moot.second_device(YUL);
     moot.wait(15);
-    assert_eq!(state(&moot, YUL, XAN), Some(Request));
-    known_bug("requests-off", state(&moot, phone, XAN) == Some(Request));
+    assert_eq!([YUL, phone].map(|it| state(&moot, it, XAN)), [Some(Request); 2]);
+    assert!(got(&moot, phone).contains(&"again"));
+    decide(&mut moot, phone, XAN, Stance::Closed);
+    dm(&mut moot, XAN, YUL, "and again");
+    assert_eq!([YUL, phone].map(|it| state(&moot, it, XAN)), [Some(Closed); 2]);
+}
+
+#[test]
+fn so_is_a_first_request_that_the_switching_device_had_not_seen() {
+    let mut moot = Moot::on(3, true);
+    let phone = moot.second_device(YUL);
+    moot.wait(15);
+    stop(&mut moot, [YUL]);
+    dm(&mut moot, XAN, YUL, "hello");
+    moot.command(YUL, Command::TakeRequests(false));
+    come_back(&mut moot, YUL);
+    dm(&mut moot, MEG, YUL, "too late");
+    let tablet = moot.second_device(YUL);
+    moot.wait(15);
+    moot.restart_with_records(phone);
+    moot.wait(15);
+    for device in [YUL, phone, tablet] {
+        assert_eq!(state(&moot, device, XAN), Some(Request));
+        assert_ne!(state(&moot, device, MEG), Some(Request));
+    }
+    assert_eq!(got(&moot, tablet), ["hello"]);
+    dm(&mut moot, tablet, XAN, "yes");
+    assert_eq!([YUL, phone].map(|it| state(&moot, it, XAN)), [Some(Open); 2]);
 }
 
 #[test]
@@ -285,13 +312,116 @@ fn stale_block_hides_talk() {
     known_bug("stale-block-hides-talk", !is_hidden(true));
 }
 
+/// 0fc936e carries only its last choice through a move.
+#[test]
+fn an_unblocking_is_carried_though_the_block_after_it_is_there_already() {
+    let mut moot = Moot::on(OLD.end, true);
+    dm(&mut moot, XAN, YUL, "1");
+    decide(&mut moot, YUL, XAN, Stance::Blocked);
+    let laptop = moot.second_device(YUL);
+    moot.wait(15);
+    stop(&mut moot, [YUL]);
+    decide(&mut moot, laptop, XAN, Stance::Open);
+    let between_ms = moot.now().unix_ms;
+    moot.wait(10);
+    decide(&mut moot, laptop, XAN, Stance::Blocked);
+    stop(&mut moot, [laptop]);
+    let me = moot.secret_key(YUL);
+    let events = moot.relays[0].as_ref().unwrap().events().map(|it| Received::parse(it).unwrap());
+    let choices = events.filter_map(|it| Choice::open(&it.content, &me).ok());
+    let block = choices.max_by_key(|it| it.at_ms).unwrap();
+    Move::new(&mut moot).in_full();
+    moot.publish(YUL, |by, rng| {
+        Envelope::under(None, by.key, KIND, by.date, &[Choice::address(&me)], &block.seal(&me, rng))
+    });
+    for device in [laptop, YUL] {
+        moot.restart_with_records(device);
+        moot.wait(30);
+    }
+    assert!(!hides_from_yul(&mut moot, between_ms));
+    assert_eq!(state(&moot, YUL, XAN), Some(Blocked));
+}
+
+#[test]
+fn a_post_from_a_device_that_had_not_heard_of_the_closing_reopens() {
+    let is_reopened = |takes_requests| {
+        let mut moot = in_conversation();
+        let phone = moot.second_device(YUL);
+        moot.wait(15);
+        stop(&mut moot, [phone]);
+        decide(&mut moot, YUL, XAN, Stance::Closed);
+        moot.command(YUL, Command::TakeRequests(takes_requests));
+        moot.wait(5);
+        dm(&mut moot, phone, XAN, "one more thing");
+        come_back(&mut moot, phone);
+        stop(&mut moot, [phone]);
+        dm(&mut moot, XAN, YUL, "yes?");
+        state(&moot, YUL, XAN) == Some(Open)
+    };
+    assert!(is_reopened(true));
+    assert!(is_reopened(false));
+}
+
+#[test]
+fn a_post_that_was_queued_before_a_closing_does_not_reopen() {
+    let mut moot = in_conversation();
+    let phone = moot.second_device(YUL);
+    moot.wait(15);
+    stop(&mut moot, [YUL]);
+    dm(&mut moot, YUL, XAN, "bye");
+    decide(&mut moot, YUL, XAN, Stance::Closed);
+    moot.wait(60);
+    come_back(&mut moot, YUL);
+    assert!(got(&moot, XAN).contains(&"bye"));
+    assert_eq!([YUL, phone].map(|it| state(&moot, it, XAN)), [Some(Closed); 2]);
+}
+
+/// As from 0fc936e, the post comes with no choice.
 #[test]
 fn old_close_new_answer() {
+    let is_reopened = |takes_requests| {
+        let mut moot = in_conversation();
+        decide(&mut moot, YUL, XAN, Stance::Closed);
+        moot.command(YUL, Command::TakeRequests(takes_requests));
+        moot.wait(5);
+        let pair = pair(&moot, YUL, XAN);
+        let content = Content {
+            author: moot.key(YUL),
+            name: "yul".into(),
+            channel: pair.channel(),
+            written_ms: moot.now().unix_ms,
+            nonce: [0; 8],
+            body: Body::text("one more thing"),
+        };
+        force(&mut moot, &pair, YUL, YUL, content);
+        moot.wait(5);
+        assert!(got(&moot, XAN).contains(&"one more thing"));
+        dm(&mut moot, XAN, YUL, "yes?");
+        state(&moot, YUL, XAN) == Some(Open)
+    };
+    assert!(is_reopened(true));
+    known_bug("old-close-new-answer", is_reopened(false));
+}
+
+#[test]
+fn a_search_for_deletions_brings_a_blocked_members() {
     let mut moot = in_conversation();
-    decide(&mut moot, YUL, XAN, Stance::Closed);
-    let events = moot.relays[0].as_ref().unwrap().events().map(|it| Received::parse(it).unwrap());
-    let mut choices = events.filter_map(|it| Choice::open(&it.content, &moot.secret_key(YUL)).ok());
-    let old_devices_read_it =
-        choices.any(|it| it == Choice::new(it.peer, Stance::Closed, it.at_ms));
-    known_bug("old-close-new-answer", old_devices_read_it);
+    let channel = conversation(&mut moot, YUL, XAN);
+    let messages = |moot: &Moot| {
+        Vec::from_iter(moot.members[YUL].events.iter().filter_map(|event| match event {
+            Event::Message(it) if it.message.content.author == moot.key(XAN) => {
+                Some(it.message.content.clone())
+            }
+            _ => None,
+        }))
+    };
+    let of = messages(&moot)[0].id();
+    decide(&mut moot, YUL, XAN, Stance::Blocked);
+    dm(&mut moot, XAN, YUL, "unwanted");
+    moot.command(XAN, Command::Send { channel, body: Body::Delete { of } });
+    moot.wait(5);
+    moot.command(YUL, Command::FindAmendments { channels: vec![channel], since: 0, until: None });
+    moot.wait(15);
+    let bodies = Vec::from_iter(messages(&moot).into_iter().map(|it| it.body));
+    assert_eq!(bodies, [Body::text("2"), Body::Delete { of }]);
 }

@@ -220,8 +220,8 @@ fn dms_are_listed_in_full_after_leaving() {
     let _steward = world.owner.steward();
     bo.ok(["leave"]);
     until("he has left", || world.owner.roster().len() == 2);
-    let mut listed = laptop.start(["dms"]);
-    let is_whole = listed.wait().success();
-    assert!(!is_whole || ["1 unread", "2 unread"].iter().all(|it| listed.output().contains(it)));
-    crate::operating::known_bug::known_bug("dms-after-leaving", is_whole);
+    let listed = laptop.start(["dms"]);
+    let listed = listed.exits(0).output();
+    assert!(["1 unread", "2 unread"].iter().all(|it| listed.contains(it)), "{listed}");
+    assert_eq!(bo.json(["dms"]).as_array().unwrap().len(), 2);
 }

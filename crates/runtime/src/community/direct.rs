@@ -43,9 +43,11 @@ impl Community {
 
     /// Waits until the relays have told of every conversation and block, if they can. Returns whether they have.
     pub async fn until_conversations_are_known(&self) -> Result<bool> {
-        let is_hopeless = |status: &Status| {
-            matches!(status.hold, Some(Hold::Offline { .. } | Hold::NoKey))
-                || !matches!(status.membership, Membership::Member | Membership::Unknown)
+        let is_hopeless = |status: &Status| match (status.membership, &status.hold) {
+            (_, Some(Hold::Offline { .. })) => true,
+            (Membership::Member | Membership::Unknown, hold) => *hold == Some(Hold::NoKey),
+            (Membership::Left, _) => !status.busy,
+            _ => true,
         };
         let status = self.until(|status| status.knows_conversations || is_hopeless(status)).await?;
         timeout(SALVAGE_WAIT, self.until_salvaged()).await.unwrap_or(Ok(()))?;
