@@ -31,6 +31,7 @@ mod rescue;
 mod roles;
 mod sending;
 mod shown;
+mod slow_line;
 mod staff;
 mod stock;
 mod story;
