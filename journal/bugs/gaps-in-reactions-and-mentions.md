@@ -23,5 +23,8 @@ At first the call `post` fetched nothing for a post that was stored.
 
 **Cost.** An old page, a thread or the pins of a channel with a later gap also fetch a page of 32, and at most 512 messages, beside the search for edits. A new record for the mentions.
 
-**What is left.** A reaction under more than 512 unfetched messages is missing until further reads have worked down to it. `e2e::gaps::an_old_post_has_the_reactions_that_lie_under` shows it.
-`caughtUp` does not wait for the mentions that were passed over. Every reported gap opens one in the mentions, so any overload would keep it false for minutes.
+**Beyond 512 messages.** A read said nothing of the gaps that it had not reached. It now marks each post before one, from the same record of gaps, as do a stored page and a search. The local API gives that as `reactionsUnchecked`.
+`read`, `thread` and `pins` fetch the rest, and exit with 4 if that stalls. So the first of them for an old post downloads all that the channel has had since. One deadline for the whole fetch was tried first, and would have made a healthy large channel exit with 4. The test is `e2e::gaps::an_old_post_has_the_reactions_that_lie_under`.
+
+**What is left.** The app's screens do not show that mark. Nothing takes it off a post on screen when its gap closes, so it would stand on most stored pages. No fix was tried.
+`caughtUp` does not wait for the mentions that were passed over. Every reported gap opens one in the mentions, so any overload would keep it false for minutes. The expected failure is in `hostile::mentions::a_gap_in_the_mentions_is_filled`.

@@ -42,6 +42,9 @@ pub struct Post {
     /// It, or the post that it answers, may have been edited or deleted in a part of the channel that this home lacks.
     #[serde(skip)]
     pub unchecked: bool,
+    /// Later messages that this home has yet to fetch may add to its reactions, or withdraw some.
+    #[serde(skip)]
+    pub reactions_unchecked: bool,
     /// In the order of their emoji.
     pub reactions: Vec<Reaction>,
     /// For posts sent from this home.
@@ -293,6 +296,7 @@ impl Post {
             deleted: false,
             unverified: false,
             unchecked: false,
+            reactions_unchecked: false,
             reactions: Vec::new(),
             saved: None,
             serial: number.into(),

@@ -418,7 +418,11 @@ unverified: boolean,
 /**
  * It, or the post that it quotes, may have been edited or deleted in a part of the channel that this device lacks.
  */
-unchecked: boolean, replyTo: Quote | null, 
+unchecked: boolean, 
+/**
+ * Later messages that this device has yet to fetch may add to its reactions, or withdraw some.
+ */
+reactionsUnchecked: boolean, replyTo: Quote | null, 
 /**
  * The root of the thread that it is in.
  */

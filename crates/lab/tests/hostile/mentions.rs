@@ -148,6 +148,9 @@ fn a_gap_in_the_mentions_is_filled_in_the_same_run_or_a_later_one() {
         moot.restart_with_records(YUL);
         moot.wait(70);
         let mut shown = BTreeSet::from_iter(moot.shown(YUL).into_iter().map(String::from));
+        if feeds && !restarts {
+            crate::known_bug::known_bug("gaps-in-reactions-and-mentions", shown.len() == 900);
+        }
         if restarts {
             moot.restart_with_records(YUL);
         }

@@ -11,7 +11,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use super::output::count;
-use super::read::{FETCH, USUAL_READ_LIMIT, line};
+use super::read::{FETCH, USUAL_READ_LIMIT, check_reactions, line};
 use super::{Session, chat};
 
 #[derive(Debug, clap::Subcommand)]
@@ -42,6 +42,7 @@ impl Command {
                 let give_up = |_| session.wait(session.patience(), pending::<()>());
                 let mut stretch =
                     community.history_of(post.channel, part, request, give_up).await?;
+                check_reactions(session, post.channel, &mut stretch.posts).await?;
                 stretch.doubts.iter().for_each(|doubt| session.doubt(doubt.to_string()));
                 if stretch.more {
                     session.doubt(format!(
@@ -66,6 +67,7 @@ impl Command {
                 let (pins, patience) = (community.view().await?.pins(channel), session.patience());
                 let (mut posts, doubt) =
                     community.fetch_posts(channel, pins.clone(), || sleep(patience)).await?;
+                check_reactions(session, channel, &mut posts).await?;
                 doubt.iter().for_each(|doubt| session.doubt(doubt.to_string()));
                 if posts.len() < pins.len() {
                     super::output::note(format_args!(

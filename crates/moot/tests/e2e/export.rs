@@ -117,3 +117,22 @@ fn an_export_fetches_the_rest_of_a_former_channel_or_says_that_it_lacks_some() {
     );
     assert_eq!(ann.list(["search", "minutes"], "text"), ["minutes"]);
 }
+
+#[test]
+fn someone_who_has_left_fetches_no_later_posts_of_a_private_channel() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ann], olive) = (world.admit(["ann"]), &world.owner);
+    olive.ok(["channel", "create", "board", "--private"]);
+    olive.ok(["channel", "add", "board", "ann"]);
+    let _steward = olive.steward();
+    let root = ann.field(["send", "board", "minutes"], "id");
+    olive.ok(["read", "board"]);
+    olive.ok(["reply", &root, "before", "--thread"]);
+    ann.ok(["leave"]);
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    olive.ok(["reply", &root, "tide after", "--thread"]);
+    let later = olive.field(["send", "board", "tide later"], "id");
+    assert_eq!(ann.list(["thread", &root], "text"), ["minutes", "before"]);
+    ann.fails(["thread", &olive.field(["link", &later], "link")], "not yours to read");
+    assert!(ann.list(["search", "tide"], "text").is_empty());
+}

@@ -164,8 +164,5 @@ fn an_old_post_has_the_reactions_that_lie_under_many_later_messages() {
         olive.start(["send", "general", "-", "--lines"]).input(&"tide\n".repeat(600)).exits(0);
     }
     bury(olive);
-    let has_reaction = || bo.json(["pins", "general"])[0]["reactions"][0]["emoji"] == "👍";
-    crate::operating::known_bug::known_bug("gaps-in-reactions-and-mentions", has_reaction());
-    bo.read();
-    assert!(has_reaction());
+    assert_eq!(bo.json(["pins", "general"])[0]["reactions"][0]["emoji"], "👍");
 }

@@ -7,9 +7,9 @@ use folkmoot_client::{Cause, Command, Gap, GapChange, Gaps, Outcome};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_session::timeline::{Cursor, Post};
 
-use super::Community;
+use super::{Community, reactions};
 use crate::Result;
-use crate::limits::{AMENDMENT_SKEW_S, AMENDMENT_TRIES, POST_SKEW_S, REACTION_FETCH, SEARCH_FETCH};
+use crate::limits::{AMENDMENT_SKEW_S, AMENDMENT_TRIES, POST_SKEW_S};
 use crate::store::{Job, Stream};
 
 /// The Unix second from which a post may have edits or a deletion. A copy that was sealed again is dated after those.
@@ -39,8 +39,9 @@ pub(super) fn first_open(gaps: &Gaps) -> Option<u64> {
 }
 
 impl Community {
-    /// Sets [`Post::unchecked`] on posts of one channel, by what the disk has. It asks no relay.
+    /// Sets [`Post::unchecked`] and [`Post::reactions_unchecked`] on posts of one channel, by what the disk has. It asks no relay.
     pub async fn mark_unchecked(&self, channel: ChannelId, posts: &mut [Post]) -> Result<()> {
+        reactions::mark(&mut *posts, &self.gaps(channel).await?);
         self.mark_unchecked_beside(channel, posts, None, None).await.map(drop)
     }
 
@@ -110,7 +111,7 @@ impl Community {
         let standing = posts.iter().filter(|post| !post.deleted);
         let oldest = standing.map(|post| amendable_from(post.cursor())).min();
         let later = oldest.into_iter().flat_map(|oldest| unfetched.within(&(oldest..=u64::MAX)));
-        let later = Gaps::from_iter(later.filter(|gap| gap.is_firm() && !gap.is_final()));
+        let mut later = Gaps::from_iter(later.filter(|gap| gap.is_firm() && !gap.is_final()));
         if first_open(&gaps).is_none() && !later.iter().any(Gap::is_unasked) {
             return Ok(gaps);
         }
@@ -119,7 +120,7 @@ impl Community {
         let reactions = async {
             tokio::select! {
                 biased;
-                () = self.fetch_reactions(channel, &later) => {}
+                () = self.fetch_reactions(channel, &mut later) => {}
                 _ = stop => {}
             }
         };
@@ -130,25 +131,8 @@ impl Community {
         let dates = foldhash::HashMap::from_iter(posts.iter().map(|post| (post.id, post.at_ms)));
         *posts = self.posts(posts.iter().map(|post| post.id).collect()).await?;
         posts.iter_mut().for_each(|post| post.at_ms = dates[&post.id]);
+        reactions::mark(&mut *posts, &later);
         self.mark_unchecked_beside(channel, posts, given, fetched).await
-    }
-
-    /// Relays cannot tell reactions from posts, so this fetches the newest messages of every kind in these gaps.
-    async fn fetch_reactions(&self, channel: ChannelId, gaps: &Gaps) {
-        let (mut last, mut allowed) = (Some(u64::MAX), REACTION_FETCH);
-        while allowed > 0
-            && let Some(until) =
-                last.and_then(|last| gaps.within(&(0..=last)).iter().map(|gap| gap.until).max())
-        {
-            // Most gaps have little in them.
-            let is_new = gaps.iter().any(|gap| gap.until == until);
-            let count = if is_new { allowed.min(*SEARCH_FETCH.start()) } else { allowed };
-            let until = Some(until).filter(|&until| until < u64::MAX);
-            match self.fetch_history(channel, until, count).await {
-                Ok(fetched) => (last, allowed) = (fetched.next, allowed - count),
-                Err(error) => return tracing::debug!("cannot look for reactions: {error}"),
-            }
-        }
     }
 
     /// Stores the edits and deletions of a channel's posts from the Unix second `oldest` on. `give_up` is called before each

@@ -132,7 +132,7 @@ impl Community {
         count: usize,
     ) -> Result<Fetched> {
         let writer = &self.0.dispatch.store.message_writer;
-        let dropped = writer.dropped();
+        let (dropped, until) = (writer.dropped(), self.until_leaving(channel, until).await?);
         match self.task(Command::History { channel, until, count }).await? {
             _ if writer.dropped() != dropped => Err(Error::DiskBehind),
             Outcome::History { next, locked, lacks_key, unanswered, unknown_address, buried } => {

@@ -70,6 +70,7 @@ impl Community {
             Page::Before(cursor) => (0, Some(cursor.second())),
             Page::After(cursor) => (cursor.second(), None),
         };
+        until = self.until_leaving(channel, until).await?.map(|until| until.max(since));
         let (mut lack, mut failures) = (Lack::stopped(Doubt::Offline), 0);
         while failures < AMENDMENT_TRIES && self.is_in_reach().await? {
             lack.stopped = Some(Doubt::TimedOut);

@@ -24,6 +24,8 @@ pub struct Post {
     pub unverified: bool,
     /// It, or the post that it quotes, may have been edited or deleted in a part of the channel that this device lacks.
     pub unchecked: bool,
+    /// Later messages that this device has yet to fetch may add to its reactions, or withdraw some.
+    pub reactions_unchecked: bool,
     pub reply_to: Option<Quote>,
     /// The root of the thread that it is in.
     pub thread: Option<Id<MessageId>>,

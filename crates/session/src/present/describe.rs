@@ -135,6 +135,7 @@ impl Describer {
             deleted: post.deleted,
             unverified: post.unverified,
             unchecked: post.unchecked,
+            reactions_unchecked: post.reactions_unchecked,
             mentions: post.mentions.into_iter().map(|key| self.person(key)).collect(),
             mentions_roles: roles.collect(),
             mentions_everyone: crowds().any(|crowd| crowd == Crowd::Everyone),
