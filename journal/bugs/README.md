@@ -256,6 +256,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## Losses and leaks
 
+- [A passphrase does not encrypt stored messages](passphrase-skips-messages.md)
+- [A deleted post's words stayed in the search index](deleted-words-stay-in-the-index.md)
 - [A full disk hid messages](full-disk-hides-messages.md)
 - [A power cut could lose mentions](power-cut-loses-mentions.md)
 - [Words for a private channel went to everyone](private-words-go-to-general.md)
@@ -370,7 +372,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A request is listed though requests are off](requests-off.md)
 - [A link into a new conversation was refused](their-conversation.md)
 - [A second device's block showed what the first had hidden](two-devices-block-twice.md)
-- [`moot dms` is incomplete after leaving](dms-after-leaving.md)
+- [`moot dms` was incomplete after leaving](dms-after-leaving.md)
+- [A search found a post that a blocked member had deleted](app-finds-a-blocked-members-deleted-words.md)
 - [An unanswered request reads as incomplete after a wipe](unanswered-request-after-a-wipe.md)
 
 ## Homes and devices
@@ -388,6 +391,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A link code dropped the last slash of a relay's path](link-code-drops-the-last-slash.md)
 - [The list of communities dropped its oldest](list-drops-communities.md)
 - [`chown -R` gave up a home's queued work](moved-home-drops-outbox.md)
+- [On a slow line, commands never got a new key](slow-line-gives-up-on-the-key.md)
 - [Removing an unreachable community unlisted it for good](offline-forget-unlists-for-good.md)
 - [A program from before an upgrade took queued work, and gave it up](old-program-takes-the-outbox.md)
 - [A byte order mark became part of a passphrase, or spoilt a key](passphrase-file-with-bom.md)
@@ -450,6 +454,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## The app's screens
 
+- [Quoted asterisks in brackets vanished](bracketed-asterisks-vanish.md)
 - [Closing one tab locks the other](closing-a-tab-locks-the-other.md)
 - [A forced reload took the new version](forced-reload-takes-the-new-version.md)
 - [Half an emoji lost the message](half-an-emoji-loses-the-message.md)
@@ -508,7 +513,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A deleted file outlasted a move, a closed store and a restored backup](deleted-file-comes-back.md)
 - [A deleted file stayed on a server, and nobody was told](deleted-file-stays.md)
 - [A download replaced a pipe with a plain file](download-replaces-a-pipe.md)
-- [Four small faults that were not traced](small-untraced-faults.md)
+- [Four small faults](small-untraced-faults.md)
 - [Files lay only on servers that let them expire](files-expire-before-their-posts.md)
 - [A second file's path is posted as text](glob-posts-a-local-path.md)
 - [An owner without the early keys left their files behind](heirs-move-drops-earlier-files.md)
