@@ -142,7 +142,7 @@ fn deleted_words_leave_the_search_index() {
     for round in 0..6 {
         let lines = String::from_iter((0..150).map(|line| format!("tide{round}x{line} ebb\n")));
         olive.start(["send", "general", "-", "--lines"]).input(&lines).exits(0);
-        assert_eq!(bo.list(["search", "password", "--all"], "id"), [id.clone()]);
+        assert_eq!(bo.list(["search", "password", "--all"], "id"), [id.as_str()]);
     }
     assert!(is_on_the_disk(b"zebrafish") && is_on_the_disk(b"quagga"));
     olive.ok(["delete", &id]);
