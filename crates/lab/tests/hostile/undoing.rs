@@ -439,6 +439,49 @@ fn an_undo_puts_back_a_ban_that_a_rogue_withdrew() {
 }
 
 #[test]
+fn a_rogues_unban_and_withdrawal_of_one_ban_are_undone_one_by_one_in_either_order() {
+    for order in [[0, 1], [1, 0]] {
+        let mut moot = Moot::on(3, true);
+        let (xan, yul) = (moot.key(XAN), moot.key(YUL));
+        let ban =
+            StaffCommand::Ban { targets: vec![xan, yul], purge: false, reason: String::new() };
+        moot.order(MEG, ban);
+        let both = moot.fold(OWNER).unlifted_bans(yul).next().unwrap().id();
+        let other = moot.ban(MEG, xan);
+        undo_one(&mut moot, ANN, both);
+        let (fold, rogue) = (moot.fold(OWNER), moot.key(ANN));
+        let entries = Vec::from_iter(fold.events().filter(|event| event.signer() == rogue));
+        assert_eq!((entries.len(), fold.is_banned(yul)), (2, false));
+
+        order.into_iter().for_each(|index| undo_one(&mut moot, OWNER, entries[index].id()));
+        undo_one(&mut moot, OWNER, other);
+        assert_eq!([xan, yul].map(|key| moot.fold(MEG).is_banned(key)), [true; 2], "{order:?}");
+        undo_one(&mut moot, OWNER, both);
+        assert_eq!([xan, yul].map(|key| moot.fold(MEG).is_banned(key)), [false; 2], "{order:?}");
+    }
+}
+
+#[test]
+fn undoing_an_unban_puts_back_no_ban_that_was_withdrawn_before_it_or_by_another() {
+    for (by, is_first) in [(ANN, true), (OWNER, false)] {
+        let mut moot = Moot::on(3, true);
+        let (xan, yul) = (moot.key(XAN), moot.key(YUL));
+        let ban =
+            StaffCommand::Ban { targets: vec![xan, yul], purge: false, reason: String::new() };
+        moot.order(MEG, ban);
+        let mistake = moot.fold(OWNER).unlifted_bans(yul).next().unwrap().id();
+        let withdraw = StaffCommand::Unban(vec![folkmoot_protocol::ids::PublicKey(mistake.0)]);
+        let mut steps = [(ANN, StaffCommand::Unban(vec![yul])), (by, withdraw)];
+        steps.rotate_left(is_first.into());
+        steps.into_iter().for_each(|(by, command)| _ = moot.order(by, command));
+        let fold = moot.fold(OWNER);
+        let unban = fold.events().find(|it| *it.action() == Action::Unban { targets: vec![yul] });
+        let undo = audit::undo_entry(&view(&moot, OWNER), unban.unwrap().id()).unwrap();
+        assert_eq!(undo.commands, [], "by {by}");
+    }
+}
+
+#[test]
 fn an_entry_that_both_unbans_and_withdraws_names_only_real_accounts() {
     let mut moot = Moot::on(3, true);
     let (xan, yul) = (moot.key(XAN), moot.key(YUL));

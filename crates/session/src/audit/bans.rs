@@ -31,7 +31,7 @@ pub(super) fn grounds<'a>(
         }
         let named = named_by(view, ban, &all);
         if named.is_empty() {
-            grounds.extend((!is_withdrawn(view, ban.id(), ban.id(), undone)).then_some(ban));
+            grounds.extend((!is_withdrawn(view, ban.id(), ban.id(), key, undone)).then_some(ban));
             continue;
         }
         grounds.retain(|earlier| {
@@ -39,7 +39,7 @@ pub(super) fn grounds<'a>(
                 || log.event_rank(earlier.id()) > log.event_rank(ban.id())
         });
         grounds.extend(named.into_iter().filter(|named| {
-            !undone.contains(&named.id()) && !is_withdrawn(view, named.id(), ban.id(), undone)
+            !undone.contains(&named.id()) && !is_withdrawn(view, named.id(), ban.id(), key, undone)
         }));
     }
     grounds
@@ -74,10 +74,37 @@ pub(super) fn revived(view: &View, ban: EventId, undone: &BTreeSet<EventId>) -> 
     targets.filter(|&key| holds(key, undone) && !holds(key, &none)).collect()
 }
 
-/// Whether `ban` was withdrawn after `upheld`, which is itself or its stand-in.
-fn is_withdrawn(view: &View, ban: EventId, upheld: EventId, undone: &BTreeSet<EventId>) -> bool {
+/// Whether `ban` was withdrawn for `key` after `upheld`, which is itself or its stand-in.
+///
+/// An undo frees some of a ban's targets and then withdraws it for the rest. So a withdrawal is not about those whom its
+/// signer had freed.
+fn is_withdrawn(
+    view: &View,
+    ban: EventId,
+    upheld: EventId,
+    key: MemberKey,
+    undone: &BTreeSet<EventId>,
+) -> bool {
     let log = view.authority();
-    log.withdrawals(ban).any(|it| !undone.contains(&it) && !log.in_past(it, upheld))
+    let is_for_others = |withdrawal: EventId| {
+        let by = log.event(withdrawal).map(|event| event.signer());
+        undone.iter().filter_map(|&id| log.event(id)).any(|unban| {
+            Some(unban.signer()) == by
+                && lifts(unban, key)
+                && log.in_past(upheld, unban.id())
+                && log.in_past(unban.id(), withdrawal)
+        })
+    };
+    log.withdrawals(ban)
+        .any(|it| !undone.contains(&it) && !log.in_past(it, upheld) && !is_for_others(it))
+}
+
+fn lifts(event: &ControlEvent, key: MemberKey) -> bool {
+    match event.action() {
+        Action::Unban { targets } => targets.binary_search(&key).is_ok(),
+        Action::Grant { to, .. } => *to == key,
+        _ => false,
+    }
 }
 
 /// Those of `bans` that `ban` stands in for.
@@ -150,12 +177,7 @@ fn lifted_by_another(
 ) -> bool {
     let log = view.authority();
     log.events().any(|event| {
-        let lifts = match event.action() {
-            Action::Unban { targets } => targets.binary_search(&key).is_ok(),
-            Action::Grant { to, .. } => *to == key,
-            _ => false,
-        };
-        lifts
+        lifts(event, key)
             && !undone.contains(&event.id())
             && counts(view, event)
             && log.in_past(ban, event.id())
