@@ -4,7 +4,7 @@
 
 **Cause.** Each member fetched what the relay named, found that it did not match the filter, listed the feed again, and then forgot its backoff.
 
-**Fix.** A relay that serves what does not match a filter of control events has provably lied. Its control feeds are closed for a minute or more, as long as more than a majority of other relays are connected.
+**Fix.** A relay that serves what does not match a filter of control events has provably lied. Its control feeds are closed for a minute or more, as long as more than a majority of other relays are connected and [have their data](hold-after-a-wipe.md).
 
 **Test.** `hostile::peak::a_relay_that_replays`.
 

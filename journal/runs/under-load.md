@@ -923,7 +923,7 @@ From 12100 on the check had quotas, clusters, lost OKs and pretenders. Before 12
 | 12005, 12009 | `prompt_mention` | The check's | A member mentioned himself from a second device |
 | 12007 | `prompt_delivery` | Slow | [A post came 33 s late](../bugs/late-post-among-quick-rotations.md) |
 | 12101, and a calm run | `listing_comes` | Stall | A client kept a relay's NIP-11 document across its restart with `--carry`, and so showed no pass. Fixed in e4fc47b6 |
-| 12105 | `prompt_read` | Stall, then alarm | After five relays were wiped, the owner was held until 34 s after the last fault. The machine was starved, and it was not traced further |
+| 12105 | `prompt_read` | Stall, then alarm | After five relays were wiped, the owner was held until 34 s after the last fault. The machine was starved, and it was not traced further. A later play showed [a cause](../bugs/hold-after-a-wipe.md) |
 | 12120, 12125, and a calm run | `recovery` | Alarm | A thief took a member out of the private channel, who then [lacked its void key](../bugs/void-channel-key-is-not-passed-on.md) |
 | 12121 | `no_hang` | Slow | A `read` took 79 s on a starved machine. For 35 of them it was cut off from most relays |
 

@@ -245,6 +245,7 @@ impl Net {
     }
 
     pub(super) fn watch_stores(&mut self, io: &mut Io) {
+        self.pool.set_emptied(self.emptied());
         for id in self.replaced().iter() {
             if matches!(self.relays[&id].store, Store::Replaced(at) if self.has_witnesses_since(at))
             {

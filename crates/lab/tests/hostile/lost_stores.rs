@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use folkmoot_client::{Command, Hold, Outcome, StaffCommand, Succession};
+use folkmoot_feeds::{Reply, Request};
 use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::wire::Place;
 
 use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{self, Move, NEW, OLD};
-use crate::traffic::BOTH_KINDS;
+use crate::traffic::{BOTH_KINDS, junk};
 use crate::witnesses::{say, sealed_under, start, stop, stop_everyone, wipe};
 
 fn lock_xan_out(moot: &mut Moot) {
@@ -260,5 +262,28 @@ fn former_relays_that_have_been_wiped_stay_owed() {
             let owed = Move::new(&mut moot).finish(Command::CopyFromFormerRelays);
             assert_ne!(owed, Outcome::Owed(Vec::new()), "feeds: {feeds}, run {run}");
         }
+    }
+}
+
+/// After a wipe of most relays the owner needs an answer from every one, also from one that she would do without.
+#[test]
+fn a_relay_that_has_lied_once_does_not_hold_sends_after_a_wipe() {
+    const LIAR: usize = 0;
+    for wiped in [0..8, 3..8, 4..8] {
+        let mut moot = Moot::on(8, true);
+        let control = moot.address.control.address(Place::Control);
+        let is_feed = |it: &&Asked| matches!(it, Asked::Record(Request::Open { .. }));
+        let feed = moot.requests(LIAR, OWNER).filter(is_feed).find(|it| it.reads(control));
+        let number = feed.unwrap().number().unwrap();
+        let (elsewhere, date) = (moot.address.control.address(Place::Archive), moot.unix_s());
+        let envelope = junk(&mut moot, elsewhere, date).compact().clone();
+        moot.inject(LIAR, OWNER, Reply::Event { number, envelope });
+        moot.wait(1);
+
+        wipe(&mut moot, wiped.clone());
+        moot.wait(1);
+        say(&mut moot, OWNER);
+        moot.wait(15);
+        assert_eq!(sealed_under(&moot, OWNER), [moot.epoch()], "{wiped:?}");
     }
 }
