@@ -506,7 +506,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [An undo missed what its target had opened](undo-misses-what-was-opened.md)
 - [A second take lifted the first one's bans](second-take-lifts-the-first-takes-bans.md)
 - [Undos and takes ignored a withdrawn ban](undo-ignores-a-withdrawal.md)
-- [An undo misses an unban beside a withdrawal](undo-misses-an-unban.md)
+- [An undo missed an unban beside a withdrawal](undo-misses-an-unban.md)
 
 ## Files
 
@@ -619,7 +619,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A steward fetches hostile staff's junk again and again (open)](junk-is-fetched-again.md)
 - [A thousand pardons at once need more than eight cores (open)](pardon-at-once.md)
 - [A nearly full machine does not catch up under load (open)](shortage-without-room.md)
-- [Restored relays lose bans that a member still holds](restore-loses-two-bans.md)
+- [Restored relays lost bans that a member still held](restore-loses-two-bans.md)
+- [A relay that had lied held all sends after a wipe](hold-after-a-wipe.md)
 - [A rotation crosses a partition without its past](rotation-crosses-a-partition.md)
 - [Late relays make a page run out of time](late-pages-after-lies.md)
 - [A second that former staff had overfilled marked every page](overfilled-second-marks-pages.md)

@@ -12,4 +12,5 @@ So the banned account read new posts. Not rotating while a rotation waits is no 
 
 **Left to try.** Put the same key back, and make no new one. A steward could keep the pieces on her disk, which is 34 MB among 40,000 members, or deliver the key to every member's inbox.
 
-**Test.** `hostile::restored_relays::a_restored_relay_gets_the_ban_and_its_key` is expected to fail.
+**Test.** `hostile::restored_relays::a_restored_relay_gets_the_ban_and_its_key` is expected to fail. `a_stale_steward_does_not_bury_a_ban` guards against the leak.
+With 9fa03f8f put back it fails, even now that [members give back the ban](restore-loses-two-bans.md): the steward can still come first.

@@ -459,6 +459,10 @@ impl Client {
         if place.is_some_and(|place| place < 2) {
             self.catch_up.dig.audit(&mut self.core, &self.fold);
         }
+        // A head of our own that was never saved may have been overtaken since, which is for the signer to judge.
+        if self.signer.unsaved() == 0 {
+            self.replication.pass_on.lost_past.offer_heads(&mut self.core, &self.fold);
+        }
         let line = |core: &_, scope| self.steward.place_in_line(core, &self.fold, scope);
         self.replication.drive(&mut self.core, &self.fold, &mut self.keys, &self.epochs, &line);
     }

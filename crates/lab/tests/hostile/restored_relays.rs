@@ -2,8 +2,14 @@
 
 use std::time::Duration;
 
+use folkmoot_client::StaffCommand;
+use folkmoot_protocol::control::{Action, Admission};
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::{MemberKey, Scope};
+
 use crate::known_bug::known_bug;
 use crate::moot::*;
+use crate::moves::VAULT;
 use crate::private_channels::{readable_by, remove, vault, yul_says};
 use crate::witnesses::{Stopped, say, sealed_under, start, stop, stop_everyone};
 
@@ -65,24 +71,145 @@ fn a_restored_relay_gets_the_ban_and_its_key() {
     }
 }
 
-/// The relays go back to before Meg's bans. The owner was away for those, and Yul, who saw them, stays online.
+/// The relays go back to before Meg's bans, of which the first is Xan's and each later one names `crowd` accounts. The owner
+/// was away for those. Yul saw them, and stays online on so many `devices`.
+fn lose_bans(mut moot: Moot, bans: usize, crowd: usize, devices: usize) -> Moot {
+    for _ in 1..devices {
+        let device = moot.second_device(YUL);
+        moot.members[device].lag = Duration::from_millis(50);
+    }
+    moot.wait(10);
+    let backups = back_up(&moot);
+    crate::moves::stop(&mut moot, [OWNER, ANN, XAN]);
+    let mut targets = vec![moot.key(XAN)];
+    for _ in 0..bans {
+        moot.order(MEG, StaffCommand::Ban { targets, purge: false, reason: String::new() });
+        moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+        targets = strangers(&mut moot, crowd);
+    }
+    moot.wait(30);
+    crate::moves::stop(&mut moot, [MEG]);
+    restore(&mut moot, backups);
+    moot
+}
+
+fn strangers(moot: &mut Moot, count: usize) -> Vec<MemberKey> {
+    let mut keys = Vec::from_iter((0..count).map(|_| SecretKey::random(&mut moot.rng).public()));
+    keys.sort();
+    keys
+}
+
+fn owner_learns_of_the_ban(moot: &mut Moot) -> bool {
+    moot.restart_with_records(OWNER);
+    moot.wait(120);
+    moot.fold(OWNER).is_banned(moot.key(XAN))
+}
+
 #[test]
 fn a_member_gives_restored_relays_the_bans_that_they_have_lost() {
-    let owner_learns_of = |bans: u8| {
-        let mut moot = Moot::on(3, true);
-        let backups = back_up(&moot);
-        crate::moves::stop(&mut moot, [OWNER, ANN, XAN]);
-        for target in [moot.key(XAN), identity(99).public()].into_iter().take(bans.into()) {
-            moot.ban(MEG, target);
-            moot.order(MEG, folkmoot_client::StaffCommand::Rotate(moot.general().scope()));
+    let mut failed = Vec::new();
+    for (relays, feeds) in [(1, true), (3, true), (8, true), (3, false)] {
+        // The last takes several packs.
+        for (bans, crowd) in [(1, 1), (2, 1), (16, 250)] {
+            let mut moot = lose_bans(Moot::on(relays, feeds), bans, crowd, 1);
+            if !owner_learns_of_the_ban(&mut moot) {
+                failed.push((relays, feeds, bans));
+            }
         }
-        moot.wait(30);
-        crate::moves::stop(&mut moot, [MEG]);
-        restore(&mut moot, backups);
-        moot.restart_with_records(OWNER);
-        moot.wait(120);
-        moot.fold(OWNER).is_banned(moot.key(XAN))
+    }
+    assert_eq!(failed, []);
+}
+
+#[test]
+fn a_member_gives_back_more_than_a_few_packs_of_lost_bans() {
+    let mut moot = lose_bans(Moot::on(3, true), 48, 250, 1);
+    known_bug("long-loss-outlasts-a-restore", owner_learns_of_the_ban(&mut moot));
+}
+
+#[test]
+fn of_many_members_who_hold_the_lost_bans_only_a_few_publish_them() {
+    let mut moot = Moot::on(3, true);
+    for _ in 0..4 {
+        let admission = |member| Admission { member, identity: None };
+        let members = strangers(&mut moot, 250).into_iter().map(admission).collect();
+        let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
+        moot.forge(OWNER, moot.draft(OWNER, admit));
+        moot.wait(1);
+    }
+    let mut moot = lose_bans(moot, 3, 250, 40);
+    let large = |moot: &Moot| {
+        moot.relays[0].iter().flat_map(|it| it.events()).filter(|it| it.len() > 16_000).count()
     };
-    assert!(owner_learns_of(1));
-    known_bug("restore-loses-two-bans", owner_learns_of(2));
+    let before = large(&moot);
+    moot.wait(60);
+    let packs = large(&moot) - before;
+    assert!(packs <= 8, "{packs} packs");
+    assert!(owner_learns_of_the_ban(&mut moot));
+}
+
+/// The community's key is in the backup, so no relay is found to lack that.
+#[test]
+fn a_member_gives_restored_relays_the_other_removals_that_they_have_lost() {
+    let deeds: [fn(&mut Moot); 3] = [
+        |moot| {
+            remove(moot, ANN, XAN);
+            moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
+        },
+        |moot| _ = moot.ban(ANN, moot.key(XAN)),
+        |moot| _ = moot.order(ANN, StaffCommand::Demote(moot.key(MEG))),
+    ];
+    let mut failed = Vec::new();
+    for (number, deed) in deeds.into_iter().enumerate() {
+        let mut moot = vault(true, false);
+        moot.wait(30);
+        let backups = back_up(&moot);
+        crate::moves::stop(&mut moot, [OWNER, MEG, XAN]);
+        deed(&mut moot);
+        moot.wait(60);
+        crate::moves::stop(&mut moot, [ANN]);
+        let lost = Vec::from_iter(moot.fold(ANN).heads());
+        restore(&mut moot, backups);
+        moot.wait(30);
+        moot.restart_with_records(OWNER);
+        moot.wait(60);
+        moot.restart_with_records(MEG);
+        moot.wait(30);
+        let has_all = |member| lost.iter().all(|&id| moot.fold(member).is_placed(id));
+        failed.extend([OWNER, MEG].into_iter().filter(|&it| !has_all(it)).map(|it| (number, it)));
+    }
+    assert_eq!(failed, []);
+}
+
+/// The owner's laptop missed Xan's ban, and the restored relays lack the pieces of the key that it knows. Yul passes
+/// on the ban's rotation. A rotation by the laptop would be newer than that one, and have Xan in its audience.
+#[test]
+fn a_stale_steward_does_not_bury_a_ban_to_replace_a_lost_key() {
+    for head_start_s in [0, 15] {
+        let mut moot = Moot::on(3, true);
+        let laptop = moot.second_device(OWNER);
+        moot.wait(10);
+        let backups = back_up(&moot);
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        moot.wait(10);
+        crate::moves::stop(&mut moot, [laptop, ANN, MEG]);
+        moot.ban(OWNER, moot.key(XAN));
+        moot.wait(30);
+        stop_everyone(&mut moot);
+        restore(&mut moot, backups);
+        let known = moot.fold(laptop).rotation_ids(Scope::Community).count();
+        moot.members[laptop].is_steward = true;
+        moot.restart_with_records(laptop);
+        moot.wait(head_start_s);
+        [YUL, XAN].into_iter().for_each(|member| moot.restart_with_records(member));
+        moot.wait(60);
+        moot.restart_with_records(ANN);
+        say(&mut moot, ANN);
+        moot.wait(60);
+        let fold = moot.fold(laptop);
+        let ban = fold.unlifted_bans(moot.key(XAN)).next().map(|ban| ban.id());
+        let follows_ban = |epoch| ban.is_some_and(|ban| fold.in_past(ban, epoch));
+        assert!(fold.rotation_ids(Scope::Community).skip(known).all(follows_ban), "{head_start_s}");
+        assert!(sealed_under(&moot, ANN).into_iter().all(follows_ban), "{head_start_s}");
+        assert!(ban.is_some());
+    }
 }
