@@ -1,7 +1,10 @@
 //! A message can reach a reader long before the admission of its author does.
 
+use std::time::Duration;
+
 use folkmoot_client::StaffCommand;
-use folkmoot_protocol::control::{Permissions, Rank};
+use folkmoot_protocol::control::{Action, Draft, Permissions, Rank};
+use folkmoot_protocol::ids::EventId;
 
 use crate::moot::*;
 
@@ -77,4 +80,42 @@ fn a_newcomers_message_is_shown_however_long_their_admission_takes_to_follow_it(
     moot.order(ANN, StaffCommand::Invite(Default::default()));
     moot.wait(60);
     assert_eq!(moot.shown(YUL), ["hello"]);
+}
+
+/// Xan posts while Yul, on a slow line, is still searching for what lies below Meg's ban of him. Gives what she has shown in the end.
+fn shown_despite_a_waiting_ban(has_a_past: bool) -> Vec<String> {
+    let mut moot = Moot::on(8, true);
+    (OWNER..=XAN).for_each(|member| moot.members[member].running = false);
+    moot.members[YUL].lag = Duration::from_secs(2);
+    let mut parents = moot.draft(MEG, Action::Merge { packed: false }).parents;
+    if !has_a_past {
+        parents = vec![EventId([7; 32])];
+    }
+    for _ in 0..6 {
+        let draft = Draft { parents, ..moot.draft(MEG, Action::Merge { packed: false }) };
+        let event = draft.sign(&moot.secret_key(MEG)).unwrap();
+        moot.publish(MEG, |publisher, rng| publisher.control_quietly(&event, rng));
+        parents = vec![event.id()];
+    }
+    let ban = Action::Ban { targets: vec![moot.key(XAN)], purge: false, reason: None };
+    let ban = moot.forge(MEG, Draft { parents, ..moot.draft(MEG, ban) });
+    moot.wait(4);
+    moot.post(XAN, "spam", moot.now().unix_ms);
+    moot.post(ANN, "hello", moot.now().unix_ms);
+    moot.wait(4);
+    assert!(moot.fold(YUL).holds(ban) && !moot.fold(YUL).is_placed(ban));
+    assert!(moot.shown(YUL).contains(&"hello"), "nobody else waits for the gap");
+    moot.wait(120);
+    assert_eq!(moot.fold(YUL).is_banned(moot.key(XAN)), has_a_past);
+    moot.shown(YUL).into_iter().map(String::from).collect()
+}
+
+#[test]
+fn a_ban_that_waits_for_its_past_holds_its_targets_posts() {
+    assert_eq!(shown_despite_a_waiting_ban(true), ["hello"]);
+}
+
+#[test]
+fn but_not_for_good_if_that_past_is_withheld() {
+    assert!(shown_despite_a_waiting_ban(false).contains(&"spam".into()));
 }
