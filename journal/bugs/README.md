@@ -620,6 +620,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A thousand pardons at once need more than eight cores (open)](pardon-at-once.md)
 - [A nearly full machine does not catch up under load (open)](shortage-without-room.md)
 - [Restored relays lost bans that a member still held](restore-loses-two-bans.md)
+- [A take after a restore voided a saved ban](take-after-a-restore-voids-a-saved-ban.md)
 - [A relay that had lied held all sends after a wipe](hold-after-a-wipe.md)
 - [A rotation crosses a partition without its past](rotation-crosses-a-partition.md)
 - [Late relays make a page run out of time](late-pages-after-lies.md)

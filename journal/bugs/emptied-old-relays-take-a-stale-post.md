@@ -6,7 +6,7 @@
 
 **Cause.** Every relay's answer counted as enough, though none was a witness, on the grounds that there was nobody else to ask. But what they lost may be the move, or a rotation.
 
-**Fix.** That rule holds only for the owner, and for an heir while she takes over, since someone must say what the community goes on from. All others wait until the relays have been refilled.
+**Fix.** That rule holds only for the owner, and at first [for an heir](take-after-a-restore-voids-a-saved-ban.md), since someone must say what the community goes on from. All others wait until the relays have been refilled.
 
 So that an absent owner does not stop a community whose relays are replaced one by one, all staff vouch for stores that they have refilled while they had enough witnesses. Their word counts only when every relay has answered, which is when no word was needed before.
 

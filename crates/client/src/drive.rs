@@ -266,7 +266,7 @@ impl Client {
     }
 
     fn review_last_word(&mut self) {
-        self.core.net.set_last_word(self.core.is_owner(&self.fold) || self.ownership.is_taking());
+        self.core.net.set_last_word(self.core.is_owner(&self.fold) || self.ownership.has_signed());
     }
 
     fn drive_void_search(&mut self) {

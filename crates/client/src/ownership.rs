@@ -60,8 +60,9 @@ impl Ownership {
             .has(|action| matches!(action, Action::Admit { .. } | Action::Succeed { .. }));
     }
 
-    pub fn is_taking(&self) -> bool {
-        self.pending.is_some()
+    /// Before that an heir has no last word on emptied relays: whatever of the owner's they have lost would fall.
+    pub fn has_signed(&self) -> bool {
+        matches!(self.pending, Some((_, Stage::Signed(_) | Stage::Saved(..))))
     }
 
     /// Whether a succession that makes us the owner waits to be signed.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use folkmoot_client::StaffCommand;
+use folkmoot_client::{Command, Hold, StaffCommand, Succession};
 use folkmoot_protocol::control::{Action, Admission};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{MemberKey, Scope};
@@ -211,5 +211,52 @@ fn a_stale_steward_does_not_bury_a_ban_to_replace_a_lost_key() {
         assert!(fold.rotation_ids(Scope::Community).skip(known).all(follows_ban), "{head_start_s}");
         assert!(sealed_under(&moot, ANN).into_iter().all(follows_ban), "{head_start_s}");
         assert!(ban.is_some());
+    }
+}
+
+/// The owner's key is lost after she has banned Xan. Ann holds the ban and is away, and the heir, Yul, has missed it.
+fn take_after_a_restore(relays: usize) -> Moot {
+    let mut moot = Moot::on(relays, true);
+    let paper = crate::successions::paper(&moot);
+    crate::moves::stop(&mut moot, [YUL]);
+    moot.wait(30);
+    let backups = back_up(&moot);
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(5);
+    stop_everyone(&mut moot);
+    restore(&mut moot, backups);
+    moot.restart_with_records(YUL);
+    let succession = Succession { paper, heir: moot.key(YUL), theft: None };
+    moot.command(YUL, Command::Succeed(Box::new(succession)));
+    moot.wait(60);
+    moot
+}
+
+#[test]
+fn an_heir_does_not_take_a_lost_key_on_the_word_of_restored_relays() {
+    for relays in [1, 3] {
+        let mut moot = take_after_a_restore(relays);
+        let hold = moot.members[YUL].client.status().hold;
+        moot.restart_with_records(ANN);
+        moot.wait(60);
+        assert!(moot.fold(ANN).is_banned(moot.key(XAN)), "{relays} relays");
+        assert_eq!(hold, Some(Hold::RelaysEmptied { emptied: relays }));
+    }
+}
+
+#[test]
+fn but_she_can_by_a_rescue_onto_the_same_relays() {
+    for relays in [1, 3] {
+        let mut moot = take_after_a_restore(relays);
+        moot.members[YUL].is_steward = true;
+        moot.command(YUL, Command::Rescue(crate::moves::urls(0..relays)));
+        moot.wait(60);
+        assert_eq!(moot.fold(YUL).owner(), Some(moot.key(YUL)), "{relays} relays");
+        crate::old_decisions::set_steward(&mut moot, YUL, true);
+        moot.wait(60);
+        moot.restart_with_records(MEG);
+        say(&mut moot, MEG);
+        moot.wait(60);
+        assert!(!sealed_under(&moot, MEG).is_empty(), "{relays} relays");
     }
 }

@@ -125,7 +125,7 @@ async fn succeed(session: &Session<'_>, succession: Succession, dry_run: bool) -
         let is_signed = community.latest_view().await?.authority().succession()
             != before.authority().succession();
         let way_out = match heir == community.me() {
-            true => ". If most relays are gone for good, use `moot relays rescue --take`",
+            true => ". If most relays are gone or have lost data, use `moot relays rescue --take`",
             false => "",
         };
         ensure!(is_signed, "nothing was changed: {}{way_out}", queued.reason);
