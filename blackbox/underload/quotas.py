@@ -22,7 +22,7 @@ import ws
 
 from . import rogue
 from .checks import PATIENCE, at
-from .facts import Facts, meets
+from .facts import EVER, Facts, meets
 
 QUOTA_EXTRAS = {"quotas": 1.0}
 SHARE, COMMON_SHARE = 64 << 20, 128 << 10
@@ -182,13 +182,24 @@ def members_have_room(f: Facts) -> Cases:
         yield not is_raided and f"{at(line)}: relay {line.relay} refused {line.id[:8]}: {line.reason}"
 
 
+def is_raid(f: Facts, fill: Any) -> bool:
+    """A relay that is rolled back to before the raider's key was replaced takes it again, until 15 s after its next listing."""
+    if fill.who != "banned":
+        return bool(fill.who == "raider")
+    replaced = min(line.t for line in f.lines["key_replaced"] if line.relay == fill.relay)
+    rollbacks = (died for since, died, _ in f.lost[fill.relay] if 0 < since < replaced < died)
+    listings = [line.t for line in f.lines["listed"] if line.relay == fill.relay]
+    spans = [(died, min((t for t in listings if t > died), default=EVER) + KEY_COUNTS_ON) for died in rollbacks]
+    return bool(meets(spans, fill.asked, fill.t))
+
+
 def shares_hold(f: Facts) -> Cases:
     """Outsiders get the common share, and a raider 7/8 of the chat part. A crash or a lost disk may renew that."""
     for relay in {line.relay for line in f.lines["filled"]}:
         fills = [line for line in f.lines["filled"] if line.relay == relay]
         deaths = [x for x in f.lines["relay_down"] if x.relay == relay and x.how not in ("pause", "slow")]
         for is_raider, limit in ((False, COMMON_SHARE), (True, CHAT_PART * 7 / 8 + COMMON_SHARE)):
-            own = [line for line in fills if (line.who == "raider") == is_raider and line.bytes]
+            own = [line for line in fills if is_raid(f, line) == is_raider and line.bytes]
             spans = [(line.asked, line.t + 11) for line in own]
             renewals = sum(x.lost_from is not None or meets(spans, x.t, x.t) for x in deaths)
             taken = sum(line.bytes for line in own)

@@ -54,6 +54,23 @@ class Doctor(Tools):
     def shares_hold__after_a_ban(self) -> None:
         self.last("filled", who="banned")["bytes"] = 10 * quotas.COMMON_SHARE
 
+    def haunt_after_a_rollback(self, seconds: float) -> None:
+        """So long before the banned raider returns, a relay is rolled back to before the raid, and is listed at once."""
+        self.shares_hold__after_a_ban()
+        fill = self.last("filled", who="banned")
+        fill["asked"] += 10
+        fill["t"] += 10
+        t, relay = fill["asked"] - seconds, fill["relay"]
+        self.add({"kind": "relay_down", "how": "restore", "lost_from": 1}, relay=relay, t=t)
+        self.add({"kind": "relay_up"}, relay=relay, t=t + 0.1)
+        self.add({"kind": "listed"}, relay=relay, t=t + 0.2)
+
+    def shares_hold__excuses_a_key_that_a_rollback_has_revived(self) -> None:
+        self.haunt_after_a_rollback(10)
+
+    def shares_hold__long_after_a_rollback(self) -> None:
+        self.haunt_after_a_rollback(17)
+
     def shares_hold__in_a_raid(self) -> None:
         self.last("filled", who="raider")["bytes"] = 3 * quotas.CHAT_PART
 
