@@ -345,6 +345,13 @@ impl Client {
         ) {
             self.outbox.yield_turn(core, &self.fold, &post);
         }
+        let sought = Some(&self.reader.sought).filter(|_| !self.idle.holds_chat());
+        self.outbox.resending.unrecorded.drive(
+            core,
+            &self.fold,
+            (&self.keys, &self.epochs),
+            sought,
+        );
         let ((readiness, _), in_doubt) = (self.readiness(pass), self.withdrawals.is_in_doubt());
         let has_queued = self.outbox.queued_scopes(&self.fold).next().is_some();
         let in_doubt = in_doubt

@@ -10,7 +10,7 @@ use folkmoot_protocol::wire::ShortId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::limits::{ABSENCE, CLOCK_JUMP_MS, PAUSE};
+use crate::limits::{ABSENCE, CLOCK_JUMP_MS, CLOCK_SPREAD_MS, PAUSE};
 use crate::record::Key;
 use crate::wake::{Agenda, Change};
 use crate::{Event, Now, Output, Write};
@@ -69,6 +69,8 @@ pub struct Io {
     pub outputs: VecDeque<Output>,
     /// What to add to the local clock to agree with the relays.
     pub correction_ms: i64,
+    /// What that would be if the relays that have told the time were enough.
+    pub suspected_correction_ms: i64,
     /// The furthest that the local clock has been set back in this run.
     pub set_back_ms: u64,
     /// When the client last ran again after being suspended, or starved of processor time.
@@ -86,6 +88,7 @@ impl Io {
             rng: ChaCha20Rng::from_seed(seed),
             outputs: VecDeque::new(),
             correction_ms: 0,
+            suspected_correction_ms: 0,
             set_back_ms: 0,
             resumed: None,
             notices: VecDeque::new(),
@@ -120,6 +123,12 @@ impl Io {
 
     pub fn unix_ms(&self) -> u64 {
         self.local_ms().saturating_add_signed(self.correction_ms)
+    }
+
+    /// The latest date that an honest member can have given a message by now. Ours may be the clock that is wrong.
+    pub fn latest_date_ms(&self) -> u64 {
+        let correction_ms = self.correction_ms.max(self.suspected_correction_ms);
+        self.local_ms().saturating_add_signed(correction_ms) + CLOCK_SPREAD_MS
     }
 
     pub fn unix_s(&self) -> u64 {

@@ -69,8 +69,7 @@ impl Notes {
         if self.waiting.len() >= NOTES_WAITING {
             self.waiting.retain(|key, _| is_member(key));
         }
-        let (sent_ms, date) =
-            (sent_ms.clamp(1, core.io.unix_ms() + CLOCK_SPREAD_MS), event.created_at);
+        let (sent_ms, date) = (sent_ms.clamp(1, core.io.latest_date_ms()), event.created_at);
         let fresh = Waiting { first_ms: sent_ms, last_ms: sent_ms, date, arrived: core.io.now };
         let all = self.waiting.entry(from).or_insert(fresh);
         (all.first_ms, all.last_ms) = (all.first_ms.min(sent_ms), all.last_ms.max(sent_ms));

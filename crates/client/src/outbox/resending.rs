@@ -13,7 +13,8 @@ use folkmoot_protocol::keys::may_deliver;
 use folkmoot_protocol::message::{Content, KeyRef, Sealing, epoch_ref};
 use folkmoot_protocol::wire::{Envelope, Received};
 
-use super::intent::Intent;
+use super::intent::{Exposure, Intent};
+use super::unrecorded::Unrecorded;
 use crate::chat::dates::Date;
 use crate::core::Core;
 use crate::limits::OUTBOX;
@@ -63,6 +64,8 @@ impl Earlier {
 pub enum Way {
     Afresh,
     AsItWas(Box<Earlier>),
+    /// It has been out, and we have no envelope to offer again.
+    Never,
     /// The relays are being asked whether they have the earlier envelope.
     Unknown,
 }
@@ -76,6 +79,7 @@ pub struct Resending {
     widens: BTreeMap<(ChannelId, Vec<EventId>), bool>,
     /// [`Authority::held`] at that time.
     events: [u8; 32],
+    pub unrecorded: Unrecorded,
 }
 
 impl Resending {
@@ -89,7 +93,14 @@ impl Resending {
         waits: bool,
     ) -> Way {
         let afresh = if waits { Way::Unknown } else { Way::Afresh };
-        let Some(sealed) = &intent.sealed else { return afresh };
+        let Some(sealed) = &intent.sealed else {
+            let is_restored = matches!(intent.exposure, Exposure::Restored { .. });
+            if !is_restored || !reaches_others(fold, intent) {
+                return afresh;
+            }
+            let was_sent = self.unrecorded.was_sent(core, intent);
+            return was_sent.map_or(Way::Unknown, |sent| if sent { Way::Never } else { afresh });
+        };
         let (is_saved, moves) = (intent.acks().is_some(), date.ms != sealed.sent_ms);
         // Within the seconds that it keeps its date, an unsaved message is as new as any member who has just come.
         let widens = (is_saved || moves) && self.widens(fold, intent, sealed);
@@ -148,7 +159,7 @@ pub fn current_epochs(authority: &Authority, scope: Scope) -> Vec<EventId> {
 pub fn reaches_others(fold: &Fold, intent: &Intent) -> bool {
     let (authority, content) = (&*fold.authority, &intent.content);
     let scope = fold.scope_of(content.channel);
-    // Earlier versions did not store the sealing.
+    // Earlier versions did not store the sealing, and a full disk does not.
     let when_written = |scope| {
         let mut rotations = authority.rotations(scope).rev();
         let rotation = rotations.find(|each| each.event.at() < content.written_ms / 1000);

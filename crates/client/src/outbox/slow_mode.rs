@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
-use folkmoot_protocol::message::{Message, envelope_tweak};
-use folkmoot_protocol::wire::Tag;
+use folkmoot_protocol::ids::{ChannelId, MessageId, Scope};
+use folkmoot_protocol::message::Message;
 
 use super::intent::Intent;
+use super::own_posts::{has_ended, in_use, search};
 use crate::Hold;
 use crate::chat::Following;
 use crate::chat::dates;
@@ -22,7 +22,7 @@ use crate::keys::epochs::Epochs;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::rules;
-use crate::net::{Purpose, Search, SearchId};
+use crate::net::SearchId;
 use crate::record::Key;
 use crate::wake::{Change, Part};
 
@@ -168,7 +168,9 @@ impl SlowMode {
                     Look::Done { began, ended }
                 }
                 Look::Wanted { began, from } => {
-                    match search(core, fold, keys, epochs, id, from, began) {
+                    let newest = |scope| in_use(fold, scope, from).take(OWN_POSTS_EPOCHS).collect();
+                    let under = [Scope::Community, id.scope()].map(newest);
+                    match search(core, fold, (keys, epochs), id, under, from, began) {
                         Some(search) => Look::Running { began, search },
                         None => channel.look,
                     }
@@ -196,65 +198,4 @@ impl SlowMode {
 fn has_followed(core: &Core, following: &Following, channel: ChannelId, from: u64) -> bool {
     following.running().any(|(each, began)| each == channel && began <= from)
         && following.until_ms().is_some_and(|ms| ms / 1000 + RESUME_SLACK_S >= core.io.unix_s())
-}
-
-/// Asks for what the member's envelope keys have signed, once we have the secrets that give those keys or have waited enough.
-fn search(
-    core: &mut Core,
-    fold: &Fold,
-    keys: &Keys,
-    epochs: &Epochs,
-    channel: ChannelId,
-    from: u64,
-    began: Duration,
-) -> Option<SearchId> {
-    let [shared, own] = [Scope::Community, channel.scope()].map(|scope| in_use(fold, scope, from));
-    let is_coming = |&&epoch: &&EventId| {
-        epochs.want(core, keys, epoch).is_some() && epochs.is_coming(core, fold, epoch)
-    };
-    let coming = shared.iter().chain(&own).filter(is_coming).count();
-    if coming > 0 && !core.io.due(began + SLOW_SAVE) {
-        return None;
-    }
-    let (me, keyring) = (core.key(), &keys.keyring);
-    let private = match channel.is_private() {
-        true => Vec::from_iter(own.iter().copied().map(Some)),
-        false => vec![None],
-    };
-    let chat_keys = shared.iter().flat_map(|&shared| {
-        private.iter().filter_map(move |&private| keyring.chat_key(shared, private))
-    });
-    let authors =
-        Vec::from_iter(chat_keys.filter_map(|key| me.tweaked(&envelope_tweak(&key, me)).ok()));
-    let secrets = own.iter().filter_map(|&epoch| keyring.address(&fold.authority, epoch));
-    let mut addresses = Vec::from_iter(secrets.map(|secret| Tag::channel(&secret, channel)));
-    addresses.dedup();
-    // Without any author, the search would bring the whole channel.
-    if authors.is_empty() {
-        return None;
-    }
-    Some(core.net.search(Search::new(Purpose::Chat, addresses).by(authors).since(from), &core.io))
-}
-
-/// The newest epochs of a scope, back to the one that was current at the Unix second `from`.
-fn in_use(fold: &Fold, scope: Scope, from: u64) -> Vec<EventId> {
-    let mut epochs = Vec::new();
-    let counting = fold.authority.rotations(scope).rev().filter(|each| each.verdict.counts());
-    for rotation in counting.take(OWN_POSTS_EPOCHS) {
-        epochs.push(rotation.event.id());
-        if rotation.event.at() < from {
-            break;
-        }
-    }
-    epochs
-}
-
-/// A post that has left an outbox is on a majority of the relays, so no straggler is waited for.
-fn has_ended(core: &mut Core, search: SearchId) -> bool {
-    let has_quorum =
-        core.net.so_far(search).is_some_and(|found| found.answered.len() >= core.net.quorum());
-    if has_quorum {
-        core.net.cancel(search);
-    }
-    has_quorum || core.net.finished(search).is_some()
 }

@@ -93,3 +93,22 @@ fn an_answer_follows_its_question_on_relays_that_tell_no_time() {
     assert!(keeps_its_order(3_000));
     known_bug("order-without-date", keeps_its_order(20_000));
 }
+
+#[test]
+fn a_slow_clock_that_too_few_relays_can_correct_moves_no_post() {
+    for in_reach in 1..=3 {
+        let mut moot = Moot::on(8, true);
+        moot.members[MEG].running = false;
+        say(&mut moot, XAN, "in time");
+        moot.wait(20);
+        moot.members[MEG].slow_ms = 7 * 60_000;
+        moot.part(MEG, in_reach..8);
+        moot.restart_with_records(MEG);
+        moot.command(MEG, Command::Follow { channel: moot.general(), since_ms: Some(0) });
+        moot.wait(10);
+        moot.command(MEG, Command::History { channel: moot.general(), until: None, count: 50 });
+        moot.wait(60);
+        let dates = |reader| Vec::from_iter(timeline(&moot, reader).iter().map(|post| post.at_ms));
+        assert_eq!(dates(MEG), dates(YUL), "{in_reach}");
+    }
+}

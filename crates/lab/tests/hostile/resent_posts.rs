@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use folkmoot_client::{Command, Event, InviteTerms, Outcome, Setting, StaffCommand};
+use folkmoot_client::{Command, Event, InviteTerms, Outcome, Progress, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
@@ -204,5 +204,47 @@ fn a_post_whose_acknowledgements_were_all_lost_is_found_at_its_first_date() {
         let device = moot.second_device(YUL);
         moot.wait(10);
         assert_eq!(dates_read_by(&mut moot, device).first(), first.first());
+    }
+}
+
+/// Meg queues a post offline, and her disk takes nothing more. A newcomer without history joins before her next start.
+/// Says whether the newcomer reads it, and gives what Meg is last told.
+fn restart_from_a_full_disk(feeds: bool, is_sent: bool, rotations: usize) -> (bool, Progress) {
+    let mut moot = Moot::on(8, feeds);
+    moot.part(MEG, 0..8);
+    moot.wait(60);
+    moot.command(MEG, Command::Send { channel: moot.general(), body: Body::text(WORDS) });
+    moot.wait(1);
+    let (records, log) = (moot.members[MEG].records.clone(), moot.members[MEG].log.clone());
+    moot.members[MEG].running = is_sent;
+    moot.part(MEG, 0..0);
+    moot.wait(90);
+    assert_eq!(moot.shown(YUL).contains(&WORDS), is_sent);
+    moot.members[MEG].running = false;
+    (moot.members[MEG].records, moot.members[MEG].log) = (records, log);
+
+    let terms = InviteTerms { withholds_history: true, ..InviteTerms::default() };
+    let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else {
+        panic!("no invite")
+    };
+    let nia = moot.arrive(&invite);
+    moot.wait(60);
+    (0..rotations).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
+    moot.restart_with_records(MEG);
+    moot.wait(20);
+    let told = moot.members[MEG].events.iter().rev().find_map(|event| match event {
+        Event::Outbox { progress, .. } => Some(progress.clone()),
+        _ => None,
+    });
+    (!dates_read_by(&mut moot, nia).is_empty(), told.unwrap())
+}
+
+#[test]
+fn nor_does_one_whose_sending_never_reached_the_disk() {
+    for (feeds, rotations) in [(true, 0), (false, 0), (true, 20)] {
+        let (is_read, told) = restart_from_a_full_disk(feeds, true, rotations);
+        assert!(!is_read && matches!(told, Progress::Unconfirmed(_)), "{feeds}, {told:?}");
+        let (is_read, told) = restart_from_a_full_disk(feeds, false, rotations);
+        assert!(is_read && matches!(told, Progress::Saved { .. }), "{feeds}, {told:?}");
     }
 }

@@ -1,0 +1,18 @@
+# A post that was sent from a full disk went out again to a newcomer
+
+**Found by.** A model that checked a record of clients' requests against the promises.
+
+**How it showed.** A post was queued offline, the disk filled, and the relays came back and saved it. After a restart it was sealed again under the newest key, so a newcomer without history read it, even if its author had deleted it elsewhere.
+
+**Cause.** Frames do not wait for the disk, so the stored post still looked as if it had never been sealed. Only a stored sealing led to the check of its audience.
+
+**Fix.** Before such a post goes to a wider audience, the client asks a quorum for its member's own posts since it was written, as slow mode does. If it is among them it is not sent again, and is listed as unconfirmed.
+See `crates/client/src/outbox/unrecorded.rs`.
+
+**Rejected.** Holding sends while the disk is known to be full: the sealing can be the first write that fails. Having every sealing wait for the disk would add a sync to each send.
+
+**What is left.** It looks under the first 16 keys from the post's writing on. A run that stays offline through more rotations than that, and then sends from a full disk, is not noticed.
+
+**Test.** `hostile::resent_posts::nor_does_one_whose_sending_never_reached_the_disk`.
+
+**Cost.** One query for each channel, at a start that finds a queued post whose audience has grown. Later posts wait for its answer.
