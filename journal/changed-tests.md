@@ -444,9 +444,7 @@ Tests of open bugs that only lost their mark, and those that only follow a chang
 | `offline-forget-unlists-for-good` asks only the laptop for rounds again | Stricter | That is its first form |
 | `events_pass_through_import`, `an_import_reaches_every_process`, `one_address_leaves_a_quarter` and `markup.spec.ts` | Stricter | They only add cases |
 | Under load, `prompt_read` and `recovery` excuse a read that reports a loss, once six relays were wiped in one outage | **Weaker, so mended** | Such a loss can be real, so some excuse is right. At first a command's read could have any other warning too, such as a timeout, and no self-test covered it. See below |
-| `no_answer_is_sure_until_relays_that_were_all_wiped` lets a silent channel read as lost | **Weaker** | It had required exit code 0, and now tolerates [`silent-channel-is-called-lost`](bugs/silent-channel-is-called-lost.md) with no mark. The loss must be the only warning, and `channels` must succeed |
-| That test requires exit code 0 again, of a channel that is made after the wipe. The silent channel has an expected failure of its own | As strict, but for that marked failure | The time before the wipe cannot be known to be silent |
-| `hostile::emptied_pages::a_channel_that_was_silent` asserts its case with a member online, and `lost_relays_that_come_back_empty` goes on with a relay down and removed | Stricter | They only add assertions |
+| `no_answer_is_sure_until_relays_that_were_all_wiped` lets a silent channel read as lost | **Weaker, so mended** | It had required exit code 0, and then tolerated [`silent-channel-is-called-lost`](bugs/silent-channel-is-called-lost.md) with no mark. See below |
 | `what_was_read_while_the_relays_ran_on_temporary_folders` and `a_backup_of_a_busy_relay` require exit code 4 | Stricter | They had accepted exit code 0 without a saved post. The posts are compared as before |
 | A stock front in `blackbox/front.py` no longer calls its software `folkmoot` | As strict | No stock relay does. The client uses that name only to tell whether a relay may hold files |
 
@@ -462,3 +460,7 @@ Tests of open bugs that only lost their mark, and those that only gained cases o
 | Under load, `silence` counts a readmission from its signing, on its signer's device | Narrower, accepted | That device holds the readmission before a slow proxy lets it out. Others are judged as before, and self-tests show both limits |
 | Under load, `no_hang` leaves the machine's busy seconds out of a command's 75 s | **Weaker on a starved machine** | It was changed after three seeds failed. The other deadlines are not judged then either, and such a seed does not count. Only those seconds are left out, and a seed without any is judged as before |
 | `the_owners_newest_appointments_count_until` requires that older and equally new appointments do not count, where it had required that of newer ones | As strict | The old assertion was [the bug](bugs/restored-relay-ignores-appointments.md). Removed staff can still replay nothing, and a new test requires that newer ones count |
+| `no_answer_is_sure_until_relays_that_were_all_wiped` requires exit code 0 of a channel that is made after the wipe, and the silent one has an expected failure of its own | Stricter | The false alarm is now marked. The wipe comes 1.1 s later, since stores are dated by the second, so that it shows every time |
+| `old_close_new_answer` plays the old device's post, and no longer looks for a closing in the short form | Stricter | It had demanded one particular fix. It now asserts what the member sees, and the case with requests off is still expected to fail |
+| `an_old_post_has_the_reactions_that_lie_under` and `a_member_gives_restored_relays_the_bans` are plain assertions | Stricter | The first must hold at its first read. The second also plays one, eight and stock relays, and 16 bans. What is left of each has its own expected failure |
+| Under load, `shares_hold` counts a banned raider as a raider on a relay that was rolled back to before his key was replaced | Narrower, accepted | It was added after seed 14021 failed. That relay cannot know of the replacement, and a replaced key is documented to count for 15 s. The raider's limit still applies, and self-tests show both sides |

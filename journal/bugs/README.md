@@ -16,6 +16,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A refill left out the chat under a rotation whose past was lost](copy-skips-unplaced-rotations.md)
 - [A copy left out the keys of someone whose appointment was void](copy-skips-void-appointees.md)
 - [A follower passed what only the former relays held](follower-passes-former-relays.md)
+- [Former relays are not read while every listed one is down](former-relays-are-not-read.md)
 - [A copy left out the chat of all but 32 void epochs](copy-skips-many-void-epochs.md)
 - [One member's false receipt lost a private channel](false-receipt.md)
 - [After relays are added to a short list, a read can lack a message and call itself whole](added-relays-hide-a-message.md)
@@ -69,6 +70,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A refill with nothing to copy left no mark](empty-refill-leaves-no-mark.md)
 - [A public channel on a restored relay passes for whole](restored-public-channel-passes-for-whole.md)
 - [A silent private channel is called lost](silent-channel-is-called-lost.md)
+- [Retention deletes the signs of a refill](expired-marks-raise-false-alarms.md)
 
 ## Reading and following
 
@@ -80,6 +82,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Slow mode hid honest posts that arrived together](slow-mode-hides-late-posts.md)
 - [A page gave up on relays that it had not yet asked](page-gives-up-before-asking.md)
 - [A page left out one or two slow relays](page-leaves-two-slow-relays.md)
+- [A read gives up on relays that are still connecting](read-leaves-relays-that-are-connecting.md)
 - [A stranger's false write proofs were held against honest stock relays](false-write-proofs-shut-out.md)
 - [One liar can make a page run out of time](liar-drips-a-page.md)
 - [Relays that damaged their answers made history very slow](made-up-junk-slows-history.md)
@@ -257,7 +260,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 ## Losses and leaks
 
 - [A passphrase does not encrypt stored messages](passphrase-skips-messages.md)
+- [A post that was sent from a full disk went out again to a newcomer](full-disk-resends-a-saved-post.md)
 - [A deleted post's words stayed in the search index](deleted-words-stay-in-the-index.md)
+- [The author of a removed post cannot delete its files](removed-post-keeps-its-files.md)
 - [A full disk hid messages](full-disk-hides-messages.md)
 - [A power cut could lose mentions](power-cut-loses-mentions.md)
 - [Words for a private channel went to everyone](private-words-go-to-general.md)
@@ -306,6 +311,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Thousands of void rotations could stop the owner's client for half a minute](void-rotations-stall-the-owner.md)
 - [A search for "zoe" did not find Zoë](name-with-an-accent.md)
 - [An edit that was written offline lost to an earlier one from a fast clock](offline-edit-loses-to-a-fast-clock.md)
+- [A slow clock gave posts wrong dates for good](slow-clock-redates-stored-posts.md)
 - [One emoji made two reactions](one-emoji-two-reactions.md)
 - [On relays that tell no time, an answer can precede its question](order-without-date.md)
 - [A post that was sent twice was listed after its answers](resent-post-follows-its-answer.md)
@@ -329,6 +335,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A queued join was dropped if several stewards answered the leave](twice-answered-leave-drops-a-join.md)
 - [A leave, pick or post from a device that was behind was dropped](offline-leave-vanishes.md)
 - [A fast clock revives work that a removal had ended](fast-clock-revives-old-work.md)
+- [A slow clock loses an offline pick or drop](slow-clock-loses-a-drop.md)
 - [A drop that took back a waiting pick was sent only once](drop-exits-0-unsent.md)
 - [A pick that another device had taken back stayed queued](dropped-pick-comes-back.md)
 - [`leave` exited with 0 though no relay had the request](leave-is-lost-with-the-stewards-absence.md)
@@ -455,6 +462,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 ## The app's screens
 
 - [Quoted asterisks in brackets vanished](bracketed-asterisks-vanish.md)
+- [The up arrow edits a post that staff have removed](arrow-up-edits-a-removed-post.md)
 - [Closing one tab locks the other](closing-a-tab-locks-the-other.md)
 - [A forced reload took the new version](forced-reload-takes-the-new-version.md)
 - [Half an emoji lost the message](half-an-emoji-loses-the-message.md)

@@ -24,3 +24,5 @@ It must be each: a copy from one that had lost the same time proves nothing. Tak
 
 - `relays add` writes no marks, so the second case stays unless a steward was online between the addition and the wipe (`relays_that_a_command_filled`).
 - The last case (`a_private_channel_that_was_spread`). The owner cannot see that channel's marks, and members lend her keys only for former relays that are in reach. Not adding the relays up lost messages in silence, which was worse.
+
+A model that tested restores from outside also found that a relay which was started on a backup of the first, and then added, marks history once the first is wiped. `Lack::of` takes `backed_up_at` from a store that is older than its listing. That was before this fix, and has not been played since.

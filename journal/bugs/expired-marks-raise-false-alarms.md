@@ -1,0 +1,13 @@
+# Retention deletes the signs of a refill (open)
+
+Found by a model that tested the operator's tools from outside, on relays with `--retention-days`.
+
+| After | Once that time has expired |
+| --- | --- |
+| One relay of three was wiped and refilled | Every read exits with 4 while another relay is down |
+| Both members carried a conversation through a move | Its reads exit with 4 |
+| A rescue | Its loss is still reported, though all of that time would be gone anyway |
+
+**Cause.** By reading, marks and vouchers expire with the chat, and these doubts do not ask whether their time has expired.
+
+The same fault [called a refilled history lost](whole-history-is-called-lost.md), and that is fixed. No fix has been tried for these.

@@ -1,0 +1,9 @@
+# The author of a removed post cannot delete its files (open)
+
+Found by a model that tested the clients from outside, and seen once.
+
+**How it shows.** Staff remove a post with a file, or delete its channel. Its author's `moot delete` is then refused, since the post is hidden. Staff cannot delete files either, so it stays on the servers, encrypted.
+
+**Cause.** By the error, `delete` first looks the post up among those that are shown.
+
+No fix has been tried. A relay's operator can [take a file down](../../docs/reference/relay.md).
