@@ -11,3 +11,5 @@ Found by a model that tested the operator's tools from outside, on relays with `
 **Cause.** By reading, marks and vouchers expire with the chat, and these doubts do not ask whether their time has expired.
 
 The same fault [called a refilled history lost](whole-history-is-called-lost.md), and that is fixed. No fix has been tried for these.
+
+**Test.** `hostile::lost_posts::a_time_that_was_given_up` shows the last case with a relay that was given up, and is expected to fail.

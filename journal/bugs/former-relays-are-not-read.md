@@ -7,3 +7,5 @@ Found by a model that checked a record of clients' requests against the promises
 **Cause.** By reading, a fetch of history or of a thread stops if no relay is connected, and counts only the listed ones.
 
 No fix has been tried.
+
+**Test.** `e2e::moved_history::former_relays_are_read_while`, expected to fail.

@@ -7,3 +7,5 @@ Found by a model that checked a record of clients' requests against the promises
 **Cause.** By reading, a page drops a relay `PAGE_CONNECT_WAIT` after dialling it, even if those that it drops could hide a saved message.
 
 No fix has been tried. One would wait longer in that case alone.
+
+**Test.** `hostile::filled_gaps::a_page_waits_for_relays_that_could_hide`, expected to fail.

@@ -1,6 +1,6 @@
 # Four alarms that were not traced (open)
 
-Found by models that tested the clients from outside, mostly with random steps. None has a known cause, a test or an attempt at a fix.
+Found by models that tested the clients from outside, mostly with random steps. Only the third has a test, and no fix was tried for any.
 
 | What showed | When |
 | --- | --- |
@@ -8,3 +8,6 @@ Found by models that tested the clients from outside, mostly with random steps. 
 | `search` exited with 4 after a move, with one relay down | Once, at 883ffca8 |
 | `search` exits with 4 while the first of eight relays is down | After a community grew from one relay on 0fc936e and was upgraded. [`dms` did so too](added-relays-lack-blocks-and-requests.md) |
 | `read` exited with 1 and "you are not in this private channel" | Once, at 883ffca8. It may be [`their-conversation`](their-conversation.md), which was fixed later |
+
+The third repeats without an upgrade: found a community on one relay, add others, and stop the first. Reads then need the added relays' marks of the copy, and `relays add` writes none.
+It also showed after a steward had run for the next 30 s, which was not traced. `e2e::moved_history::a_search_is_whole_without_the_first_relay` shows it, and is expected to fail.

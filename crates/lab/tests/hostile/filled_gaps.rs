@@ -160,3 +160,26 @@ fn a_rotation_that_nobody_opens_gives_a_follower_no_gap_and_locks_no_later_page(
         assert!(is_used || !is_locked, "{kind:?}");
     }
 }
+
+#[test]
+fn a_page_waits_for_relays_that_could_hide_a_message_and_take_five_seconds_to_connect() {
+    for connect_s in [3, 5] {
+        let mut moot = held_by(8, true);
+        moot.connect_time = (0..3).map(|relay| (relay, Duration::from_secs(connect_s))).collect();
+        moot.members[YUL].events.clear();
+        moot.restart_with_records(YUL);
+        moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+        moot.wait(20);
+        let unanswered = moot.members[YUL].events.iter().find_map(|event| match event {
+            Event::Finished { result: Ok(Outcome::History { unanswered, .. }), .. } => {
+                Some(*unanswered)
+            }
+            _ => None,
+        });
+        let is_whole = unanswered.unwrap() == 0;
+        match connect_s {
+            3 => assert!(is_whole),
+            _ => crate::known_bug::known_bug("read-leaves-relays-that-are-connecting", is_whole),
+        }
+    }
+}

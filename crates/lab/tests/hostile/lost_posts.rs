@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Cause, Command, Gap, Setting};
+use folkmoot_client::{Cause, Command, Gap, RelayList, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::ChannelId;
 
@@ -179,4 +179,24 @@ fn relays_that_were_filled_before_any_post_answer_for_the_first_once_it_is_wiped
     moot.wait(60);
     let general = moot.general();
     assert_eq!(loss(&mut moot, general), None);
+}
+
+#[test]
+fn a_time_that_was_given_up_with_a_relay_is_not_called_lost_once_it_has_expired() {
+    let mut moot = with_a_quiet_channel(1);
+    moot.boast = Box::new(|_, info| info.features.retention_s = Some(600));
+    let mut change = Move::new(&mut moot);
+    change.list(0..2, 0..0);
+    change.finish(Command::Fill(urls(1..2)));
+    change.list(1..2, 0..1);
+    let list = RelayList::new(urls(1..2), urls(0..1)).abandoning(&urls(0..1), Vec::new());
+    let edit = (Field::Relays, Setting::Text(list.to_text()));
+    change.finish(Command::Staff(StaffCommand::Edit(vec![edit])));
+    change.list(1..2, 0..0);
+    drop(change);
+    let general = moot.general();
+    assert!(loss(&mut moot, general).is_some());
+    moot.wait(700);
+    let is_over = loss(&mut moot, general).is_none();
+    crate::known_bug::known_bug("expired-marks-raise-false-alarms", is_over);
 }

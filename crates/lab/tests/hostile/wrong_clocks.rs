@@ -151,3 +151,20 @@ fn a_minority_that_refuses_the_true_date_sets_no_clock() {
     let client = &moot.members[XAN].client;
     assert_eq!((client.clock_correction_ms(), client.status().hold), (0, None));
 }
+
+#[test]
+fn a_first_follow_that_no_relay_answers_has_a_mark_that_skips_nothing() {
+    for fast_ms in [0, 120_000] {
+        let mut moot = Moot::on(3, true);
+        crate::witnesses::stop(&mut moot, 0..3);
+        moot.members[YUL].fast_ms = fast_ms;
+        moot.restart(YUL);
+        moot.command(YUL, Command::Follow { channel: moot.general(), since_ms: None });
+        let mark = moot.members[YUL].client.first_follow_mark(moot.general());
+        let skips_nothing = mark.is_some_and(|ms| ms <= moot.now().unix_ms);
+        match fast_ms {
+            0 => assert!(skips_nothing),
+            _ => known_bug("first-follow-has-no-mark", skips_nothing),
+        }
+    }
+}

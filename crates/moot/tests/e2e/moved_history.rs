@@ -296,3 +296,33 @@ fn a_channel_whose_name_cannot_be_opened_is_not_denied() {
     until("the name has come", || phone.start(["channels"]).wait().success());
     phone.say("hello");
 }
+
+#[test]
+fn former_relays_are_read_while_every_listed_one_is_down() {
+    let world = World::on(Kind::Ours, 1);
+    let (ada, mut new) = (admit_ada_to_a_board(&world), world.spare_relay("new"));
+    let [bo] = world.admit(["bo"]);
+    ada.say("on the old relay");
+    world.owner.fails(["relays", "set", new.url()], "not wholly copied");
+    bo.ok(["channels"]);
+    new.kill();
+    let mut read = bo.start(["read", "general", "--timeout", "5s"]);
+    read.wait();
+    let is_shown = read.output().contains("on the old relay");
+    new.start();
+    assert_eq!(bo.read(), ["on the old relay"]);
+    known_bug("former-relays-are-not-read", is_shown);
+}
+
+#[test]
+fn a_search_is_whole_without_the_first_relay_once_an_addition_has_filled_the_others() {
+    let mut world = World::on(Kind::Ours, 1);
+    let (olive, added) = (world.owner.clone(), ["a", "b"].map(|name| world.spare_relay(name)));
+    olive.say("on the first");
+    olive.ok(["relays", "add", added[0].url(), added[1].url()]);
+    world.only([]);
+    let mut search = new_device(&world, &olive, "phone").start(["search", "first", "--all"]);
+    let is_whole = search.wait().success();
+    assert!(search.output().contains("on the first"));
+    known_bug("untraced-false-alarms", is_whole);
+}
