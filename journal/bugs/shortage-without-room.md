@@ -4,7 +4,8 @@
 
 **Cause.** The scenario takes nearly ten of its twelve cores, and loses six for 15 s. [What was tried](../making-a-shortage-end.md) made a backlog cheaper, but it still drains only at the speed of what is spare.
 
-**What is not shown.** In seed 53051 `retrievable` held, and no pair was infinite in the last 20 s. We did not see every miss of either run, nor the lines on `silence`.
-That promise also breaks when a reader gets a ban over 10 s late, which is likely here, and is not confirmed.
+**What is not shown.** In seed 53051 `retrievable` held, and no pair was infinite in the last 20 s. We did not see every miss of either run.
+
+**`silence`** was [a fault of the client's](chat-overtakes-a-ban.md). The scenario is no longer excused for it, and fails when it shows.
 
 **Test.** The scenario is listed in `scripts/open-scenarios.txt`. It depends on the machine, so it is not in `make test`.

@@ -6,6 +6,7 @@ use folkmoot_client::StaffCommand;
 use folkmoot_protocol::control::{Action, Draft, Permissions, Rank};
 use folkmoot_protocol::ids::EventId;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 
 /// Xan is banned while no steward is online, so Xan still holds the current key.
@@ -118,4 +119,32 @@ fn a_ban_that_waits_for_its_past_holds_its_targets_posts() {
 #[test]
 fn but_not_for_good_if_that_past_is_withheld() {
     assert!(shown_despite_a_waiting_ban(false).contains(&"spam".into()));
+}
+
+/// Xan is banned, Yul's primary misses that, and he posts 12 s later. Says whether she shows it, if she is paused for so long meanwhile.
+fn shows_a_post_from_after_a_ban(paused_s: u64) -> bool {
+    let mut moot = Moot::on(8, true);
+    moot.wait(10);
+    (OWNER..=XAN).for_each(|member| moot.members[member].running = false);
+    let relays = moot.members[YUL].client.status().relays;
+    // With any lag, frames wait for a member who is not running, as in her sockets.
+    (moot.members[YUL].lag, moot.members[YUL].running) = (TICK, paused_s == 0);
+    moot.swallowing = Vec::from_iter(relays.iter().position(|relay| relay.primary));
+    let ban = Action::Ban { targets: vec![moot.key(XAN)], purge: false, reason: None };
+    moot.forge(MEG, moot.draft(MEG, ban));
+    moot.swallowing.clear();
+    moot.wait(12);
+    moot.post(XAN, "spam", moot.now().unix_ms);
+    moot.post(ANN, "hello", moot.now().unix_ms);
+    moot.wait(paused_s.saturating_sub(12));
+    moot.members[YUL].running = true;
+    moot.wait(10);
+    assert!(moot.fold(YUL).is_banned(moot.key(XAN)) && moot.shown(YUL).contains(&"hello"));
+    moot.shown(YUL).contains(&"spam")
+}
+
+#[test]
+fn a_reader_who_was_paused_takes_in_a_ban_before_its_targets_later_posts() {
+    assert!(!shows_a_post_from_after_a_ban(0));
+    known_bug("chat-overtakes-a-ban", !shows_a_post_from_after_a_ban(25));
 }
