@@ -6,8 +6,10 @@
 
 **Cause.** Frames do not wait for the disk, so the stored post still looked as if it had never been sealed. Only a stored sealing led to the check of its audience.
 
-**Fix.** Before such a post goes to a wider audience, the client asks a quorum for its member's own posts since it was written, as slow mode does. If it is among them it is not sent again, and is listed as unconfirmed.
+**Fix.** Before such a post goes to a wider audience, the client asks the relays for its member's own posts since it was written, as slow mode does. If it is among them it is not sent again, and is listed as unconfirmed.
 See `crates/client/src/outbox/unrecorded.rs`.
+
+A model that tried to break this found that `moot status` and other short commands then ended before the answer, and so never sent a post that was truly unsent. The client now counts as busy while it asks.
 
 **Rejected.** Holding sends while the disk is known to be full: the sealing can be the first write that fails. Having every sealing wait for the disk would add a sync to each send.
 

@@ -59,13 +59,3 @@ pub fn in_use(fold: &Fold, scope: Scope, from: u64) -> impl Iterator<Item = Even
         (!std::mem::replace(is_over, rotation.event.at() < from)).then(|| rotation.event.id())
     })
 }
-
-/// A post that has left an outbox is on a majority of the relays, so no straggler is waited for.
-pub fn has_ended(core: &mut Core, search: SearchId) -> bool {
-    let has_quorum =
-        core.net.so_far(search).is_some_and(|found| found.answered.len() >= core.net.quorum());
-    if has_quorum {
-        core.net.cancel(search);
-    }
-    has_quorum || core.net.finished(search).is_some()
-}

@@ -140,6 +140,10 @@ impl Resending {
         *known.or_insert_with(|| reaches_others(fold, intent))
     }
 
+    pub fn is_asking(&self, core: &Core) -> bool {
+        self.unrecorded.is_asking() || self.searches.values().any(|&it| core.net.is_running(it))
+    }
+
     /// For when no message waits.
     pub fn clear(&mut self, core: &mut Core) {
         std::mem::take(&mut self.searches).into_values().for_each(|search| core.net.cancel(search));

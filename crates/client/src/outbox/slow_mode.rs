@@ -11,7 +11,7 @@ use folkmoot_protocol::ids::{ChannelId, MessageId, Scope};
 use folkmoot_protocol::message::Message;
 
 use super::intent::Intent;
-use super::own_posts::{has_ended, in_use, search};
+use super::own_posts::{in_use, search};
 use crate::Hold;
 use crate::chat::Following;
 use crate::chat::dates;
@@ -198,4 +198,14 @@ impl SlowMode {
 fn has_followed(core: &Core, following: &Following, channel: ChannelId, from: u64) -> bool {
     following.running().any(|(each, began)| each == channel && began <= from)
         && following.until_ms().is_some_and(|ms| ms / 1000 + RESUME_SLACK_S >= core.io.unix_s())
+}
+
+/// A post that has left an outbox is on a majority of the relays, so no straggler is waited for.
+fn has_ended(core: &mut Core, search: SearchId) -> bool {
+    let has_quorum =
+        core.net.so_far(search).is_some_and(|found| found.answered.len() >= core.net.quorum());
+    if has_quorum {
+        core.net.cancel(search);
+    }
+    has_quorum || core.net.finished(search).is_some()
 }

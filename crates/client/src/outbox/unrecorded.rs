@@ -8,7 +8,7 @@ use std::time::Duration;
 use folkmoot_protocol::ids::{ChannelId, MessageId, Scope};
 
 use super::intent::Intent;
-use super::own_posts::{has_ended, in_use, search};
+use super::own_posts::{in_use, search};
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::keys::epochs::Epochs;
@@ -44,6 +44,10 @@ impl Unrecorded {
         Some(found.contains(&intent.id))
     }
 
+    pub fn is_asking(&self) -> bool {
+        self.0.values().any(|look| !matches!(look, Look::Found(_)))
+    }
+
     /// `sought` says of each such message whether it has come. It is unset while some chat has yet to be opened.
     pub fn drive(
         &mut self,
@@ -67,7 +71,8 @@ impl Unrecorded {
                         *look = Look::Found(BTreeSet::new());
                     }
                 }
-                (&Look::Running(search), Some(sought)) if has_ended(core, search) => {
+                // Three relays may be all that have it, so a quorum's answer is too little.
+                (&Look::Running(search), Some(sought)) if core.net.finished(search).is_some() => {
                     let found = sought.iter().filter_map(|(&id, &has_come)| has_come.then_some(id));
                     *look = Look::Found(found.collect());
                 }

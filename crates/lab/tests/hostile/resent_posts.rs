@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use folkmoot_client::{Command, Event, InviteTerms, Outcome, Progress, Setting, StaffCommand};
+use folkmoot_client::{
+    Command, Event, InviteTerms, Outcome, Progress, Setting, StaffCommand, Status,
+};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
 
 use crate::hidden_pasts::sealed_under;
+use crate::known_bug::known_bug;
 use crate::moot::*;
 
 /// Xan posts ten times, `apart_ms` apart. Only two relays take those copies, and then the key changes.
@@ -208,14 +211,18 @@ fn a_post_whose_acknowledgements_were_all_lost_is_found_at_its_first_date() {
 }
 
 /// Meg queues a post offline, and her disk takes nothing more. A newcomer without history joins before her next start.
-/// Says whether the newcomer reads it, and gives what Meg is last told.
-fn restart_from_a_full_disk(feeds: bool, is_sent: bool, rotations: usize) -> (bool, Progress) {
+/// Says whether the newcomer reads it, and gives what Meg is last told. The `rotations` come before and after her return.
+fn restart_from_a_full_disk(feeds: bool, is_sent: bool, rotations: [usize; 2]) -> (bool, Progress) {
     let mut moot = Moot::on(8, feeds);
     moot.part(MEG, 0..8);
     moot.wait(60);
     moot.command(MEG, Command::Send { channel: moot.general(), body: Body::text(WORDS) });
     moot.wait(1);
     let (records, log) = (moot.members[MEG].records.clone(), moot.members[MEG].log.clone());
+    let rotate = |moot: &mut Moot, times| {
+        (0..times).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)))
+    };
+    rotate(&mut moot, rotations[0]);
     moot.members[MEG].running = is_sent;
     moot.part(MEG, 0..0);
     moot.wait(90);
@@ -229,9 +236,15 @@ fn restart_from_a_full_disk(feeds: bool, is_sent: bool, rotations: usize) -> (bo
     };
     let nia = moot.arrive(&invite);
     moot.wait(60);
-    (0..rotations).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
+    rotate(&mut moot, rotations[1]);
+    // She stays only as long as a command would.
+    moot.members[MEG].lag = Duration::from_millis(100);
     moot.restart_with_records(MEG);
-    moot.wait(20);
+    let is_over = |status: Status| status.caught_up && status.hold.is_none() && !status.busy;
+    while !is_over(moot.members[MEG].client.status()) {
+        moot.tick();
+    }
+    moot.members[MEG].running = false;
     let told = moot.members[MEG].events.iter().rev().find_map(|event| match event {
         Event::Outbox { progress, .. } => Some(progress.clone()),
         _ => None,
@@ -241,10 +254,11 @@ fn restart_from_a_full_disk(feeds: bool, is_sent: bool, rotations: usize) -> (bo
 
 #[test]
 fn nor_does_one_whose_sending_never_reached_the_disk() {
-    for (feeds, rotations) in [(true, 0), (false, 0), (true, 20)] {
+    for (feeds, rotations) in [(true, [0, 0]), (false, [0, 0]), (true, [0, 20])] {
         let (is_read, told) = restart_from_a_full_disk(feeds, true, rotations);
         assert!(!is_read && matches!(told, Progress::Unconfirmed(_)), "{feeds}, {told:?}");
         let (is_read, told) = restart_from_a_full_disk(feeds, false, rotations);
         assert!(is_read && matches!(told, Progress::Saved { .. }), "{feeds}, {told:?}");
     }
+    known_bug("full-disk-resends-a-saved-post", !restart_from_a_full_disk(true, true, [20, 0]).0);
 }
