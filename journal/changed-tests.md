@@ -426,7 +426,7 @@ Tests of open bugs that only lost their mark, and those that only follow a chang
 | `delivery` owes a reader no message that was saved on the other side of a partition, if she left before the heal (76175207) | **Weaker, so mended** | No client could deliver a message whose sender crossed with it on its way, so the old rule was wrong. At first the new one also excused a sender who had held the message for any length of time on the reader's side. Now she must have crossed within the checker's grace time |
 | The checker lists the latest misses first | As strict | No count changes |
 | `scripts/open-scenarios.txt` no longer lets `rift` break `adoption` | Stricter | The load is the same, but the file now asks for eight cores, not four |
-| That file lets `shortage-without-room` break `silence` in place of `adoption`, and lists five more limits for it, `stampede` and `surge` | **Weaker** | These are expected failures of scenarios that CI does not play. But `silence` is about bans, and [its violations were not read](bugs/shortage-without-room.md), so a real fault there would pass |
+| That file lets `shortage-without-room` break `silence` in place of `adoption`, and lists five more limits for it, `stampede` and `surge` | **Weaker, and mended for `silence`** | These are expected failures of scenarios that CI does not play. But `silence` is about bans, and its excuse hid [a real fault](bugs/chat-overtakes-a-ban.md). It is gone |
 | The stories in `stored` preload `original.c`, which hides the change time of a relay's `version` | Accepted, at a cost | An unpacked folder is a copy, and the relay now notices. The assertions are the same, but the upgrade is shown only with that date faked. A real folder that was once copied [is renamed by it](bugs/copy-restored-in-place-keeps-its-name.md), which the old form would have caught |
 | `of_the_second_format` dates its store now, not at second 1, and `nor_does_such_a_copy_that_lost_its_dates` waits 1.1 s before copying | As strict | With the old date every folder would pass for a copy. The original must still keep its name. A copy from the store's first second is not covered |
 | `a_copy_by_hard_links` uses `cp -al` on a stopped, a running and a crashed store | Stricter | It had linked one file. The crashed case is an expected failure |
@@ -464,3 +464,6 @@ Tests of open bugs that only lost their mark, and those that only gained cases o
 | `old_close_new_answer` plays the old device's post, and no longer looks for a closing in the short form | Stricter | It had demanded one particular fix. It now asserts what the member sees, and the case with requests off is still expected to fail |
 | `an_old_post_has_the_reactions_that_lie_under` and `a_member_gives_restored_relays_the_bans` are plain assertions | Stricter | The first must hold at its first read. The second also plays one, eight and stock relays, and 16 bans. What is left of each has its own expected failure |
 | Under load, `shares_hold` counts a banned raider as a raider on a relay that was rolled back to before his key was replaced | Narrower, accepted | It was added after seed 14021 failed. That relay cannot know of the replacement, and a replaced key is documented to count for 15 s. The raider's limit still applies, and self-tests show both sides |
+| Under load, `message_kept` owes a last read only the copies that were stored before it was asked | Narrower, accepted | It was changed after seed 14032 failed. Every relay had been wiped, and a member stored the post again 50 s after the read. Self-tests show both sides |
+| `scripts/open-scenarios.txt` lists three latency limits of `tidewater`, and the new `rift-busy` | Accepted | They are the expected failures of `peak-is-late` and `chat-is-late-in-a-rift`. No promise of `tidewater` is excused, and `rift` has no excuse. But those limits can now be missed by any amount |
+| The new `nor_does_one_whose_sending_never_reached_the_disk` stops its sender once she is not busy | Stricter | It had given her 20 s, and so missed that short commands never sent the post |
