@@ -6,10 +6,12 @@
 
 **Cause.** Choices, notes and new messages come by streams that only a member opens, so `Direct::knows_all` never held. The doubt is true of a device that was away before the leave, but nothing ended it.
 
-**Fix.** After a leave each run searches once for all three (`direct/parting.rs`). The doubt stays if too few relays answer, if the device lacks a key from before the leave, and after a kick or a ban.
+**Fix.** After a leave each run searches once for all three (`direct/parting.rs`). The doubt stays if too few relays answer, or if the device lacks a key from before the leave.
 
 **Wrong at first.** A conversation counted as fetched once nothing of it was unkept, but a request is never kept. And the backlog of someone who had left ended at once, so a command could exit while the messages were still held for their relay's log.
 
 **Test.** `e2e::direct::dms_are_listed_in_full_after_leaving`.
 
 **Cost.** Each command in a community that the member has left makes two searches, and one for each conversation.
+
+**Still open.** `dms-after-a-kick`: the same after a kick or a ban. The searches would serve there too, but every account in a wave of bans would make them, and that was not tried. `e2e::direct::dms_are_listed_in_full_after_a_kick` is expected to fail.

@@ -1,6 +1,6 @@
 // What the app says of work that the relays have not confirmed.
 
-import { expect, test } from "./world.ts";
+import { expect, NATIVE, test } from "./world.ts";
 
 test("a queued ban is listed, and can be cancelled", async ({ world }) => {
   const [ada, bede] = await world.community("Ada", "Bede");
@@ -123,4 +123,19 @@ test("up-arrow-after-cancel-loses-the-text", async ({ world }) => {
   await expect(ada.post("Regretted")).toBeHidden();
   await ada.box.press("ArrowUp");
   await expect(ada.box).toHaveValue("Kept");
+});
+
+test("arrow-up-edits-a-removed-post", NATIVE, async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  await bede.say("Kept");
+  await bede.say("Rude");
+  await expect(bede.post("Rude")).toContainText("Saved on");
+  await expect(ada.post("Rude")).toBeVisible();
+  const [found] = await ada.bot.call("search", { text: "Rude", limit: 1 });
+  await ada.bot.call("removePost", { post: found?.id ?? "", author: bede.key });
+  await expect(bede.post("Rude")).toBeHidden();
+  await bede.box.press("ArrowUp");
+  await expect(bede.text("Editing your message")).toBeVisible();
+  test.fail();
+  expect(await bede.box.inputValue()).toBe("Kept");
 });

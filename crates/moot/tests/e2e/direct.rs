@@ -225,3 +225,17 @@ fn dms_are_listed_in_full_after_leaving() {
     assert!(["1 unread", "2 unread"].iter().all(|it| listed.contains(it)), "{listed}");
     assert_eq!(bo.json(["dms"]).as_array().unwrap().len(), 2);
 }
+
+#[test]
+fn dms_are_listed_in_full_after_a_kick() {
+    let world = World::on(Kind::Ours, 1);
+    let [bo] = world.admit(["bo"]);
+    world.owner.ok(["dm", "bo", "hello"]);
+    bo.ok(["dms"]);
+    world.owner.ok(["kick", &bo.key()]);
+    bo.start(["members"]).wait();
+    let mut listed = bo.start(["dms"]);
+    let is_whole = listed.wait().success();
+    assert!(listed.output().contains("olive"));
+    crate::operating::known_bug::known_bug("dms-after-a-kick", is_whole);
+}

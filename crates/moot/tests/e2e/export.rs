@@ -136,3 +136,17 @@ fn someone_who_has_left_fetches_no_later_posts_of_a_private_channel() {
     ann.fails(["thread", &olive.field(["link", &later], "link")], "not yours to read");
     assert!(ann.list(["search", "tide"], "text").is_empty());
 }
+
+#[test]
+fn someone_who_has_left_reads_no_later_public_posts() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ann], olive) = (world.admit(["ann"]), &world.owner);
+    olive.say("before");
+    let _steward = olive.steward();
+    ann.ok(["leave"]);
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    olive.say("later");
+    let read = ann.read();
+    assert_eq!(read[0], "before");
+    crate::operating::known_bug::known_bug("leaver-reads-on", read.len() == 1);
+}
