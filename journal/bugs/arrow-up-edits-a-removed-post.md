@@ -7,3 +7,4 @@ Found by a model that tested the clients from outside.
 **Cause.** `editLast` in `Composer.tsx` takes the last post that was sent, if it is not in the timeline, for one that has yet to appear there.
 
 No fix has been tried.
+The expected failure in `queued.spec.ts` has this name.

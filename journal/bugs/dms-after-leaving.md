@@ -9,6 +9,7 @@
 **Fix.** After a leave each run searches once for all three (`direct/parting.rs`). The doubt stays if too few relays answer, or if the device lacks a key from before the leave.
 
 **Wrong at first.** A conversation counted as fetched once nothing of it was unkept, but a request is never kept. And the backlog of someone who had left ended at once, so a command could exit while the messages were still held for their relay's log.
+A model that tested the fix found that a key which came during the searches made them pass for whole, though no note had been sought at its address (`leavers-list-passes-for-whole`). The keys are now judged as they begin, so that run exits with 4. The test is `a_leavers_list_does_not_pass_for_whole`.
 
 **Test.** `e2e::direct::dms_are_listed_in_full_after_leaving`.
 

@@ -13,3 +13,4 @@ Her client cut a search of a former private channel at her removal, but not thre
 **Fix.** Those fetches of a private channel now end at her leave. `e2e::export::someone_who_has_left_fetches_no_later_posts` tests it.
 
 **Still open.** She still gets public posts and edits, and an altered client gets everything. Only a rotation at each leave would end that, and any member could then force rotations by leaving and returning. It was not tried. `moot rotate` locks her out at once.
+`e2e::export::someone_who_has_left_reads_no_later_public_posts` is expected to fail.

@@ -7,3 +7,5 @@ Found by a model that tested the clients from outside, and seen once.
 **Cause.** By the error, `delete` first looks the post up among those that are shown.
 
 No fix has been tried. A relay's operator can [take a file down](../../docs/reference/relay.md).
+
+**Test.** `e2e::files::the_author_of_a_removed_post`, expected to fail.

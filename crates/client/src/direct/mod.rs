@@ -47,6 +47,8 @@ pub struct Direct {
     notes: Notes,
     keeping: Keeping,
     parting: Parting,
+    /// Its searches began with every key. One that comes later has an address that they did not ask at.
+    has_parted_with_keys: bool,
     restoring: Restoring,
     vouching: Vouching,
     wipes: Wipes,
@@ -279,6 +281,7 @@ impl Direct {
         let next = match self.parting {
             _ if fold.is_member() => Parting::NotBegun,
             Parting::NotBegun if !self.choices.are_read() && parting::has_left(core, fold) => {
+                self.has_parted_with_keys = parting::has_keys(core, fold, keys);
                 self.choices.search(core);
                 self.notes.note_unheard(core, fold, keys, since);
                 Parting::Listing
@@ -294,7 +297,7 @@ impl Direct {
             Parting::Fetching if fold.is_settled() && !self.keeping.is_fetching() => {
                 let is_whole = !self.keeping.has_failed
                     && !self.notes.has_buried()
-                    && parting::has_keys(core, fold, keys);
+                    && self.has_parted_with_keys;
                 Parting::Over { is_whole }
             }
             same => same,

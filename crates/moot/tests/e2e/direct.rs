@@ -239,3 +239,24 @@ fn dms_are_listed_in_full_after_a_kick() {
     assert!(listed.output().contains("olive"));
     crate::operating::known_bug::known_bug("dms-after-a-kick", is_whole);
 }
+
+#[test]
+fn a_leavers_list_does_not_pass_for_whole_without_a_request_under_a_missed_key() {
+    let world = World::on(Kind::Ours, 3);
+    let ([ann, bo], others) = (world.admit(["ann", "bo"]), world.admit(["c", "d", "e", "f"]));
+    others.iter().for_each(|other| _ = ann.ok(["dm", &other.key(), "hello"]));
+    let devices = ["one", "two", "three"].map(|name| ann.second_device(name));
+    for device in &devices {
+        device.ok(["recover", &world.owner.field(["address"], "address")]);
+    }
+    world.owner.ok(["rotate"]);
+    bo.ok(["dm", &ann.key(), "under the next key"]);
+    others.iter().for_each(|other| _ = other.ok(["dm", &ann.key(), "more"]));
+    let _steward = world.owner.steward();
+    ann.ok(["leave"]);
+    world.owner.ok(["rotate"]);
+    for device in &devices {
+        let mut listed = device.start(["dms"]);
+        assert!(!listed.wait().success() || listed.output().contains("bo#"), "{}", listed.output());
+    }
+}

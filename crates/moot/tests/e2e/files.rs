@@ -165,3 +165,20 @@ fn no_patience_is_no_sign_that_the_servers_have_changed() {
         assert!(!send.errors().contains("have changed"), "{}", send.errors());
     }
 }
+
+#[test]
+fn the_author_of_a_removed_post_can_delete_its_files() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ann], olive) = (world.admit(["ann"]), &world.owner);
+    let file = ann.home.with_file_name("minutes");
+    fs::write(&file, "minutes").unwrap();
+    let id = ann.field(["send", "general", "--file", file.to_str().unwrap()], "id");
+    olive.read();
+    olive.ok(["remove", &id]);
+    assert_eq!(world.relays[0].files(), 1);
+    ann.start(["delete", &id]).wait();
+    crate::operating::known_bug::known_bug(
+        "removed-post-keeps-its-files",
+        world.relays[0].files() == 0,
+    );
+}
