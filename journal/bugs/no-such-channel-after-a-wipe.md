@@ -8,6 +8,8 @@ Found by a model that tested moves and restored relays from outside.
 
 **Fix.** While a public channel's name is under a key that has not arrived, `channels` and `read` exit with 4, and other commands say so beside their refusal.
 
-**Test.** `e2e::moved_history::a_channel_whose_name_cannot_be_opened`.
+At first that held for former members too, whose `channels` then exited with 4 for good.
+
+**Tests.** `e2e::moved_history::a_channel_whose_name_cannot_be_opened` and `someone_who_is_out`.
 
 **Cost.** Staff who may name channels can make `channels` exit with 4, by sealing a name under a made-up key.

@@ -16,7 +16,7 @@ That mark was also up to 14 s in the future, which a quick restart would take fo
 **What is not known.** The first delays were before the first fault existed, and did not come back. On the virtual clock, a returner who is owed 1,800 addresses has all 300 posts after 3 s, or 7 s beside three silent relays. So we put those delays down to the busy machine.
 
 **The second fix** (`first-follow-has-no-mark`). A first follow had no mark until some relay had been read, nor in its first second. It now stores one at once, by the device's clock, and replaces it when the relays have told the time.
-It stores none if the log shows that clock to be slow, since old posts would then be news. A clock that is fast at that moment still skips as much as it is ahead. `nor_does_one_who_stops_before_any_relay_has_answered` tests it. `hostile::wrong_clocks::a_first_follow_that_no_relay_answers` shows the fast clock, and is expected to fail.
+It stores none if the log shows that clock to be slow, since old posts would then be news. A clock that is fast at that moment still skips as much as it is ahead. If its mark is still in the future at the next follow, that goes back as far instead, and gives earlier posts as new. `nor_does_one_who_stops_before_any_relay_has_answered` tests it. `hostile::wrong_clocks::a_first_follow_that_no_relay_answers` shows the fast clock, and is expected to fail.
 
 **Wrong guess.** The lost posts were all in a channel with slow mode, so we first suspected its turns.
 

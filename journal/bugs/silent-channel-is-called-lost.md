@@ -4,9 +4,9 @@ This is the price of [a fix for emptied relays](emptied-relays-answer-is-final.m
 
 **How it shows.** Nothing is said in a private channel until every relay has been replaced. Reads then call that time lost. So do the public channels, if all were silent.
 
-**Cause.** Only an envelope from before the oldest store, or a mark, shows that the channel was refilled.
+**Cause.** Only an envelope from before the oldest store shows that the channel was refilled.
 
-**Why it is open.** If no member was online during the replacements, the relays hold exactly what they would had its posts been lost, so no fix is possible. If one was, [her marks](whole-history-is-called-lost.md) now show it.
-But a member's marks are not believed by staff, nor after a removal or a rotation of the channel, and they go with the store that bears them. The alarm then comes back.
+**Why it is open.** If no member was online during the replacements, the relays hold exactly what they would had its posts been lost, so no fix is possible. If one was, her marks might show it.
+That [was built and undone](whole-history-is-called-lost.md), since it let a real loss pass for whole.
 
 **Tests.** `hostile::emptied_pages::a_channel_that_was_silent` and `e2e::relays::a_channel_that_was_silent`, expected to fail.

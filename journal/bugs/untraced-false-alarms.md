@@ -11,3 +11,5 @@ Found by models that tested the clients from outside, mostly with random steps. 
 
 The third repeats without an upgrade: found a community on one relay, add others, and stop the first. Reads then need the added relays' marks of the copy, and `relays add` writes none.
 It also showed after a steward had run for the next 30 s, which was not traced. `e2e::moved_history::a_search_is_whole_without_the_first_relay` shows it, and is expected to fail.
+
+The check under load has a fifth, in seeds 13309, 14009 and 14033. Beside a stock relay, one relay was wiped or restored about 100 s before two others went down, and some devices' reads were incomplete. By reading, no mark proved the refill yet.

@@ -1,7 +1,7 @@
 //! What a channel has lost because every relay was wiped or restored, and none was refilled from another in time.
 //!
 //! Relays that were never given a post answer just as if it had not been sent. A refill copies all of a scope, so one of its
-//! envelopes from a time that every store began without shows that there has been one. So do [its marks](Inheritance).
+//! envelopes from a time that every store began without shows that there has been one.
 
 use std::ops::RangeInclusive;
 
@@ -16,8 +16,7 @@ use crate::limits::{
 };
 use crate::log::fold::Fold;
 use crate::log::rules;
-use crate::net::{Purpose, RelayId, RelaySet, Search, SearchId};
-use crate::replication::comparison::{CopyMarks, Inheritance};
+use crate::net::{Purpose, RelaySet, Search, SearchId};
 use crate::{Cause, Gap};
 
 const CLOCK_TOLERANCE_S: u64 = CLOCK_TOLERANCE_MS / 1000;
@@ -27,9 +26,7 @@ pub struct Unrefilled {
     search: Option<SearchId>,
     /// For the scope's other channels, if that one finds nothing.
     wider: Option<Search>,
-    /// For the marks, if neither does.
-    inheritance: Option<Inheritance>,
-    /// It stands unless any of the three finds something.
+    /// It stands unless either finds something.
     gap: Option<Gap>,
 }
 
@@ -39,9 +36,6 @@ struct Lack {
     last_backup: Option<u64>,
     oldest_store: u64,
     youngest_store: u64,
-    /// When each relay's store began, or else its listing, and those that were listed first.
-    began: Vec<(RelayId, u64)>,
-    first: RelaySet,
 }
 
 impl Lack {
@@ -57,10 +51,7 @@ impl Lack {
         // One that was added later began without all that came before its listing.
         let first_listed = relays.iter().filter_map(|relay| core.net.listed_at(relay)).min();
         let added = |relay| core.net.listed_at(relay).filter(|&at| Some(at) > first_listed);
-        let began = relays.iter().map(|relay| Some((relay, date(relay).or(added(relay))?)));
-        let began = began.collect::<Option<Vec<_>>>()?;
-        let oldest_store = began.iter().map(|&(_, at)| at).min()?;
-        let first = relays.iter().filter(|&relay| added(relay).is_none()).collect();
+        let oldest_store = relays.iter().map(|relay| date(relay).or(added(relay))).min()??;
         let last_backup = relays.iter().filter_map(|relay| core.net.backed_up_at(relay)).max();
         // Otherwise the relays may only have started late.
         let was_in_use = || {
@@ -69,7 +60,7 @@ impl Lack {
         };
         let is_real = last_backup
             .map_or_else(|| channel.is_private() || was_in_use(), |at| at < oldest_store);
-        is_real.then_some(Self { last_backup, oldest_store, youngest_store, began, first })
+        is_real.then_some(Self { last_backup, oldest_store, youngest_store })
     }
 
     /// The dates of envelopes that neither a backup nor a sender who was still offering them has brought.
@@ -126,19 +117,12 @@ impl Unrefilled {
         Some(Self {
             search: search(tags.to_vec()).map(|own| core.net.search(own, &core.io)),
             wider: wider.filter(|_| !others.is_empty()),
-            inheritance: Some(Inheritance::new(core, scope, &lack.began, lack.first)),
             gap: Some(gap),
         })
     }
 
     /// Once it is over, gives the gap if there is one.
-    pub fn poll(
-        &mut self,
-        core: &mut Core,
-        fold: &Fold,
-        keys: &Keys,
-        marks: &mut CopyMarks,
-    ) -> Option<Option<Gap>> {
+    pub fn poll(&mut self, core: &mut Core) -> Option<Option<Gap>> {
         while let Some(search) = self.search {
             if core.net.finished(search)?.holders.is_empty() {
                 self.search = self.wider.take().map(|wider| core.net.search(wider, &core.io));
@@ -146,17 +130,10 @@ impl Unrefilled {
                 *self = Self::default();
             }
         }
-        if let Some(inheritance) = &mut self.inheritance
-            && inheritance.poll(core, fold, keys, marks)?
-        {
-            *self = Self::default();
-        }
         Some(self.gap.clone())
     }
 
     pub fn cancel(&mut self, core: &mut Core) {
-        let Self { search, inheritance, .. } = std::mem::take(self);
-        search.into_iter().for_each(|search| core.net.cancel(search));
-        inheritance.into_iter().for_each(|mut inheritance| inheritance.cancel(core));
+        std::mem::take(self).search.into_iter().for_each(|search| core.net.cancel(search));
     }
 }

@@ -7,6 +7,7 @@ use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::ChannelId;
 
 use crate::filled_gaps::stored_gaps;
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, VAULT, urls, with_a_private_channel};
 use crate::witnesses::{Stopped, start, stop, stop_everyone, wipe};
@@ -123,7 +124,10 @@ fn a_silent_private_channel_is_lost_only_if_no_member_refilled_the_restored_rela
         }
         moot.wait(120);
         let is_lost = loss(&mut moot, VAULT).is_some();
-        assert_eq!(is_lost, !(is_in_turn && is_member_online), "{is_in_turn} {is_member_online}");
+        match is_in_turn && is_member_online {
+            true => known_bug("whole-history-is-called-lost", !is_lost),
+            false => assert!(is_lost, "{is_in_turn} {is_member_online}"),
+        }
     }
 }
 
@@ -133,9 +137,11 @@ fn a_refill_from_a_relay_that_had_lost_the_same_time_ends_no_loss() {
     moot.wait(60);
     wipe(&mut moot, 0..3);
     moot.wait(120);
-    wipe(&mut moot, [1]);
-    moot.wait(120);
-    assert!(loss(&mut moot, VAULT).is_some());
+    for relay in [1, 2] {
+        wipe(&mut moot, [relay]);
+        moot.wait(120);
+        assert!(loss(&mut moot, VAULT).is_some(), "{relay}");
+    }
 }
 
 #[test]
@@ -162,7 +168,7 @@ fn a_post_is_called_lost_if_the_two_relays_that_saved_it_are_restored() {
     start(&mut moot, third);
     moot.wait(120);
     let is_told = loss(&mut moot, general).is_some();
-    crate::known_bug::known_bug("majority-restored-while-the-third-was-down", is_told);
+    known_bug("majority-restored-while-the-third-was-down", is_told);
 }
 
 #[test]
@@ -178,7 +184,7 @@ fn relays_that_were_filled_before_any_post_answer_for_the_first_once_it_is_wiped
     wipe(&mut moot, [0]);
     moot.wait(60);
     let general = moot.general();
-    assert_eq!(loss(&mut moot, general), None);
+    known_bug("whole-history-is-called-lost", loss(&mut moot, general).is_none());
 }
 
 #[test]
@@ -198,5 +204,5 @@ fn a_time_that_was_given_up_with_a_relay_is_not_called_lost_once_it_has_expired(
     assert!(loss(&mut moot, general).is_some());
     moot.wait(700);
     let is_over = loss(&mut moot, general).is_none();
-    crate::known_bug::known_bug("expired-marks-raise-false-alarms", is_over);
+    known_bug("expired-marks-raise-false-alarms", is_over);
 }

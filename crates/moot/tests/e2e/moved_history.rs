@@ -49,23 +49,6 @@ fn nor_does_dropping_one_that_has_been_installed_again() {
 }
 
 #[test]
-fn relays_that_a_command_filled_before_any_post_answer_for_the_first_once_it_is_wiped() {
-    let mut world = World::on(Kind::Ours, 1);
-    let (olive, added) = (world.owner.clone(), ["a", "b"].map(|name| world.spare_relay(name)));
-    world.admit(["ada"]);
-    std::thread::sleep(std::time::Duration::from_millis(1_100));
-    olive.ok(["relays", "add", added[0].url(), added[1].url()]);
-    // A mark is told from a later store's only by more than two clocks can differ.
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    olive.say("on all three");
-    wipe(&mut world.relays[0]);
-    let mut read = new_device(&world, &olive, "phone").start(["read", "general"]);
-    let is_whole = read.wait().success();
-    assert!(read.output().contains("on all three"));
-    known_bug("whole-history-is-called-lost", is_whole);
-}
-
-#[test]
 fn a_private_channel_that_was_spread_between_two_replacements_is_whole() {
     let mut world = World::on(Kind::Ours, 3);
     let (ada, olive) = (admit_ada_to_a_board(&world), world.owner.clone());
@@ -325,4 +308,14 @@ fn a_search_is_whole_without_the_first_relay_once_an_addition_has_filled_the_oth
     let is_whole = search.wait().success();
     assert!(search.output().contains("on the first"));
     known_bug("untraced-false-alarms", is_whole);
+}
+
+#[test]
+fn someone_who_is_out_awaits_no_name() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ada], olive) = (world.admit(["ada"]), &world.owner);
+    olive.ok(["kick", "ada"]);
+    olive.ok(["rotate"]);
+    olive.ok(["channel", "create", "later"]);
+    ada.ok(["channels"]);
 }

@@ -9,7 +9,6 @@ use std::time::Duration;
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 
 use super::Subject;
-use super::inheritance::of_earlier_stores;
 use super::marks::{Covered, Marks};
 use crate::core::Core;
 use crate::keys::Keys;
@@ -27,8 +26,6 @@ struct Shown {
     /// The places that have been asked, by their epoch.
     places: BTreeMap<EventId, Marks>,
     covered: BTreeMap<RelayId, Covered>,
-    /// The same for the sources' earlier stores alone.
-    inherited: BTreeMap<RelayId, Covered>,
 }
 
 /// What the marks that pages have asked for say, for one list of relays.
@@ -45,25 +42,16 @@ impl CopyMarks {
         let is_there = |marks: &&Marks| {
             marks.address(core, receipt.relay).is_some_and(|ours| event.addresses == [ours])
         };
-        for Shown { places, covered, inherited } in self.0.values_mut() {
+        for Shown { places, covered } in self.0.values_mut() {
             if let Some(marks) = places.values().find(is_there)
                 && marks.is_believed(fold, event)
             {
-                let read = marks.read(core, fold, event).covered;
-                extend(covered.entry(receipt.relay).or_default(), &read);
-                extend(inherited.entry(receipt.relay).or_default(), &of_earlier_stores(core, read));
+                extend(
+                    covered.entry(receipt.relay).or_default(),
+                    &marks.read(core, fold, event).covered,
+                );
             }
         }
-    }
-
-    /// Call it when the marks at the places of this epoch are asked for.
-    pub(super) fn expect(&mut self, scope: Scope, epoch: EventId, marks: Marks) {
-        self.0.entry(scope).or_default().places.insert(epoch, marks);
-    }
-
-    /// The Unix second up to which `relay` has been given what an earlier store of `source` held.
-    pub(super) fn inherited(&self, scope: Scope, relay: RelayId, source: RelayId) -> Option<u64> {
-        self.0.get(&scope)?.inherited.get(&relay)?.get(&source).copied()
     }
 }
 
@@ -249,7 +237,7 @@ impl CopyCheck {
         for relay in (core.net.open() - self.silent).iter() {
             self.searches.push(core.net.search(marks.search(core, fold, relay), &core.io));
         }
-        known.expect(scope, epoch, marks);
+        known.0.entry(scope).or_default().places.insert(epoch, marks);
     }
 
     pub fn cancel(&mut self, core: &mut Core) {
