@@ -13,15 +13,18 @@ Posts from up to 38 s after the ban was saved were shown, some within a second o
 **Fix of the first.** While a signer's gap holds our sends, live messages by the lower ranks that their waiting bans and kicks name are held too. If the past never comes, the messages are shown when the sends go.
 It costs nothing without a gap, and a look through the waiting events for each message during one. We took this for the whole cause, wrongly: the half scenario then broke `silence` 186 times.
 
-**Attempts at the second.** None has landed.
+**Fix of part of the second.** A client that has missed a timer, and has had no quorum's answer since nor for 8 s, holds chat for a sync as an idle one does. That costs one sync after a pause, and a wait of a round trip or at most 2 s.
+A client that is not paused pays nothing. But a quiet reader's next timer can be 20 s away, so a shorter pause goes unnoticed. That is still open.
+
+**Other attempts.**
 
 | Chat waits for a sync | Pauses of 13 to 60 s in the test | Cost |
 | --- | --- | --- |
-| After the client notices that it was suspended | Right only from 30 s, since it goes by a missed timer | Not measured |
+| After a timer was missed by 8 s | Right only from 30 s | Not measured |
 | For up to 2 s, if no quorum has answered for 8 s: `!core.is_fresh()` in `may_lack_ban` | All right | Every reader syncs all relays once in 8 s while chat comes, and that message waits a round trip. Of 51 nearby tests, it broke the budget of `costs::direct_messages_for_their_recipient_and_for_a_bystander`. It was not timed, nor played at scale |
 | [The same without the 2 s limit](../trials/holding-chat-while-stale.patch) | Not played | The half scenario broke `silence` 3 times, by posts from before the ban. But it showed only two thirds as many messages a second, on even less processor time, so the runs do not compare |
 
-The second is the one to take up. It changes the path of every message, and there was no time left to measure it.
+The second would close the bug. It changes the path of every message, and there was no time left to measure it.
 
 **Tests.** In `hostile::overtaking`: `a_ban_that_waits_for_its_past_holds_its_targets_posts` failed before the fix, and `but_not_for_good_if_that_past_is_withheld` guards it.
-`a_reader_who_was_paused_takes_in_a_ban_before_its_targets_later_posts` is the expected failure.
+`a_reader_who_was_paused_takes_in_a_ban_before_its_targets_later_posts` failed before the second fix, and `but_not_after_a_pause_that_is_too_short_to_notice` is the expected failure.

@@ -145,6 +145,13 @@ fn shows_a_post_from_after_a_ban(paused_s: u64) -> bool {
 
 #[test]
 fn a_reader_who_was_paused_takes_in_a_ban_before_its_targets_later_posts() {
-    assert!(!shows_a_post_from_after_a_ban(0));
-    known_bug("chat-overtakes-a-ban", !shows_a_post_from_after_a_ban(25));
+    for paused_s in [0, 25, 30, 60] {
+        assert!(!shows_a_post_from_after_a_ban(paused_s), "{paused_s} s");
+    }
+}
+
+/// A client notices a pause only by a timer that it has missed.
+#[test]
+fn but_not_after_a_pause_that_is_too_short_to_notice() {
+    known_bug("chat-overtakes-a-ban", !shows_a_post_from_after_a_ban(13));
 }
