@@ -46,7 +46,7 @@ function revive(drafts: Record<string, Draft>): Record<string, Draft> {
   for (const [channel, { waiting, ...draft }] of Object.entries(drafts)) {
     if (waiting === undefined) continue;
     drafts[channel] = { ...draft, text: joined(waiting, draft.text) };
-    complain("A message was not sent before the page closed, and is back in its box. Attach its files again");
+    complain("A message was not sent before the page closed. Any words are back in the box. Attach its files again");
   }
   return drafts;
 }
