@@ -15,6 +15,7 @@ It costs nothing without a gap, and a look through the waiting events for each m
 
 **Fix of part of the second.** A client that has missed a timer, and has had no quorum's answer since nor for 8 s, holds chat for a sync as an idle one does. That costs one sync after a pause, and a wait of a round trip or at most 2 s.
 A client that is not paused pays nothing. But a quiet reader's next timer can be 20 s away, so a shorter pause goes unnoticed. That is still open.
+With both fixes the half scenario broke `silence` 37 times, on more processor time than before, so the counts do not compare.
 
 **Other attempts.**
 

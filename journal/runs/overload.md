@@ -177,3 +177,17 @@ At f4c2df4f, four at once, with eight cores each. Figures are for seeds 53101, 5
 | `surge` | `delivery`: 16, 167 and 4 of 2.7 million | On the last two, download amplification: 2.9 of 1.5 | 0.1 in each |
 
 In `surge` every saved message was retrievable, and every timed delivery came. The last misses were due at 53, 67 and 59 s. Whether those readers had left by then was not checked.
+
+## Tracing `silence`
+
+On eight cores that compilers shared, so all were far shorter of time than their files intend. "Half" is `shortage-without-room` with 6,500 members and 700 messages a second. All but the last have seed 53052.
+Each missed its limits on latency and broke `delivery`. [The bug](../bugs/chat-overtakes-a-ban.md) has the trace.
+
+| File | Code | `silence` broken | Also broken |
+| --- | --- | --- | --- |
+| `shortage-without-room` | 7b095218 | 157 | `adoption`, `sends_complete` |
+| Half | 7b095218 | 139 | Those and `convergence` |
+| Half | With the first fix | 186 | The same |
+| Half | With the trial too | 3 | The same |
+| Half | With both fixes | 37 | `adoption` |
+| `rift-busy`, which is modelled on Movers | d2258e43 | 0 | `sends_complete`, and 15.6 s to converge against 15 |

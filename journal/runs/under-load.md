@@ -2,7 +2,7 @@
 
 Every run of `blackbox/under_load.py` on new seeds since 8d005a7, failures included. An independent review played them while the fixes were being made, so the commit changes
 from row to row. [The black box](../../blackbox/README.md#the-promises-under-load) explains the check, and `make under-load SEEDS=N` plays a seed's plan again.
-[The runs on 0.1.0](#from-seed-8200-on-the-final-code) come further down, and [the latest](#from-seed-13000-after-the-last-fixes) are at the end.
+[The runs on 0.1.0](#from-seed-8200-on-the-final-code) come further down, and [the latest](#from-seed-14000-beside-compilers) are at the end.
 
 | Seeds | Played | Too busy to judge, or not played to the end | Held | Broke only through made-up rotations | Broke otherwise |
 | --- | --- | --- | --- | --- | --- |
@@ -937,7 +937,7 @@ Seeds 13000 to 13099 were played on a release build of fd9e105c with Kafka, 20 a
 | 13012 | `prompt_catch_up` | Slow | A returner to an aged community, beside three liars, had her last missed posts after 21 s, where 15 are allowed |
 | 13028 | `small_quorum_talks` | Stall | Devices that reached both sides of a partition brought a rotation to the three relays, but not an earlier one of that side. Sends there waited 19 s, until it healed |
 | 13051 | `listing_comes` | Stall | The owner restarted during a move, just after seven relays were wiped. She showed five relays a pass, and three none, though she was connected to them. Those refused her chat until the move dropped them. Her links to those three had been cut until 0.1 s after her start. The cause was not found |
-| 13081 | `restrictions_hold` | The check's | The admin was shown a marked post from a lockdown that she had lifted a second before. The proxy held her edit back for 4 s, and the check dates it by its publication. That is not corrected yet |
+| 13081 | `restrictions_hold` | The check's | The admin was shown a marked post from a lockdown that she had lifted a second before. The proxy held her edit back for 4 s, and the check dates it by its publication. Corrected in e5f66fd7 |
 | 13092 | `move_completes` | Slow | An aged community's move to eight relays was still copying when the owner gave up. The proxy was behind for 281 s |
 | 13072 | Out of time in its last reads | Slow, alarm | After a wipe, beside two liars and a flooding moderator, two old relays were not retired in 169 s, though nothing was listed as owed. Most late reads of #general took 17 to 57 s, and many said that they were incomplete, also once the proxy had caught up. Not traced further. As far as it goes, its record breaks only `move_completes`, `prompt_read` and `recovery` |
 | 13003 | Not played | The check's | Two restorations of one home overlapped, and used one folder. With a folder for each, on the branch `wip/checker`, it held |
@@ -975,3 +975,38 @@ At 9124ba18, three at a time beside compilers. Ten of seeds 13300 to 13311 held,
 | 9118, 13012 | About 14ac719d | Both **broke** `catch_up` and `prompt_catch_up`: [a follower without a mark](../bugs/return-after-quick-rotations.md) |
 | 13028 | About 14ac719d | **Broke** `small_quorum_talks`: [a rotator who reached both sides](../bugs/rotation-crosses-a-partition.md). It was not played after that fix |
 | 9118, 13012 | 73959ee8 | Both held |
+
+## From seed 14000, beside compilers
+
+Four at a time on eight cores, at a load of 100 to 400, with homes and relays in memory. Nearly all were at times too busy to judge deadlines.
+
+Seeds 14000 to 14041 were played at 7b095218. **28 held, nine broke, and five were not played to the end.** 14042 to 14045 were stopped for a newer build.
+
+| Seed | Broke | Class | Cause |
+| --- | --- | --- | --- |
+| 14032 | `message_kept`, `recovery` | Wrong, and the check's | All eight relays were wiped, one of them stock, and nobody refilled the chat. New devices read it as whole, [without the lost posts](../bugs/restored-public-channel-passes-for-whole.md), which no check notices. `message_kept` asked for a copy that came back 50 s after the reads, and is mended. One app's last pages ran out of time beside two liars |
+| 14009, 14033 | `prompt_read` | Alarm | As 13309: stock relays, one relay wiped or restored earlier, and two down. By reading, no marks had yet proved the refill to those readers. 14009 held when played again |
+| 14002 | `silence` | The check's | The owner showed posts by someone whom she had just readmitted. The proxy took 2 s to let that out. Mended |
+| 14021 | `shares_hold` | The check's | A relay was rolled back to before the raider's key was replaced, and took it for 15 s after its next listing, as documented. Mended |
+| 14038 | `no_hang` | The check's | A command's seconds on a starved machine were counted. Mended |
+| 14018, 14028 | `move_completes` | Slow | The starved proxies were still carrying the move when the owner stopped asking. Both held at d2258e43, with more room |
+| 14022 | Both refills | Slow | Eight stock relays and two liars, starved for 150 s. It held at d2258e43, when it was never too busy |
+| 14001, 14017, 14024, 14026 | Not played | | Setting up an aged community passed 90 s. 14001 was tried twice |
+| 14014 | Not played | | An aged community, starved throughout, ran out of time before its last reads |
+
+Three older seeds were played there too, after a first try of 13081 and 13311 from a copy of the check that lacked a script.
+
+| Seed | Result |
+| --- | --- |
+| 13081 | Held. Its check was corrected in e5f66fd7 |
+| 13203 | Held. It is said to have broken `role_delivery` once, but no record was kept, so that stays untraced |
+| 13311 | **Broke** `no_hang` as 14038 did, by an export that was making progress. Its earlier pages of 21 and 22 s were probably a starved app's: a page gives up after 19 s, and 20 are allowed |
+
+At d2258e43, seeds 14050 to 14060, 14063, 14001, and four with a lost key and a wipe of all relays (14175, 14210, 14270, 14435) were played. **13 held, three broke, and one was not played to the end.** Those still running were then stopped.
+
+| Seed | Broke | Class | Cause |
+| --- | --- | --- | --- |
+| 14001 | `whole_read`, `message_kept`, `delivery`, `slow_mode_agrees` | **Loss** | [Slow mode hid a saved post of a member with two devices](../bugs/slow-mode-hides-a-saved-post.md) |
+| 14054 | `prompt_read` | Alarm | Three reads ran out of time while one relay held requests back and then swallowed them. Probably [`late-pages-after-lies`](../bugs/late-pages-after-lies.md) |
+| 14055 | `recovery` | Alarm | After a theft and a wipe of seven relays, a new device lacked a withdrawn key of the private channel. The thieves had rotated it three times. Not traced further |
+| 14175 | Not played | The check's | The wipe came before the lost key was replaced, which now takes a rescue. The wipe now waits, and the seed then held. That rescue is not played under load |
