@@ -11,9 +11,11 @@ See `crates/client/src/outbox/unrecorded.rs`.
 
 A model that tried to break this found that `moot status` and other short commands then ended before the answer, and so never sent a post that was truly unsent. The client now counts as busy while it asks.
 
+Another found two holes. A private channel's newcomer was not counted if she had got the community's key before history was withheld, also with a sound disk. And a search that a change of relays cut off passed for an empty answer. Both are mended, but only the first is shown by `nor_does_one_in_a_private_channel…`: the second is a race that it does not hit.
+
 **Rejected.** Holding sends while the disk is known to be full: the sealing can be the first write that fails. Having every sealing wait for the disk would add a sync to each send.
 
-**What is left.** It looks under the first 16 keys from the post's writing on. A run that stays offline through more rotations than that, and then sends from a full disk, is not noticed.
+**What is left.** It looks under the first 16 keys from the post's writing on. A run that stays offline through more rotations than that, and then sends from a full disk, is not noticed. Nor is a post that was queued under a clock over 15 s fast, since the look begins at its date.
 
 **Test.** `hostile::resent_posts::nor_does_one_whose_sending_never_reached_the_disk`.
 

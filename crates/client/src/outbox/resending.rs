@@ -188,7 +188,10 @@ pub fn reaches_others(fold: &Fold, intent: &Intent) -> bool {
         })
     };
     let (of_before, of_now) = (audiences(&before), audiences(&now));
-    let gains = |member| may_read(&of_now, member) && !may_read(&of_before, member);
+    // A member may hold a present key that could not be delivered to her today, as from before history was withheld.
+    let is_in = |member| keyed_by(scope).all(|scope| authority.is_member(scope, member));
+    let gains =
+        |member| (is_in(member) || may_read(&of_now, member)) && !may_read(&of_before, member);
     let is_later = |id| before.iter().any(|&epoch| !authority.in_past(id, epoch));
     authority.events().any(|event| match event.action() {
         Action::Admit { members, .. } => {

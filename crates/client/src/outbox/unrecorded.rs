@@ -56,6 +56,8 @@ impl Unrecorded {
         keys: (&Keys, &Epochs),
         sought: Option<&BTreeMap<MessageId, bool>>,
     ) {
+        // A change of relays cuts a search off. The message then asks again.
+        self.0.retain(|_, look| !matches!(*look, Look::Running(it) if core.net.was_dropped(it)));
         for (&channel, look) in &mut self.0 {
             match (&*look, sought) {
                 (&Look::Wanted { from, began }, _) => {

@@ -13,6 +13,7 @@ use folkmoot_protocol::message::Body;
 use crate::hidden_pasts::sealed_under;
 use crate::known_bug::known_bug;
 use crate::moot::*;
+use crate::moves::{Move, NEW, OLD, VAULT, with_a_private_channel};
 
 /// Xan posts ten times, `apart_ms` apart. Only two relays take those copies, and then the key changes.
 /// Gives the dates of the copies of each post that Yul is sent.
@@ -261,4 +262,43 @@ fn nor_does_one_whose_sending_never_reached_the_disk() {
         assert!(is_read && matches!(told, Progress::Saved { .. }), "{feeds}, {told:?}");
     }
     known_bug("full-disk-resends-a-saved-post", !restart_from_a_full_disk(true, true, [20, 0]).0);
+}
+
+/// She has the community's key, since she came before history was withheld. The post's first sending is not on Yul's disk.
+#[test]
+fn nor_does_one_in_a_private_channel_reach_its_newcomer_even_after_a_move() {
+    for (is_moved, lag_ms) in [(false, 0), (true, 0), (true, 300)] {
+        let mut moot = with_a_private_channel(true);
+        let invite = moot.invite();
+        let nia = moot.arrive(&invite);
+        moot.wait(10);
+        moot.set(OWNER, Field::WithholdHistory, Setting::Flag(true));
+        moot.part(YUL, OLD);
+        moot.wait(60);
+        moot.command(YUL, Command::Send { channel: VAULT, body: Body::text(WORDS) });
+        moot.wait(1);
+        let (records, address) = (moot.members[YUL].records.clone(), moot.address.clone());
+        moot.part(YUL, 0..0);
+        moot.wait(90);
+        assert!(moot.shown(YUL).contains(&WORDS));
+        (moot.members[YUL].running, moot.members[YUL].records) = (false, records);
+        let members = vec![moot.key(nia)];
+        moot.order(ANN, StaffCommand::AddToChannel { channel: VAULT, members });
+        moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
+        moot.wait(30);
+        if is_moved {
+            let mut moving = Move::new(&mut moot).begin();
+            moving.finish(Command::CopyFromFormerRelays);
+            moving.list(NEW, 0..0);
+        }
+        let present = std::mem::replace(&mut moot.address, address);
+        moot.members[YUL].lag = Duration::from_millis(lag_ms);
+        moot.restart_with_records(YUL);
+        moot.address = present;
+        moot.wait(30);
+        moot.command(nia, Command::History { channel: VAULT, until: None, count: 100 });
+        moot.wait(30);
+        assert!(!moot.shown(nia).contains(&WORDS), "{is_moved}, {lag_ms}");
+        assert!(matches!(moot.members[YUL].client.outbox()[..], [(_, Progress::Unconfirmed(_))]));
+    }
 }
