@@ -330,6 +330,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A running app did not take up a command's request to join](app-leaves-a-queued-join.md)
 - [An old join undoes a later leave](old-join-undoes-a-leave.md)
 - [A second leave undoes a later join](second-leave-undoes-a-later-join.md)
+- [After a fast clock, a leave could not be taken back](fast-clock-keeps-a-leave.md)
 - [Someone who has left reads on until the next rotation](leaver-reads-on.md)
 - [Short commands went on saying "leaving" after a leave was taken back](stay-is-never-recorded.md)
 - [A queued join was dropped if several stewards answered the leave](twice-answered-leave-drops-a-join.md)

@@ -7,7 +7,7 @@ If the second leave was online, the join has to come within 20 s. If it was offl
 
 **Cause.** Online, `Standing::conclude` turned that leave into a retraction, and `Retraction::remedy` took the later admission for one that had crossed it. Offline, the leave named the round that the later join began, and went out as it was.
 
-**Fix.** Any wish to be out that would undo a later admission first asks the relays for a later request to join, as only an unsaved retraction did. A leave is dated no earlier than an admission that its device knows.
+**Fix.** Any wish to be out that would undo a later admission first asks the relays for a later request to join, as only an unsaved retraction did. A leave counts as later than an admission that its device knows.
 
 **Tests.** `hostile::wishes::second_leave_undoes_a_later_join`. `an_offline_leave_undoes_an_earlier_join_that_was_answered_later` guards the other side.
 

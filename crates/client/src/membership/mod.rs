@@ -158,10 +158,7 @@ impl Standing {
             }
             Some(_) => {}
             None => {
-                let now = core.io.unix_s();
-                wish::withdraw_joins(core, now.saturating_sub(1));
-                // Whatever our clock says, an admission that we know of was earlier.
-                let mut at = now.max(wish::admitted_at(core, fold).unwrap_or(0));
+                let mut at = core.io.unix_s();
                 if let Some(staying @ Wish::Retract(retraction @ Retraction { stays: true, .. })) =
                     &self.wish
                 {
@@ -171,7 +168,8 @@ impl Standing {
                     });
                 }
                 self.made = Some(core.io.now);
-                self.set(core, fold, keys, Wish::Leave { round, at, is_saved: false });
+                let admitted = wish::admitted_at(core, fold).unwrap_or(0);
+                self.set(core, fold, keys, Wish::Leave { round, at, is_saved: false, admitted });
             }
         }
         if self.granted.take().is_some() {
@@ -290,14 +288,15 @@ impl Standing {
 
     /// Moves a leave that was made on an old view of the log to the round that it was made in.
     fn correct_round(&mut self, core: &mut Core, fold: &Fold) {
-        if let Some(Wish::Leave { round: of, at, is_saved: false }) = self.wish
+        if let Some(Wish::Leave { round: of, at, is_saved: false, admitted }) = self.wish
             && let round = rules::round(&fold.authority, core.key())
             && of < round
             && fold.is_settled()
             && rounds::is_of_this_round(core, fold, Scope::Community, self.date(core, at))
         {
             self.offer.withdraw(core);
-            core.io.put(Key::Wish, self.wish.insert(Wish::Leave { round, at, is_saved: false }));
+            let moved = Wish::Leave { round, at, is_saved: false, admitted };
+            core.io.put(Key::Wish, self.wish.insert(moved));
             // It counts as a repeat, since another device may have taken back the leaves of this round.
             (self.asks, self.round, self.recheck) = (1, None, Recheck::Needed);
         }
@@ -306,6 +305,13 @@ impl Standing {
     /// Whether the relays hold a request to leave for the next steward.
     pub fn is_leave_saved(&self) -> bool {
         matches!(self.wish, Some(Wish::Leave { is_saved: true, .. }))
+    }
+
+    /// Has a leave that is yet to go out end the earlier wishes to join, on any device.
+    fn withdraw_joins(&self, core: &mut Core, fold: &Fold) {
+        if let (Some(Wish::Leave { at, is_saved: false, .. }), None) = (&self.wish, self.round) {
+            wish::withdraw_joins(core, fold, self.checked_date(core, *at));
+        }
     }
 
     /// Ends the wish, which the log has answered.
@@ -317,25 +323,30 @@ impl Standing {
                 core.io.put(Key::Granted, self.granted.insert((wish.clone(), round)));
             }
         }
+        if !fold.is_member() {
+            self.withdraw_joins(core, fold);
+        }
         self.offer.withdraw(core);
         core.io.delete(Key::Wish);
         let admitted = wish::admitted_at(core, fold);
         let (round, now) = (rules::round(&fold.authority, core.key()), core.io.unix_s());
-        let made = self.made.is_some().then(|| self.date(core, 0));
+        let made = match self.wish {
+            Some(Wish::Join { at, .. } | Wish::Leave { at, .. }) => self.checked_date(core, at),
+            _ => now,
+        };
         (self.made, self.ended) = (None, self.wish.as_ref().map(|wish| wish.name(core)));
         match self.wish.take() {
             // She was in already, and may have asked to leave on another device. A leave from now on must stand.
             Some(Wish::Join { at, .. }) if fold.is_member() && admitted < Some(at) => {
-                let until = made.unwrap_or(at).min(now).saturating_sub(1);
+                let until = made.saturating_sub(1);
                 wish::withdraw_leaves(core, round, until);
                 core.ask_as_of(fold, keys, until, Ask::Retract)
             }
             // She was out already, and may have asked to join on another device.
-            Some(Wish::Leave { round: of, at, .. })
+            Some(Wish::Leave { round: of, .. })
                 if !fold.is_member() && of == round && !fold.authority.is_banned(core.key()) =>
             {
-                let (invite, at) =
-                    (Box::new(SecretKey::random(&mut core.io.rng)), made.unwrap_or(at).min(now));
+                let (invite, at) = (Box::new(SecretKey::random(&mut core.io.rng)), made);
                 let retraction =
                     Retraction { made_at: at, ..Retraction::new(core, false, invite, round, at) };
                 self.set(core, fold, keys, Wish::Retract(retraction));
@@ -474,11 +485,14 @@ impl Standing {
     }
 
     fn watch_leave(&mut self, core: &mut Core, readiness: &Readiness) {
-        if let Some(Wish::Leave { round, at, is_saved }) = self.wish
+        if let Some(Wish::Leave { round, at, is_saved, admitted }) = self.wish
+            && let Some(sent_as) = self.offer.saved(core)
             && self.offer.take_saved(core, readiness)
             && !is_saved
         {
-            core.io.put(Key::Wish, self.wish.insert(Wish::Leave { round, at, is_saved: true }));
+            // If it kept a date that has yet to come, each repeat would have a new one, and beat a retraction.
+            let saved = Wish::Leave { round, at: at.min(sent_as), is_saved: true, admitted };
+            core.io.put(Key::Wish, self.wish.insert(saved));
         }
     }
 
@@ -541,8 +555,11 @@ impl Standing {
                 let (invite, identity) = (endorse(invite), endorse(&self.identity));
                 (*at, Ask::Join { invite, identity, name: core.name.clone() })
             }
-            Some(Wish::Leave { at, .. }) if fold.is_settled() => {
-                let (at, now) = (self.date(core, *at), core.io.unix_s());
+            &Some(Wish::Leave { at, admitted, .. }) if fold.is_settled() => {
+                self.withdraw_joins(core, fold);
+                // Unless the relays tell the time, the steward's clock is as likely to be the wrong one.
+                let at = if core.net.tells_time() { at.max(admitted) } else { at };
+                let (at, now) = (self.date(core, at), core.io.unix_s());
                 self.recheck = Recheck::Needed;
                 (wish::date_of_leave(at, now), Ask::Leave)
             }

@@ -25,12 +25,17 @@ impl Standing {
         self.made.map_or(at, |made: Duration| at.max(by_the_clock(made)))
     }
 
+    /// The same, less as much as we can tell that the clock was fast.
+    pub(super) fn checked_date(&self, core: &Core, at: u64) -> u64 {
+        self.made.map_or(at, |_| self.date(core, 0)).min(core.io.unix_s())
+    }
+
     /// Ends a wish that the member has taken back elsewhere.
     pub fn heed(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, withdrawn: &Withdrawn) {
         let is_taken_back = match self.wish {
             Some(Wish::Join { at, .. }) => {
                 self.removal_since_join(core, fold).is_some()
-                    && wish::is_join_withdrawn(core, withdrawn, self.date(core, at))
+                    && wish::is_join_withdrawn(core, fold, withdrawn, self.date(core, at))
             }
             Some(Wish::Leave { round, at, .. }) => {
                 wish::is_leave_withdrawn(core, withdrawn, round, self.date(core, at))
@@ -40,7 +45,7 @@ impl Standing {
                     && wish::is_leave_withdrawn(core, withdrawn, round, made_at)
             }
             Some(Wish::Retract(Retraction { made_at: made_at @ 1.., saved_at: None, .. })) => {
-                wish::is_join_withdrawn(core, withdrawn, made_at)
+                wish::is_join_withdrawn(core, fold, withdrawn, made_at)
             }
             _ => false,
         };
@@ -77,10 +82,11 @@ impl Standing {
                 it.may_have_crossed(admitted().unwrap_or(0)).then_some((it.round, it.made_at))
             }
             // Earlier versions did not date it.
-            Wish::Leave { round, at: at @ 1.., is_saved: false }
+            Wish::Leave { round, at: at @ 1.., is_saved: false, admitted: known }
                 if round == rules::round(&fold.authority, core.key()) && !self.is_fresh(core) =>
             {
-                Some((round, self.date(core, at))).filter(|&(_, at)| admitted() > Some(at))
+                Some((round, self.date(core, at).max(known)))
+                    .filter(|&(_, at)| admitted() > Some(at))
             }
             _ => None,
         }

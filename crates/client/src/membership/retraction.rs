@@ -84,6 +84,7 @@ impl Retraction {
                     round: self.round,
                     at: core.io.unix_s().max(self.at + 1),
                     is_saved: false,
+                    admitted: 0,
                 })
             }
             _ => None,

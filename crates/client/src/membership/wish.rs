@@ -25,17 +25,19 @@ pub enum Wish {
         at: u64,
         /// An honest relay has had the request, so the next removal answers it.
         is_saved: bool,
+        /// The date of the last admission that the device knew. That was earlier, whatever the clocks say.
+        admitted: u64,
     },
     Retract(Retraction),
 }
 
-codec_enum!(Wish { 0 => Join { invite, at }, 1 => Leave { round, at, is_saved }, 2 => Retract(retraction) });
+codec_enum!(Wish { 0 => Join { invite, at }, 1 => Leave { round, at, is_saved, admitted }, 2 => Retract(retraction) });
 
 impl Wish {
-    /// Earlier versions did not date a leave or a retraction, or say whether a leave was saved.
+    /// Earlier versions did not date a leave or a retraction, or say whether a leave was saved, or which admission it followed.
     pub fn read(record: &[u8]) -> Result<Self, DecodeError> {
         let padded = |zeros| Self::from_bytes(&[record, &vec![0; zeros]].concat());
-        padded(0).or_else(|_| padded(1)).or_else(|_| padded(2))
+        padded(0).or_else(|_| padded(1)).or_else(|_| padded(2)).or_else(|_| padded(3))
     }
 
     /// What it is withdrawn as.
@@ -86,16 +88,22 @@ pub fn is_leave_withdrawn(core: &Core, withdrawn: &Withdrawn, round: u32, at: u6
     withdrawn.covers(name_of_leave(core, round, u64::MAX), at)
 }
 
-fn kind_of_joins(core: &Core) -> Name {
-    withdrawals::name(core, &0_u8)
+/// It names the round of her last admission, so that a wrong date does no harm once she is back.
+fn kind_of_joins(core: &Core, fold: &Fold) -> Name {
+    let ending = ending(core, fold).map(|it| it.id());
+    let removals = fold.authority.removals(Scope::Community, core.key());
+    let round = removals.iter().take_while(|it| Some(it.event.id()) != ending).count();
+    withdrawals::name(core, &(0_u8, round as u32))
 }
 
-pub fn withdraw_joins(core: &mut Core, until: u64) {
-    withdrawals::withdraw(core, withdrawals::all_until(kind_of_joins(core), until));
+/// For a leave that was made in this Unix second. The log must be settled, since only then has the clock been checked.
+pub fn withdraw_joins(core: &mut Core, fold: &Fold, made_at: u64) {
+    let name = withdrawals::all_until(kind_of_joins(core, fold), made_at.saturating_sub(1));
+    withdrawals::withdraw(core, name);
 }
 
-pub fn is_join_withdrawn(core: &Core, withdrawn: &Withdrawn, at: u64) -> bool {
-    withdrawn.covers(kind_of_joins(core), at)
+pub fn is_join_withdrawn(core: &Core, fold: &Fold, withdrawn: &Withdrawn, at: u64) -> bool {
+    withdrawn.covers(kind_of_joins(core, fold), at)
 }
 
 #[cfg(test)]
@@ -107,7 +115,7 @@ mod tests {
         let stored = (1_u8, 7_u32).to_bytes();
         assert!(matches!(
             Wish::read(&stored),
-            Ok(Wish::Leave { round: 7, at: 0, is_saved: false })
+            Ok(Wish::Leave { round: 7, at: 0, is_saved: false, admitted: 0 })
         ));
     }
 }

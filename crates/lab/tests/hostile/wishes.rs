@@ -622,3 +622,125 @@ fn staying_ends_the_leaves_of_both_devices() {
     come_back(&mut moot, true);
     assert_eq!(moot.members[XAN].client.status().membership, Membership::Member);
 }
+
+/// With no steward online, he leaves on one device and then joins on one. Says whether he stays.
+fn takes_back_a_leave(moot: &mut Moot, leaver: usize, joiner: usize) -> bool {
+    let invite = moot.invite();
+    stop(moot, [OWNER]);
+    ask(moot, leaver, Command::Leave);
+    moot.restart_with_records(joiner);
+    ask(moot, joiner, Command::Join(Box::new(invite)));
+    come_back(moot, true);
+    moot.restart_with_records(leaver);
+    moot.restart_with_records(OWNER);
+    moot.wait(30);
+    is_in(moot)
+}
+
+/// The laptop, which is offline, is told to leave while its clock is an hour ahead.
+fn leave_under_a_fast_clock(moot: &mut Moot) {
+    moot.members[XAN].fast_ms = 3_600_000;
+    moot.restart_with_records(XAN);
+    ask(moot, XAN, Command::Leave);
+}
+
+#[test]
+fn fast_leave_cancels_a_later_change_of_mind() {
+    for tells_time in [true, false] {
+        let (mut moot, _, phone) = offline(tells_time);
+        if !tells_time {
+            moot.boast = Box::new(|_, info| info.unix_ms = None);
+        }
+        moot.members[XAN].fast_ms = if tells_time { 3_600_000 } else { 240_000 };
+        moot.restart_with_records(XAN);
+        ask(&mut moot, XAN, Command::Leave);
+        come_back(&mut moot, true);
+        rejoin(&mut moot, phone);
+        let invite = moot.invite();
+        stop(&mut moot, [OWNER]);
+        ask(&mut moot, phone, Command::Leave);
+        moot.part(phone, 0..3);
+        ask(&mut moot, phone, Command::Join(Box::new(invite)));
+        moot.part(phone, []);
+        for member in [phone, OWNER] {
+            moot.restart_with_records(member);
+            moot.wait(30);
+        }
+        assert!(is_in(&moot), "{tells_time}");
+    }
+}
+
+#[test]
+fn a_leave_under_a_fast_clock_is_taken_back_on_another_device() {
+    for is_answered in [true, false] {
+        each_way(|mut moot, _, phone, restarts| {
+            let invite = moot.invite();
+            stop(&mut moot, [OWNER]);
+            leave_under_a_fast_clock(&mut moot);
+            come_back(&mut moot, restarts);
+            moot.part(phone, (0..3).filter(|_| is_answered));
+            moot.restart_with_records(phone);
+            ask(&mut moot, phone, Command::Join(Box::new(invite)));
+            come_back(&mut moot, true);
+            moot.restart_with_records(OWNER);
+            moot.wait(30);
+            assert_eq!(is_in(&moot), !is_answered);
+            moot.part(phone, []);
+            moot.restart_with_records(phone);
+            moot.wait(90);
+            assert!(is_in(&moot));
+        });
+    }
+}
+
+#[test]
+fn fast_steward_dates_a_leave() {
+    for leaves_offline in [false, true] {
+        let (mut moot, _, phone) = offline(false);
+        moot.boast = Box::new(|_, info| info.unix_ms = None);
+        moot.members[OWNER].fast_ms = 240_000;
+        [OWNER, phone].into_iter().for_each(|member| moot.restart_with_records(member));
+        come_back(&mut moot, true);
+        ask(&mut moot, phone, Command::Leave);
+        rejoin(&mut moot, phone);
+        moot.part(XAN, (0..3).filter(|_| leaves_offline));
+        assert!(takes_back_a_leave(&mut moot, XAN, phone), "{leaves_offline}");
+    }
+}
+
+#[test]
+fn an_offline_leave_under_a_slow_clock_follows_the_admission_that_its_device_knows() {
+    each_way(|mut moot, _, phone, restarts| {
+        let join = Command::Join(Box::new(moot.invite()));
+        ask(&mut moot, phone, Command::Leave);
+        stop(&mut moot, [OWNER]);
+        for command in [join.clone(), Command::Leave, join] {
+            ask(&mut moot, phone, command);
+        }
+        moot.restart_with_records(OWNER);
+        come_back(&mut moot, true);
+        assert!(is_in(&moot));
+        moot.part(XAN, 0..3);
+        moot.members[XAN].slow_ms = 420_000;
+        moot.restart_with_records(XAN);
+        ask(&mut moot, XAN, Command::Leave);
+        come_back(&mut moot, restarts);
+        assert!(!is_in(&moot));
+    });
+}
+
+#[test]
+fn a_second_leave_ends_a_join_that_came_after_the_first() {
+    each_way(|mut moot, _, phone, restarts| {
+        let invite = moot.invite();
+        stop(&mut moot, [OWNER]);
+        ask(&mut moot, phone, Command::Leave);
+        moot.restart_with_records(XAN);
+        ask(&mut moot, XAN, Command::Join(Box::new(invite)));
+        moot.restart_with_records(OWNER);
+        moot.wait(30);
+        ask(&mut moot, phone, Command::Leave);
+        come_back(&mut moot, restarts);
+        assert!(!is_in(&moot));
+    });
+}
