@@ -158,15 +158,18 @@ impl Standing {
             }
             Some(_) => {}
             None => {
-                let mut at = core.io.unix_s();
-                if let Some(staying @ Wish::Retract(retraction @ Retraction { stays: true, .. })) =
-                    &self.wish
+                let at = if let Some(
+                    staying @ Wish::Retract(retraction @ Retraction { stays: true, .. }),
+                ) = &self.wish
                 {
                     withdrawals::withdraw(core, staying.name(core));
-                    at = retraction.saved_at.map_or(retraction.date(at) + 1, |saved| {
-                        saved.max(at).max(retraction.at + 1)
-                    });
-                }
+                    let now = core.io.unix_s();
+                    retraction.saved_at.map_or(retraction.date(now) + 1, |saved| {
+                        saved.max(now).max(retraction.at + 1)
+                    })
+                } else {
+                    wish::date_after(core, 0)
+                };
                 self.made = Some(core.io.now);
                 let admitted = wish::admitted_at(core, fold).unwrap_or(0);
                 self.set(core, fold, keys, Wish::Leave { round, at, is_saved: false, admitted });

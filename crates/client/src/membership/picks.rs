@@ -12,6 +12,7 @@ use folkmoot_protocol::request::Ask;
 use super::later_request::LaterRequest;
 use super::offer::Offer;
 use super::recheck::Recheck;
+use super::wish::date_after;
 use crate::Refusal;
 use crate::core::Core;
 use crate::keys::Keys;
@@ -266,10 +267,10 @@ impl Picks {
         }
         let given = authority.admissions(role.scope(), me).last().map_or(0, |last| last.at());
         let after = self.dated.get(&role).map_or(0, |(earlier, _)| earlier.saturating_add(1));
-        let now = core.io.unix_s();
         // Another process may have picked it in this second, and a pick wins a tie.
         let gives_up = !on && roles::holds(authority, me, role);
-        let at = after.max(if gives_up { given.max(now + 1) } else { now });
+        let at =
+            after.max(if gives_up { date_after(core, given) + 1 } else { date_after(core, 0) });
         let at = at.max(roles::pickable_since(authority, role, me));
         let follows_a_pick =
             !gives_up && self.asking.get(&role).is_some_and(|it| it.may_be_picking(core));

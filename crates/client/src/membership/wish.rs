@@ -8,7 +8,7 @@ use folkmoot_protocol::ids::Scope;
 
 use super::retraction::Retraction;
 use crate::core::Core;
-use crate::limits::{CHANGES_OF_MIND_S, REQUESTS_KEPT};
+use crate::limits::{CHANGES_OF_MIND_S, CLOCK_SPREAD_MS, REQUESTS_KEPT};
 use crate::log::fold::Fold;
 use crate::withdrawals::{self, Name, Withdrawn};
 
@@ -68,6 +68,13 @@ pub fn ending<'a>(core: &Core, fold: &'a Fold) -> Option<&'a ControlEvent> {
     let admission = authority.admissions(Scope::Community, me).last()?.id();
     let mut removals = authority.removals(Scope::Community, me).into_iter().map(|it| &**it.event);
     removals.find(|removal| !authority.in_past(removal.id(), admission))
+}
+
+/// The date for a new wish, which follows this device's last request and something that is dated `known`.
+/// A clock that says otherwise is slow. The wish must then also follow a request that was dated a little ahead.
+pub fn date_after(core: &Core, known: u64) -> u64 {
+    let (now, known) = (core.io.unix_s(), known.max(core.wished_at));
+    if now < known { known.saturating_add(CLOCK_SPREAD_MS / 1000) } else { now }
 }
 
 /// The date for a request to leave that was made `at`. A new one would beat a retraction, but stewards do not read an old request.

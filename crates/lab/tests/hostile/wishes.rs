@@ -744,3 +744,108 @@ fn a_second_leave_ends_a_join_that_came_after_the_first() {
         assert!(!is_in(&moot));
     });
 }
+
+/// The laptop goes offline, and starts again with a clock that is seven minutes slow.
+fn fall_behind(moot: &mut Moot) {
+    moot.part(XAN, 0..3);
+    moot.members[XAN].slow_ms = 420_000;
+    moot.restart_with_records(XAN);
+}
+
+/// The laptop comes back. Its clock is set right first if it `restarts`.
+fn catch_up(moot: &mut Moot, restarts: bool) {
+    if restarts {
+        moot.members[XAN].slow_ms = 0;
+    }
+    come_back(moot, restarts);
+    moot.restart_with_records(OWNER);
+    moot.wait(30);
+}
+
+#[test]
+fn a_drop_under_a_slow_clock_follows_the_grant() {
+    for is_picked_elsewhere in [false, true] {
+        each_way(|mut moot, blue, phone, restarts| {
+            // The relays leave such a clock alone, so the pick is dated after its answer.
+            let picker = if is_picked_elsewhere { phone } else { XAN };
+            moot.members[picker].fast_ms = 1_000;
+            come_back(&mut moot, true);
+            pick(&mut moot, picker, blue, true);
+            assert!(ends_with(&moot, blue));
+            fall_behind(&mut moot);
+            pick(&mut moot, XAN, blue, false);
+            catch_up(&mut moot, restarts);
+            assert!(!ends_with(&moot, blue));
+        });
+    }
+}
+
+#[test]
+fn a_pick_under_a_slow_clock_follows_the_drop_of_its_device() {
+    each_way(|mut moot, blue, _, restarts| {
+        stop(&mut moot, [OWNER]);
+        come_back(&mut moot, true);
+        pick(&mut moot, XAN, blue, true);
+        pick(&mut moot, XAN, blue, false);
+        fall_behind(&mut moot);
+        pick(&mut moot, XAN, blue, true);
+        catch_up(&mut moot, restarts);
+        assert!(ends_with(&moot, blue));
+    });
+}
+
+#[test]
+fn a_drop_under_a_slow_clock_follows_the_repeats_of_its_pick() {
+    each_way(|mut moot, blue, _, restarts| {
+        stop(&mut moot, [OWNER]);
+        pick(&mut moot, XAN, blue, true);
+        come_back(&mut moot, true);
+        fall_behind(&mut moot);
+        pick(&mut moot, XAN, blue, false);
+        moot.restart_with_records(OWNER);
+        moot.wait(30);
+        catch_up(&mut moot, restarts);
+        assert!(!ends_with(&moot, blue));
+    });
+}
+
+#[test]
+fn a_leave_under_a_slow_clock_follows_the_join_of_its_device() {
+    each_way(|mut moot, _, _, restarts| {
+        let invite = moot.invite();
+        come_back(&mut moot, true);
+        ask(&mut moot, XAN, Command::Join(Box::new(invite)));
+        fall_behind(&mut moot);
+        ask(&mut moot, XAN, Command::Leave);
+        catch_up(&mut moot, restarts);
+        assert!(!is_in(&moot));
+    });
+}
+
+#[test]
+fn a_drop_under_a_slow_clock_gives_way_to_a_later_pick() {
+    each_way(|mut moot, blue, phone, restarts| {
+        come_back(&mut moot, true);
+        pick(&mut moot, XAN, blue, true);
+        fall_behind(&mut moot);
+        pick(&mut moot, XAN, blue, false);
+        pick(&mut moot, phone, blue, true);
+        catch_up(&mut moot, restarts);
+        assert!(ends_with(&moot, blue));
+    });
+}
+
+#[test]
+fn slow_clock_loses_a_drop() {
+    let is_dropped = [0, 420_000].map(|slow_ms| {
+        let (mut moot, blue, phone) = offline(true);
+        pick(&mut moot, phone, blue, true);
+        moot.members[XAN].slow_ms = slow_ms;
+        moot.restart_with_records(XAN);
+        pick(&mut moot, XAN, blue, false);
+        catch_up(&mut moot, true);
+        !ends_with(&moot, blue)
+    });
+    assert!(is_dropped[0]);
+    known_bug("slow-clock-loses-a-drop", is_dropped[1]);
+}
