@@ -24,10 +24,17 @@ Tests: `hostile::wishes::offline_drop_beats_a_later_gift` and `an_offline_drop_g
 
 **`drop-crosses-a-granted-pick`.** A drop of a role that she does not hold ends once it is saved. If a steward signed the pick just then, it took the drop for a replay, and nothing was left to ask again.
 
-A steward now remembers which pick each of its admissions answered, and grants any drop that came after that pick. Had the member's client kept the drop for a while instead, it would have undone a gift in that time.
+The first fix had a steward remember which pick each of its admissions answered, and grant any drop that came after that pick. Had the member's client kept the drop for a while instead, it would have undone a gift in that time.
 Test: `hostile::wishes::drop_crosses_a_granted_pick`.
 
-## Still open
+## The log now says what an admission answers
 
-- `offline-drop-beats-a-later-gift`. A gift of a role that is open, while her pick waits on the relays, is the same event as the answer to that pick. A later pick from 0fc936e is not found either. `an_offline_drop_tells_a_gift_from_the_answer_to_its_pick` is expected to fail.
-- `drop-crosses-a-granted-pick`. The steward keeps that in memory, so it forgets it if it stops between signing the pick and reading the drop. Storing it has not been tried. The test's last line is expected to show it.
+Both fixes left a case, for one cause. A gift of an open role, while her pick waited on the relays, was the same event as the answer to that pick. And a steward that stopped between signing the pick and reading the drop forgot what it had answered.
+
+**Fix.** An admission to a role carries the date of the pick that it answers, or the greatest date for a gift. Any steward grants a drop that is later than that, so the steward's memory is gone. Storing that memory would have helped only the one steward, and no member.
+The date is in the place of the identity, which 0fc936e accepts in any admission and reads only in the community's. A new field would have made it refuse the event.
+
+**Tests.** In `hostile::wishes`: `an_offline_drop_tells_a_gift_from_the_answer_to_its_pick`, `drop_crosses_a_granted_pick` and `an_offline_drop_takes_back_an_earlier_pick_of_another_device_that_was_answered_later`.
+`an_offline_drop_follows_the_answer_of_an_earlier_version` and `an_offline_drop_gives_way_to_a_later_pick_that_crossed_the_answer` guard the other side.
+
+**Cost.** 16 bytes in the log for each role that is given. Members can see when a pick was made, and which roles were picked. What staff on 0fc936e sign does not say, and is judged as before.

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{Field, Permissions, Rank, Value};
+use folkmoot_protocol::control::{Action, ControlEvent, Field, Permissions, Rank, Value};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, RoleId, Scope};
 use folkmoot_protocol::limits::MAX_POSTERS;
 use folkmoot_protocol::message::Message;
@@ -66,8 +66,14 @@ pub fn pickable_since(authority: &Authority, role: RoleId, key: MemberKey) -> u6
     taken.map_or(0, |at| at.saturating_add(1))
 }
 
+/// The date of the pick of `member`'s that an admission to a role answers, if it says. A gift is later than any.
+pub fn picked_at(admission: &ControlEvent, member: MemberKey) -> Option<u64> {
+    let Action::Admit { members, .. } = admission.action() else { return None };
+    members.iter().find(|it| it.member == member)?.picked_at()
+}
+
 /// Whether a request to have a role, or to be rid of it, can be met and is no replay: one from before a removal, or one to
-/// be rid of a role that was given since.
+/// be rid of a role that was given since, other than for an earlier pick.
 pub fn is_pick_current(
     authority: &Authority,
     (role, member): (RoleId, MemberKey),
@@ -75,8 +81,12 @@ pub fn is_pick_current(
     at: u64,
     on: bool,
 ) -> bool {
-    let was_given_before =
-        || authority.admissions(role.scope(), member).last().is_some_and(|last| last.at() <= at);
+    let was_given_before = || {
+        let admissions = authority.admissions(role.scope(), member);
+        let mut since = admissions.iter().rev().take_while(|it| it.at() > at);
+        !admissions.is_empty()
+            && since.all(|it| picked_at(it, member).is_some_and(|picked| picked < at))
+    };
     authority.is_member(Scope::Community, member)
         && round == rules::round_in(authority, role.scope(), member)
         && match (on, holds(authority, member, role)) {

@@ -55,6 +55,7 @@ impl Wish {
     }
 
     /// The same drop, dated by the admission that has come since, if that may be the answer to the pick that it takes back.
+    /// A steward on an earlier version goes by the dates alone.
     fn after_the_grant(self, core: &Core, fold: &Fold, role: RoleId) -> Option<Self> {
         let (authority, me) = (&fold.authority, core.key());
         if self.on
@@ -67,8 +68,9 @@ impl Wish {
             authority.admissions(role.scope(), me).into_iter().find(|it| it.at() > self.at)?;
         let closing =
             authority.edition(Field::RoleOpen(role)).filter(|_| !roles::is_open(authority, role));
-        let is_a_gift = closing.is_some_and(|(_, edit)| authority.in_past(edit, grant.id()));
-        (!is_a_gift).then_some(Self {
+        let is_later = roles::picked_at(grant, me) >= Some(self.at)
+            || closing.is_some_and(|(_, edit)| authority.in_past(edit, grant.id()));
+        (!is_later).then_some(Self {
             at: grant.at(),
             is_saved: false,
             follows_a_pick: false,
@@ -156,7 +158,7 @@ impl Asking {
         }
         let Wish { on, at, is_saved: was_saved, .. } = self.wish;
         let is_met = roles::holds(&fold.authority, core.key(), role) == on;
-        if !self.wish.applies(core, fold, role) {
+        if !self.wish.applies(core, fold, role) || self.later_pick == LaterRequest::Found {
             if !is_met {
                 tracing::warn!(
                     "your request about the role {role:.8} has lapsed: the role or your standing has changed since"

@@ -312,8 +312,11 @@ fn batches(accounts: &[MemberKey]) -> Vec<Vec<MemberKey>> {
 
 fn admissions(scope: Scope, members: &[MemberKey]) -> Vec<Action> {
     let admit = |batch: Vec<MemberKey>| {
-        let members =
-            batch.into_iter().map(|member| Admission { member, identity: None }).collect();
+        let admission = |member| match scope.role() {
+            Some(_) => Admission::of_gift(member),
+            None => Admission { member, identity: None },
+        };
+        let members = batch.into_iter().map(admission).collect();
         Action::Admit { scope, invite: None, members, names: None }
     };
     batches(members).into_iter().map(admit).collect()

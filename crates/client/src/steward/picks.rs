@@ -5,9 +5,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, Admission, Permissions};
-use folkmoot_protocol::ids::{EventId, MemberKey, RoleId, Scope};
+use folkmoot_protocol::ids::{MemberKey, RoleId, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
 use folkmoot_protocol::request::{Ask, Request};
 
@@ -36,8 +35,6 @@ pub struct Picks {
     latest: Recent<Asker, Pick>,
     /// Each with when its member's allowance lets it be answered.
     waiting: BTreeMap<Asker, (Pick, Duration)>,
-    /// The picks that we have answered, each with its admission. The log does not say which request one answers.
-    granted: Recent<Asker, (Pick, EventId)>,
     /// Until when each member's requests so far have used up their allowance.
     spent: Recent<MemberKey, Duration>,
     batches: Batches,
@@ -46,8 +43,7 @@ pub struct Picks {
 impl Default for Picks {
     fn default() -> Self {
         let (latest, spent) = (Recent::new(KEPT_REQUESTS), Recent::new(KEPT_REQUESTS));
-        let granted = Recent::new(KEPT_REQUESTS);
-        Self { latest, waiting: BTreeMap::new(), granted, spent, batches: Batches::default() }
+        Self { latest, waiting: BTreeMap::new(), spent, batches: Batches::default() }
     }
 }
 
@@ -124,17 +120,11 @@ impl Picks {
             return;
         }
         for ((role, on), mut members) in due {
-            let askers = members.iter().map(|&member| (role, member));
-            let picks =
-                Vec::from_iter(askers.filter_map(|asker| self.waiting.remove_entry(&asker)));
+            members.iter().for_each(|&(member, _)| _ = self.waiting.remove(&(role, member)));
             members.sort_unstable();
             match tools.pen.sign(core, fold, action(role.scope(), on, &members)) {
-                Ok(admission) if on => {
-                    for (asker, (pick, _)) in picks {
-                        self.granted.insert(asker, (pick, admission));
-                    }
-                    key_delivery.welcome(role.scope(), members)
-                }
+                Ok(_) if on => key_delivery
+                    .welcome(role.scope(), Vec::from_iter(members.iter().map(|it| it.0))),
                 Ok(_) => {}
                 Err(refusal) => tracing::warn!(%refusal, "cannot answer a request for a role"),
             }
@@ -142,13 +132,13 @@ impl Picks {
         self.batches.published(core.io.now);
     }
 
-    /// The next few events to sign, for those who have waited longest.
+    /// The next few events to sign, for those who have waited longest. Each member comes with the date of her request.
     fn due(
         &mut self,
         core: &mut Core,
         fold: &Fold,
         presence: &Presence,
-    ) -> BTreeMap<(RoleId, bool), Vec<MemberKey>> {
+    ) -> BTreeMap<(RoleId, bool), Vec<(MemberKey, u64)>> {
         let (authority, me) = (fold.authority.clone(), core.key());
         let is_able = |key, (role, member): Asker, on| match on {
             true => rules::may_in(&authority, key, role.scope(), Permissions::GIVE_ROLES),
@@ -172,30 +162,30 @@ impl Picks {
                 Some(members) => members.len() < MAX_BATCH,
                 None => due.len() < PICK_EVENTS,
             };
-            if has_room && is_able(me, asker, pick.on) && self.applies(&authority, asker, pick) {
-                due.entry((role, pick.on)).or_default().push(member);
+            let applies = || {
+                roles::holds(&authority, member, role) != pick.on
+                    && roles::is_pick_current(&authority, asker, pick.round, pick.at, pick.on)
+            };
+            if has_room && is_able(me, asker, pick.on) && applies() {
+                due.entry((role, pick.on)).or_default().push((member, pick.at));
             } else if has_room {
                 self.waiting.remove(&asker);
             }
         }
         due
     }
-
-    fn applies(&self, authority: &Authority, asker @ (role, member): Asker, pick: Pick) -> bool {
-        // A drop that came after the pick that we granted counts from that admission, which it may have crossed.
-        let granted = self.granted.get(&asker).filter(|(granted, _)| !pick.on && *granted < pick);
-        let admission = granted.and_then(|&(_, admission)| authority.event(admission));
-        let at = admission.map_or(pick.at, |admission| pick.at.max(admission.at()));
-        roles::holds(authority, member, role) != pick.on
-            && roles::is_pick_current(authority, asker, pick.round, at, pick.on)
-    }
 }
 
-fn action(scope: Scope, on: bool, members: &[MemberKey]) -> Action {
+fn action(scope: Scope, on: bool, members: &[(MemberKey, u64)]) -> Action {
     if on {
-        let members = members.iter().map(|&member| Admission { member, identity: None }).collect();
+        let members = members.iter().map(|&(member, at)| Admission::of_pick(member, at)).collect();
         Action::Admit { scope, invite: None, members, names: None }
     } else {
-        Action::Kick { scope, targets: members.to_vec(), left: true, reason: None }
+        Action::Kick {
+            scope,
+            targets: members.iter().map(|it| it.0).collect(),
+            left: true,
+            reason: None,
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! What a member asks for is done, though her device is behind, offline or soon closed, unless she has decided otherwise since.
 
 use folkmoot_client::{Command, Membership, Setting, StaffCommand};
-use folkmoot_protocol::control::{Action, Field};
+use folkmoot_protocol::control::{Action, Admission, Field};
 use folkmoot_protocol::ids::{RoleId, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::request::Ask;
@@ -501,7 +501,7 @@ fn an_offline_drop_tells_a_gift_from_the_answer_to_its_pick() {
     moot.restart_with_records(OWNER);
     assert!(view(&moot, ANN).holds(moot.key(XAN), blue));
     come_back(&mut moot, true);
-    known_bug("offline-drop-beats-a-later-gift", ends_with(&moot, blue));
+    assert!(ends_with(&moot, blue));
 }
 
 #[test]
@@ -537,7 +537,51 @@ fn keeps_a_role_whose_drop_crossed_its_grant(steward_restarts: bool) -> bool {
 #[test]
 fn drop_crosses_a_granted_pick() {
     assert!(!keeps_a_role_whose_drop_crossed_its_grant(false));
-    known_bug("drop-crosses-a-granted-pick", !keeps_a_role_whose_drop_crossed_its_grant(true));
+    assert!(!keeps_a_role_whose_drop_crossed_its_grant(true));
+}
+
+#[test]
+fn an_offline_drop_takes_back_an_earlier_pick_of_another_device_that_was_answered_later() {
+    each_way(|mut moot, blue, phone, restarts| {
+        stop(&mut moot, [OWNER]);
+        pick(&mut moot, phone, blue, true);
+        pick(&mut moot, XAN, blue, false);
+        moot.restart_with_records(OWNER);
+        moot.wait(30);
+        come_back(&mut moot, restarts);
+        assert!(!ends_with(&moot, blue));
+    });
+}
+
+#[test]
+fn an_offline_drop_gives_way_to_a_later_pick_that_crossed_the_answer() {
+    let (mut moot, blue, phone) = offline(true);
+    let answer = Admission::of_pick(moot.key(XAN), moot.unix_s());
+    pick_and_drop(&mut moot, blue, true);
+    pick(&mut moot, phone, blue, true);
+    answer_a_pick(&mut moot, blue, answer);
+    come_back(&mut moot, true);
+    assert!(ends_with(&moot, blue));
+}
+
+fn answer_a_pick(moot: &mut Moot, role: RoleId, answer: Admission) {
+    let (scope, members) = (role.scope(), vec![answer]);
+    let draft = moot.draft(ANN, Action::Admit { scope, invite: None, members, names: None });
+    moot.forge(ANN, draft);
+    moot.restart_with_records(OWNER);
+    moot.wait(30);
+    assert!(view(moot, OWNER).holds(moot.key(XAN), role));
+}
+
+#[test]
+fn an_offline_drop_follows_the_answer_of_an_earlier_version() {
+    each_way(|mut moot, blue, _, restarts| {
+        pick_and_drop(&mut moot, blue, true);
+        let answer = Admission { member: moot.key(XAN), identity: None };
+        answer_a_pick(&mut moot, blue, answer);
+        come_back(&mut moot, restarts);
+        assert!(!ends_with(&moot, blue));
+    });
 }
 
 #[test]

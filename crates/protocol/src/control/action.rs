@@ -12,8 +12,25 @@ pub type KeyHeader = Box<[u8]>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Admission {
     pub member: MemberKey,
-    /// Absent in private channels.
+    /// Absent in private channels. A role has no use for it either, so there it holds [`Self::picked_at`].
     pub identity: Option<IdentityTag>,
+}
+
+impl Admission {
+    /// The answer to a pick of a role that is dated `at`.
+    pub fn of_pick(member: MemberKey, at: u64) -> Self {
+        Self { member, identity: Some(IdentityTag(u128::from(at).to_le_bytes())) }
+    }
+
+    /// A role that staff give unasked. It counts as later than every request that it may have crossed.
+    pub fn of_gift(member: MemberKey) -> Self {
+        Self::of_pick(member, u64::MAX)
+    }
+
+    /// For an admission to a role, the date of the pick that it answers. Earlier versions did not say.
+    pub fn picked_at(&self) -> Option<u64> {
+        self.identity.and_then(|tag| u128::from_le_bytes(tag.0).try_into().ok())
+    }
 }
 
 codec_struct!(Admission { member, identity });
