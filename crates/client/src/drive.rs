@@ -331,20 +331,16 @@ impl Client {
 
     fn drive_outbox(&mut self, pass: &mut Pass) {
         let (core, slow_mode) = (&mut self.core, &mut self.outbox.slow_mode);
-        self.reader
-            .own_slow_posts
-            .drain(..)
-            .for_each(|post| slow_mode.hear_of(core, &self.fold, post));
-        for post in slow_mode.drive(
+        self.reader.own_slow_posts.drain(..).for_each(|post| slow_mode.hear_of(post));
+        let beaten = slow_mode.drive(
             core,
             &self.fold,
             &self.keys,
             &self.epochs,
             &self.following,
             !self.idle.holds_chat(),
-        ) {
-            self.outbox.yield_turn(core, &self.fold, &post);
-        }
+        );
+        self.outbox.yield_turns(core, &self.fold, beaten);
         let sought = Some(&self.reader.sought).filter(|_| !self.idle.holds_chat());
         self.outbox.resending.unrecorded.drive(
             core,

@@ -312,12 +312,27 @@ impl Outbox {
                 mentions_our_crowd: false,
             };
             core.io.emit(Event::Message(arrival));
+            if turn.is_some() {
+                self.slow_mode.watch(core, fold, &flight.message);
+            }
         }
         if let Some(call) = flight.call.take() {
             let field = Field::Call(flight.message.content.channel, flight.message.id);
             core.io.notify(Notice::Call(field, call));
         }
         flight.intent.tell(core, Progress::Saved { acks, relays });
+    }
+
+    /// Drops all that takes a post for saved. Any of it would say so again, or delete the record of the post's next try.
+    pub(super) fn forget_saved(&mut self, core: &mut Core, post: &Message) {
+        for flights in [&mut self.flights, &mut self.lingering] {
+            let its = flights.extract_if(.., |flight| flight.intent.id == post.id);
+            its.for_each(|flight| _ = core.net.withdraw(&flight.envelope));
+        }
+        self.queued.retain(|intent| intent.id != post.id || intent.acks().is_none());
+        self.saved.retain(|saved| saved.message.id != post.id);
+        self.at_risk.forget(post);
+        self.slow_mode.forget(core, post.content.channel, post.id);
     }
 
     /// For a saved message that has reached all the relays that it is going to for now.

@@ -9,7 +9,7 @@ use folkmoot_protocol::wire::Tag;
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::keys::epochs::Epochs;
-use crate::limits::SLOW_SAVE;
+use crate::limits::{OWN_POSTS_EPOCHS, SLOW_SAVE};
 use crate::log::fold::Fold;
 use crate::net::{Purpose, Search, SearchId};
 
@@ -22,7 +22,7 @@ pub fn search(
     (keys, epochs): (&Keys, &Epochs),
     channel: ChannelId,
     [shared, own]: [Vec<EventId>; 2],
-    from: u64,
+    (from, until): (u64, Option<u64>),
     began: Duration,
 ) -> Option<SearchId> {
     let is_coming = |&&epoch: &&EventId| {
@@ -49,7 +49,8 @@ pub fn search(
     if authors.is_empty() {
         return None;
     }
-    Some(core.net.search(Search::new(Purpose::Chat, addresses).by(authors).since(from), &core.io))
+    let search = Search::new(Purpose::Chat, addresses).by(authors).since(from).until(until);
+    Some(core.net.search(search, &core.io))
 }
 
 /// The epochs of a scope, newest first, back to the one that was current at the Unix second `from`.
@@ -58,4 +59,10 @@ pub fn in_use(fold: &Fold, scope: Scope, from: u64) -> impl Iterator<Item = Even
     counting.scan(false, move |is_over, rotation| {
         (!std::mem::replace(is_over, rotation.event.at() < from)).then(|| rotation.event.id())
     })
+}
+
+/// The oldest of those, as many as one look takes.
+pub fn first_in_use(fold: &Fold, scope: Scope, from: u64) -> Vec<EventId> {
+    let mut epochs = Vec::from_iter(in_use(fold, scope, from));
+    epochs.split_off(epochs.len().saturating_sub(OWN_POSTS_EPOCHS))
 }

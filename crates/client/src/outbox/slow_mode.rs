@@ -2,16 +2,19 @@
 //!
 //! Readers show only the earliest of her posts in each interval. So a device looks on the relays for her own posts before it
 //! seals one, and again before it calls that saved. Of two that are sent at once, the later then waits for the next turn.
+//!
+//! An earlier post can reach the relays later still. So saved posts are watched, and the relays are asked once more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::ids::{ChannelId, MessageId, Scope};
 use folkmoot_protocol::message::Message;
 
 use super::intent::Intent;
-use super::own_posts::{in_use, search};
+use super::own_posts::{first_in_use, in_use, search};
 use crate::Hold;
 use crate::chat::Following;
 use crate::chat::dates;
@@ -45,17 +48,37 @@ enum Look {
     },
 }
 
+/// The envelope of a post that this device has called saved.
+#[derive(Debug)]
+pub struct SavedPost {
+    sent_ms: u64,
+    /// The Unix second at which its interval began.
+    turn: u64,
+    /// The relays have been asked for its rivals since the last of those can have come.
+    is_rechecked: bool,
+}
+
+codec_struct!(SavedPost { sent_ms, turn, is_rechecked });
+
+#[derive(Debug)]
+struct Watched {
+    saved: SavedPost,
+    /// If this run has sealed or read it.
+    post: Option<Arc<Message>>,
+    is_beaten: bool,
+}
+
 #[derive(Debug, Default)]
 struct Channel {
-    /// The last post that this device sealed, and its date. Only this is stored.
+    /// The last post that this device sealed, and its date.
     last: Option<(MessageId, u64)>,
-    /// That post, if this run has sealed or read it.
-    ours: Option<Arc<Message>>,
-    /// The earliest of the member's other posts in its interval.
-    rival: Option<(u64, MessageId)>,
-    /// The date of the latest of her other posts.
-    others_ms: Option<u64>,
+    /// The newest of the member's envelopes that have come from the relays, by date. Each copy of a post can take a turn.
+    heard: BTreeSet<(u64, MessageId)>,
+    watched: BTreeMap<MessageId, Watched>,
     look: Look,
+    /// The search for the late rivals of a watched post, with that post's date.
+    recheck: Option<(SearchId, u64)>,
+    next_recheck: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -63,10 +86,80 @@ pub struct SlowMode {
     channels: BTreeMap<ChannelId, Channel>,
 }
 
+/// Whether another post is earlier than this envelope in the interval that began at the Unix second `turn`.
+///
+/// An earlier copy of the same post is no defence, since it may be on too few relays to last.
+fn has_rival(heard: &BTreeSet<(u64, MessageId)>, turn: u64, (ms, id): (u64, MessageId)) -> bool {
+    let mut earlier = heard.range(..(ms, id)).rev().take_while(|(ms, _)| ms / 1000 >= turn);
+    earlier.any(|&(_, other)| other != id)
+}
+
 impl Channel {
-    fn set_last(&mut self, core: &mut Core, channel: ChannelId, last: (MessageId, u64)) {
-        core.io.put(Key::LastPost(channel), &last);
-        (self.last, self.rival) = (Some(last), None);
+    fn find_beaten(&mut self) {
+        for (&id, each) in self.watched.iter_mut().filter(|(_, each)| !each.is_beaten) {
+            each.is_beaten = has_rival(&self.heard, each.saved.turn, (each.saved.sent_ms, id));
+            // Only the relays have the words of an earlier run's post.
+            each.saved.is_rechecked &= !each.is_beaten;
+        }
+    }
+
+    /// Asks for the late rivals of one saved post at a time. What comes goes to [`SlowMode::hear_of`].
+    fn recheck(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: (&Keys, &Epochs),
+        following: &Following,
+        id: ChannelId,
+        is_all_heard: bool,
+    ) {
+        if let Some((search, sent_ms)) = self.recheck {
+            let is_answered = has_quorum(core, search);
+            if !is_all_heard || !has_ended(core, search) {
+                return;
+            }
+            self.recheck = None;
+            match is_answered {
+                true => self.note_rechecked(core, id, sent_ms),
+                false => self.next_recheck = core.io.now + LATE_RIVALS,
+            }
+        }
+        while let Some(sent_ms) = self.oldest_to_recheck() {
+            let due = Duration::from_millis(sent_ms) + LATE_RIVALS;
+            let wait = due.saturating_sub(Duration::from_millis(core.io.unix_ms()));
+            if !core.io.due(self.next_recheck.max(core.io.now + wait))
+                || !is_all_heard
+                || !fold.is_settled()
+                || !fold.scopes.contains(&id.scope())
+                || core.net.read().len() < core.net.quorum()
+            {
+                return;
+            }
+            let from = (sent_ms / 1000).saturating_sub(LATE_RIVALS.as_secs());
+            if has_followed(core, following, id, from) {
+                self.note_rechecked(core, id, sent_ms);
+                continue;
+            }
+            let under = [Scope::Community, id.scope()].map(|scope| first_in_use(fold, scope, from));
+            let seconds = (from, Some(sent_ms / 1000));
+            // With `began` always now, this waits for as long as the keys are coming.
+            let search = search(core, fold, keys, id, under, seconds, core.io.now);
+            self.recheck = search.map(|search| (search, sent_ms));
+            self.next_recheck = core.io.now + search.map_or(SLOW_SAVE, |_| Duration::ZERO);
+            return;
+        }
+    }
+
+    fn oldest_to_recheck(&self) -> Option<u64> {
+        let saved = self.watched.values().map(|each| &each.saved);
+        saved.filter(|saved| !saved.is_rechecked).map(|saved| saved.sent_ms).min()
+    }
+
+    fn note_rechecked(&mut self, core: &mut Core, channel: ChannelId, sent_ms: u64) {
+        for (&id, each) in self.watched.iter_mut().filter(|(_, it)| it.saved.sent_ms == sent_ms) {
+            each.saved.is_rechecked = true;
+            core.io.put(Key::SavedPost(channel, id), &each.saved);
+        }
     }
 
     fn look_again(&mut self, core: &mut Core, seconds: u64) {
@@ -83,13 +176,21 @@ impl SlowMode {
         self.channels.entry(channel).or_default().last = Some(last);
     }
 
+    pub fn restore_saved(&mut self, channel: ChannelId, id: MessageId, saved: SavedPost) {
+        let watched = Watched { saved, post: None, is_beaten: false };
+        self.channels.entry(channel).or_default().watched.insert(id, watched);
+    }
+
     /// Why a message may not be sealed yet.
     pub fn hold(&mut self, core: &mut Core, fold: &Fold, intent: &Intent) -> Option<Hold> {
         let seconds = rules::slow_mode(&fold.authority, &intent.content, core.io.unix_s())?.seconds;
         let channel = self.channels.entry(intent.content.channel).or_default();
         let own_ms = channel.last.filter(|&(id, _)| id != intent.id).map(|(_, ms)| ms);
-        let until =
-            own_ms.max(channel.others_ms).map(|ms| ms.saturating_add(seconds.saturating_mul(1000)));
+        let is_another = |&&(ms, id): &&(u64, MessageId)| {
+            id != intent.id && dates::is_plausible(ms, core.io.unix_ms())
+        };
+        let others_ms = channel.heard.iter().rfind(is_another).map(|&(ms, _)| ms);
+        let until = own_ms.max(others_ms).map(|ms| ms.saturating_add(seconds.saturating_mul(1000)));
         match (until.and_then(|until| until.checked_sub(core.io.unix_ms())), channel.look) {
             (Some(wait), _) => {
                 core.io.wake_at(core.io.now + Duration::from_millis(wait + 1).min(ATTENTIVE))
@@ -102,15 +203,48 @@ impl SlowMode {
         Some(Hold::SlowMode)
     }
 
-    pub fn note_sealed(&mut self, core: &mut Core, fold: &Fold, message: &Arc<Message>) {
+    pub fn note_sealed(&mut self, core: &mut Core, fold: &Fold, message: &Message) {
         if turn_of(&fold.authority, message).is_some() {
-            let channel = self.channels.entry(message.content.channel).or_default();
-            channel.set_last(core, message.content.channel, (message.id, message.sent_ms));
-            channel.ours = Some(message.clone());
+            let (channel, last) = (message.content.channel, (message.id, message.sent_ms));
+            core.io.put(Key::LastPost(channel), &last);
+            self.channels.entry(channel).or_default().last = Some(last);
         }
     }
 
-    /// Whether a message that the relays had taken by `acknowledged` is known to have had no rival then.
+    /// For the newest envelope of a post that is called saved.
+    pub fn watch(&mut self, core: &mut Core, fold: &Fold, post: &Arc<Message>) {
+        let Some(turn) = turn_of(&fold.authority, post) else { return };
+        let (id, saved) =
+            (post.content.channel, SavedPost { sent_ms: post.sent_ms, turn, is_rechecked: false });
+        core.io.put(Key::SavedPost(id, post.id), &saved);
+        core.io.raise(Change::Progress(Part::Outbox));
+        let channel = self.channels.entry(id).or_default();
+        let watched = Watched { saved, post: Some(post.clone()), is_beaten: false };
+        channel.watched.insert(post.id, watched);
+        channel.find_beaten();
+        let by_date = channel.watched.iter().map(|(&id, each)| (each.saved.sent_ms, id));
+        if let Some((_, oldest)) = by_date.min().filter(|_| channel.watched.len() > OWN_SLOW_POSTS)
+        {
+            self.forget(core, id, oldest);
+        }
+    }
+
+    /// Ends the watch on a post.
+    pub fn forget(&mut self, core: &mut Core, channel: ChannelId, id: MessageId) {
+        if self.channels.get_mut(&channel).and_then(|it| it.watched.remove(&id)).is_some() {
+            core.io.delete(Key::SavedPost(channel, id));
+        }
+    }
+
+    /// Whether another of the member's posts is known to have the turn of this envelope.
+    pub fn is_beaten(&self, fold: &Fold, post: &Message) -> bool {
+        self.channels.get(&post.content.channel).is_some_and(|channel| {
+            turn_of(&fold.authority, post)
+                .is_some_and(|turn| has_rival(&channel.heard, turn, (post.sent_ms, post.id)))
+        })
+    }
+
+    /// Whether we have heard of every rival that the relays had at `acknowledged`.
     pub fn is_confirmed(
         &mut self,
         core: &mut Core,
@@ -131,24 +265,19 @@ impl SlowMode {
     }
 
     /// Takes in one of the member's posts that has come from the relays, whichever device sent it.
-    pub fn hear_of(&mut self, core: &Core, fold: &Fold, post: Arc<Message>) {
-        let slow_mode = rules::slow_mode(&fold.authority, &post.content, post.sent_ms / 1000);
-        let Some(slow_mode) = slow_mode else { return };
-        let interval = |ms: u64| ms / 1000 / slow_mode.seconds;
+    pub fn hear_of(&mut self, post: Arc<Message>) {
         let channel = self.channels.entry(post.content.channel).or_default();
-        let shares_the_turn =
-            channel.last.is_some_and(|(_, ms)| interval(ms) == interval(post.sent_ms));
-        if channel.last.is_some_and(|(id, _)| id == post.id) {
-            let copies = channel.ours.take().into_iter().chain(shares_the_turn.then_some(post));
-            channel.ours = copies.min_by_key(|copy| copy.sent_ms);
-        } else if dates::is_plausible(post.sent_ms, core.io.unix_ms()) {
-            channel.others_ms = channel.others_ms.max(Some(post.sent_ms));
-            let rival = shares_the_turn.then_some((post.sent_ms, post.id));
-            channel.rival = channel.rival.into_iter().chain(rival).min();
+        channel.heard.insert((post.sent_ms, post.id));
+        channel.find_beaten();
+        if channel.heard.len() > OWN_SLOW_POSTS {
+            channel.heard.pop_first();
+        }
+        if let Some(watched) = channel.watched.get_mut(&post.id) {
+            watched.post = Some(post);
         }
     }
 
-    /// Returns the posts of this device that have turned out to be hidden by an earlier one.
+    /// Returns the saved posts of this device that have turned out to be hidden by an earlier one.
     ///
     /// `is_all_heard` says that no chat which has arrived is still on its way to [`Self::hear_of`].
     pub fn drive(
@@ -170,7 +299,7 @@ impl SlowMode {
                 Look::Wanted { began, from } => {
                     let newest = |scope| in_use(fold, scope, from).take(OWN_POSTS_EPOCHS).collect();
                     let under = [Scope::Community, id.scope()].map(newest);
-                    match search(core, fold, (keys, epochs), id, under, from, began) {
+                    match search(core, fold, (keys, epochs), id, under, (from, None), began) {
                         Some(search) => Look::Running { began, search },
                         None => channel.look,
                     }
@@ -178,17 +307,11 @@ impl SlowMode {
                 Look::Running { began, search } if is_all_heard && has_ended(core, search) => {
                     Look::Done { began, ended }
                 }
-                // An earlier copy of ours may be yet to come.
-                Look::Running { .. } => continue,
                 look => look,
             };
-            if let Some((rival_ms, rival)) = channel.rival
-                && let Some(ours) =
-                    channel.ours.take_if(|ours| (rival_ms, rival) < (ours.sent_ms, ours.id))
-            {
-                channel.set_last(core, id, (rival, rival_ms));
-                beaten.push(ours);
-            }
+            let lost = channel.watched.values().filter(|each| each.is_beaten);
+            beaten.extend(lost.filter_map(|each| each.post.clone()));
+            channel.recheck(core, fold, (keys, epochs), following, id, is_all_heard);
         }
         beaten
     }
@@ -200,12 +323,14 @@ fn has_followed(core: &Core, following: &Following, channel: ChannelId, from: u6
         && following.until_ms().is_some_and(|ms| ms / 1000 + RESUME_SLACK_S >= core.io.unix_s())
 }
 
+fn has_quorum(core: &Core, search: SearchId) -> bool {
+    core.net.so_far(search).is_some_and(|found| found.answered.len() >= core.net.quorum())
+}
+
 /// A post that has left an outbox is on a majority of the relays, so no straggler is waited for.
 fn has_ended(core: &mut Core, search: SearchId) -> bool {
-    let has_quorum =
-        core.net.so_far(search).is_some_and(|found| found.answered.len() >= core.net.quorum());
-    if has_quorum {
+    if has_quorum(core, search) {
         core.net.cancel(search);
     }
-    has_quorum || core.net.finished(search).is_some()
+    core.net.finished(search).is_some()
 }

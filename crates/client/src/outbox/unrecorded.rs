@@ -8,11 +8,11 @@ use std::time::Duration;
 use folkmoot_protocol::ids::{ChannelId, MessageId, Scope};
 
 use super::intent::Intent;
-use super::own_posts::{in_use, search};
+use super::own_posts::{first_in_use, search};
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::keys::epochs::Epochs;
-use crate::limits::{OWN_POSTS_EPOCHS, RESUME_SLACK_S, SLOW_SAVE};
+use crate::limits::{RESUME_SLACK_S, SLOW_SAVE};
 use crate::log::fold::Fold;
 use crate::net::SearchId;
 use crate::wake::{Change, Part};
@@ -61,12 +61,11 @@ impl Unrecorded {
         for (&channel, look) in &mut self.0 {
             match (&*look, sought) {
                 (&Look::Wanted { from, began }, _) => {
-                    let oldest = |scope| {
-                        let mut epochs = Vec::from_iter(in_use(fold, scope, from));
-                        epochs.split_off(epochs.len().saturating_sub(OWN_POSTS_EPOCHS))
-                    };
+                    let oldest = |scope| first_in_use(fold, scope, from);
                     let under = [Scope::Community, channel.scope()].map(oldest);
-                    if let Some(search) = search(core, fold, keys, channel, under, from, began) {
+                    if let Some(search) =
+                        search(core, fold, keys, channel, under, (from, None), began)
+                    {
                         *look = Look::Running(search);
                     } else if core.io.due(began + SLOW_SAVE) {
                         // We never had those keys, so nothing of ours is under them.

@@ -1,9 +1,9 @@
 //! A member's devices keep to slow mode together, and every reader takes the same post of an interval.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use folkmoot_client::{Command, Event, Hold, Progress, Setting, StaffCommand};
+use folkmoot_client::{Arrival, Command, Event, Hold, Progress, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{MessageId, Scope};
 use folkmoot_protocol::message::Body;
@@ -97,6 +97,152 @@ fn a_device_that_learns_too_late_of_the_earlier_post_says_so_and_sends_its_own_a
     moot.wait(INTERVAL_S);
     assert_eq!(moot.shown(YUL), ["first", "second"]);
     assert!(read_afresh(&mut moot).is_empty());
+}
+
+/// The posts that have a turn, among the envelopes that a new reader finds.
+fn with_a_turn(moot: &mut Moot) -> BTreeSet<String> {
+    moot.restart(YUL);
+    moot.members[YUL].events.clear();
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    moot.wait(5);
+    let mut turns = BTreeMap::<_, BTreeSet<_>>::new();
+    for event in &moot.members[YUL].events {
+        if let Event::Message(Arrival { message, .. }) = event
+            && let Some(post) = message.content.body.post()
+        {
+            let copy = (message.sent_ms, message.id, post.text.to_string());
+            turns.entry(message.sent_ms / 1000 / INTERVAL_S).or_default().insert(copy);
+        }
+    }
+    turns.into_values().filter_map(|mut copies| Some(copies.pop_first()?.2)).collect()
+}
+
+fn all_of<const N: usize>(texts: [&str; N]) -> BTreeSet<String> {
+    texts.map(String::from).into()
+}
+
+fn follow_for_an_interval(moot: &mut Moot, device: usize) {
+    moot.command(device, Command::Follow { channel: moot.general(), since_ms: None });
+    moot.wait(2 * INTERVAL_S);
+}
+
+/// The device seals a post and stops. Gives the frame, which no relay has yet.
+fn stuck_on_the_line(moot: &mut Moot, device: usize, text: &str) -> String {
+    moot.swallowing = Vec::from_iter(0..moot.relays.len());
+    say(moot, device, text);
+    moot.wait(1);
+    (moot.members[device].running, moot.swallowing) = (false, Vec::new());
+    let mut records = moot.members[device].records.iter();
+    let (_, record) = records.find(|(key, _)| folkmoot_client::is_work(key)).unwrap();
+    let record = String::from_utf8_lossy(record);
+    let json = &record[record.find(r#"{"id":"#).unwrap()..=record.rfind('}').unwrap()];
+    format!(r#"["EVENT",{json}]"#)
+}
+
+fn let_through(moot: &mut Moot, frame: &str) {
+    (0..moot.relays.len()).for_each(|relay| moot.publish_to(relay, frame));
+}
+
+#[test]
+fn a_post_that_has_lost_its_turn_keeps_clear_of_the_winners_next_copy() {
+    for feeds in BOTH_KINDS {
+        let (mut moot, phone) = in_slow_mode(feeds);
+        follow_for_an_interval(&mut moot, XAN);
+        moot.wait(INTERVAL_S - 5);
+        let first_copy = stuck_on_the_line(&mut moot, phone, "phone");
+        // The phone never hears of the laptop's post.
+        moot.swallowing = Vec::from_iter(0..moot.relays.len());
+        say(&mut moot, XAN, "laptop");
+        moot.wait(1);
+        moot.swallowing.clear();
+        let_through(&mut moot, &first_copy);
+        moot.wait(1);
+        assert_eq!(outbox(&moot, XAN), [Progress::Queued(Hold::SlowMode)]);
+        moot.wait(5);
+        moot.restart_with_records(phone);
+        moot.wait(3 * INTERVAL_S);
+        assert_eq!(with_a_turn(&mut moot), all_of(["laptop", "phone"]), "feeds: {feeds}");
+    }
+}
+
+/// Gives the frame of the phone's post, which is dated just before one that the laptop has called saved.
+fn saved_ahead_of_a_rival(moot: &mut Moot, phone: usize) -> String {
+    let rival = stuck_on_the_line(moot, phone, "phone");
+    say(moot, XAN, "laptop");
+    moot.wait(1);
+    assert_eq!(outbox(moot, XAN), []);
+    rival
+}
+
+#[test]
+fn a_saved_post_is_sent_again_if_its_rival_comes_late() {
+    for (feeds, stops) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut moot, phone) = in_slow_mode(feeds);
+        let rival = saved_ahead_of_a_rival(&mut moot, phone);
+        moot.members[XAN].running = !stops;
+        moot.wait(3);
+        let_through(&mut moot, &rival);
+        if stops {
+            moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+            moot.wait(INTERVAL_S);
+            moot.restart_with_records(XAN);
+        }
+        moot.wait(INTERVAL_S + 10);
+        assert_eq!(with_a_turn(&mut moot), all_of(["laptop", "phone"]), "{feeds}, {stops}");
+    }
+}
+
+#[test]
+fn a_saved_post_is_sent_again_though_the_device_has_posted_since() {
+    let (mut moot, phone) = in_slow_mode(false);
+    follow_for_an_interval(&mut moot, XAN);
+    let rival = saved_ahead_of_a_rival(&mut moot, phone);
+    say(&mut moot, XAN, "next");
+    moot.wait(INTERVAL_S + 5);
+    let_through(&mut moot, &rival);
+    moot.restart_with_records(XAN);
+    moot.command(XAN, Command::History { channel: moot.general(), until: None, count: 50 });
+    moot.wait(INTERVAL_S + 5);
+    assert_eq!(with_a_turn(&mut moot), all_of(["laptop", "next", "phone"]));
+}
+
+#[test]
+fn a_saved_post_that_yields_while_a_relay_has_yet_to_answer_outlasts_a_restart() {
+    let mut moot = Moot::on(8, true);
+    moot.set(OWNER, Field::ChannelSlowMode(moot.general()), Setting::Number(INTERVAL_S));
+    let phone = moot.second_device(XAN);
+    moot.wait(3 * INTERVAL_S - moot.unix_s() % INTERVAL_S);
+    let rival = stuck_on_the_line(&mut moot, phone, "phone");
+    moot.relay_lag = (3..8).map(|relay| (relay, Duration::from_secs(1))).collect();
+    say(&mut moot, XAN, "laptop");
+    while !outbox(&moot, XAN).is_empty() {
+        moot.tick();
+    }
+    let_through(&mut moot, &rival);
+    moot.wait(10);
+    moot.restart_with_records(XAN);
+    assert_eq!(outbox(&moot, XAN).len(), 1);
+    moot.wait(INTERVAL_S);
+    assert_eq!(with_a_turn(&mut moot), all_of(["laptop", "phone"]));
+}
+
+#[test]
+fn a_late_rival_brings_back_no_post_that_was_cancelled_or_deleted() {
+    for is_saved in [false, true] {
+        let (mut moot, phone) = in_slow_mode(true);
+        follow_for_an_interval(&mut moot, XAN);
+        let (rival, channel) = (stuck_on_the_line(&mut moot, phone, "phone"), moot.general());
+        moot.swallowing = Vec::from_iter((0..moot.relays.len()).filter(|_| !is_saved));
+        say(&mut moot, XAN, "laptop");
+        let of = moot.members[XAN].client.outbox()[0].0.id();
+        moot.wait(1);
+        let delete = Command::Amend { channel, body: Body::Delete { of }, mentioned: Vec::new() };
+        moot.command(XAN, if is_saved { delete } else { Command::Cancel(of) });
+        moot.swallowing.clear();
+        let_through(&mut moot, &rival);
+        moot.wait(2 * INTERVAL_S);
+        assert_eq!(with_a_turn(&mut moot), all_of(["phone"]), "saved: {is_saved}");
+    }
 }
 
 #[test]
