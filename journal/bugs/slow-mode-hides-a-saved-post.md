@@ -1,4 +1,4 @@
-# Slow mode hid a saved post of a member with two devices (open)
+# Slow mode hid a saved post of a member with two devices (partly fixed)
 
 **Who found it.** A model that played [seed 14001](../runs/under-load.md#from-seed-14000-beside-compilers) of the check under load, at d2258e43, through starved proxies and beside three liars. It has shown once.
 
@@ -14,9 +14,29 @@
 
 All eight relays held both copies of B. None of 18 last reads showed it, and the whole ones gave no warning.
 
-**Cause.** Readers give each interval to its earliest envelope, so the two copies of A took both of B's turns. The laptop should have noticed the second, and did not.
-We do not know why. A guess is `has_followed` in `outbox/slow_mode.rs`, which spares a follower the question to the relays, even when she has only just moved to a new epoch's address.
+**Cause.** Readers give each interval to its earliest envelope, so the two copies of A took both of B's turns. When B lost the first, the laptop stored A in its place as "my last post".
+So it took A's second copy for one of its own, and neither waited for it nor counted it as a rival. The first guess, that it had not heard that copy, was wrong.
 
-**Fix.** None was tried. One to try is to let a post take only the first turn that it wins.
+A model that read the code for the same mistake found these:
 
-**Test.** None shows it. 384 plays of two following devices on the virtual clock, with lags of 0.3 to 4 s and a rotation at each second, lost no post.
+- Only the last post was watched, so one that lost its turn after the next was sealed stayed lost.
+- A device that does not follow the channel never asked again, so it missed a rival that reached the relays after "saved".
+- A saved post that was queued again while a relay had yet to answer lost its record when that answer came, and a restart lost the post.
+- Of two posts that were saved just before their device heard of slow mode, followers were shown one.
+- A post that had been cancelled was queued again when its rival came.
+
+**Fix.** A device keeps the member's newest envelopes apart from its own posts, and judges against them every post that is on its way, and the last 32 that it called saved. Those are stored.
+It asks the relays once more 30 s after each, or at its next start. Readers are unchanged.
+
+| Considered | Why not |
+| --- | --- |
+| Let a post take only the first turn that it wins | A page that lacks the first copy would judge the second differently, and each verdict would hang on the one before |
+| Let the winning device send the loser again | It cannot tell a saved post from one that was cancelled |
+| Say "saved" only after the last look | Every `moot send` in slow mode would take 30 s |
+
+**Tests.** In `hostile::slow_mode`: `a_post_that_has_lost_its_turn` plays the case above. The others are `a_saved_post_is_sent_again`, `a_saved_post_that_yields`, `posts_that_are_saved_before` and `a_late_rival_brings_back`.
+
+**Cost.** For each post in slow mode, two small writes, and one more request to each relay unless the device follows the channel. A post whose last copy is beaten is sent again even if an earlier copy has a turn.
+
+**What is left.** Only the device that saved a post sends it again. If that stops before the rival reaches the relays, the post is hidden until it runs again. A rival that is later than the last look is found only by following or reading that time.
+The expected failure is `a_saved_post_waits_for_its_device`.

@@ -8,6 +8,7 @@ use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{MessageId, Scope};
 use folkmoot_protocol::message::Body;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::traffic::{BOTH_KINDS, general_address, withhold};
 
@@ -224,6 +225,34 @@ fn a_saved_post_that_yields_while_a_relay_has_yet_to_answer_outlasts_a_restart()
     assert_eq!(outbox(&moot, XAN).len(), 1);
     moot.wait(INTERVAL_S);
     assert_eq!(with_a_turn(&mut moot), all_of(["laptop", "phone"]));
+}
+
+#[test]
+fn a_saved_post_waits_for_its_device_if_that_stops_before_the_rival_comes() {
+    let (mut moot, phone) = in_slow_mode(true);
+    let rival = saved_ahead_of_a_rival(&mut moot, phone);
+    moot.members[XAN].running = false;
+    let_through(&mut moot, &rival);
+    moot.restart_with_records(phone);
+    moot.wait(3 * INTERVAL_S);
+    known_bug("slow-mode-hides-a-saved-post", with_a_turn(&mut moot).contains("laptop"));
+}
+
+#[test]
+fn posts_that_are_saved_before_their_device_hears_of_slow_mode_each_get_a_turn() {
+    let mut moot = Moot::on(3, false);
+    moot.wait(INTERVAL_S - moot.unix_s() % INTERVAL_S);
+    moot.command(XAN, Command::Typing);
+    moot.wait(1);
+    withhold(&mut moot, |p| p.member == XAN && p.frame.offers_events());
+    moot.set(OWNER, Field::ChannelSlowMode(moot.general()), Setting::Number(INTERVAL_S));
+    ["one", "two"].iter().for_each(|text| say(&mut moot, XAN, text));
+    moot.wait(1);
+    assert_eq!((moot.shown(YUL), outbox(&moot, XAN)), (vec!["one"], vec![]));
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    moot.wake(XAN);
+    moot.wait(INTERVAL_S + 10);
+    assert_eq!(moot.shown(YUL), ["one", "two"]);
 }
 
 #[test]
