@@ -463,7 +463,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 ## The app's screens
 
 - [Quoted asterisks in brackets vanished](bracketed-asterisks-vanish.md)
-- [The up arrow edits a post that staff have removed](arrow-up-edits-a-removed-post.md)
+- [The up arrow edited a post that staff had removed](arrow-up-edits-a-removed-post.md)
 - [Closing one tab locks the other](closing-a-tab-locks-the-other.md)
 - [A forced reload took the new version](forced-reload-takes-the-new-version.md)
 - [Half an emoji lost the message](half-an-emoji-loses-the-message.md)
@@ -572,7 +572,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [An undo was called done while offline](offline-undo-is-called-done.md)
 - [Forgetting a community dropped a queued leave](forget-drops-a-queued-leave.md)
 - [A key from another community was reported as removed](foreign-key-is-reported-removed.md)
-- [Slow mode hid a saved post of a member with two devices (open)](slow-mode-hides-a-saved-post.md)
+- [Slow mode hid a saved post of a member with two devices (partly fixed)](slow-mode-hides-a-saved-post.md)
 - [A message that waited for slow mode blamed the relays](slow-mode-blames-the-relays.md)
 - [Cancelling by the start of an id said that the work had been carried out](short-id-is-called-carried-out.md)
 - [A member who was not in a channel was reported as taken out of it](outsider-is-reported-taken-out.md)

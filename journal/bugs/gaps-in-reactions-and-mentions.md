@@ -26,5 +26,7 @@ At first the call `post` fetched nothing for a post that was stored.
 **Beyond 512 messages.** A read said nothing of the gaps that it had not reached. It now marks each post before one, from the same record of gaps, as do a stored page and a search. The local API gives that as `reactionsUnchecked`.
 `read`, `thread` and `pins` fetch the rest, and exit with 4 if that stalls. So the first of them for an old post downloads all that the channel has had since. One deadline for the whole fetch was tried first, and would have made a healthy large channel exit with 4. The test is `e2e::gaps::an_old_post_has_the_reactions_that_lie_under`.
 
-**What is left.** The app's screens do not show that mark. Nothing takes it off a post on screen when its gap closes, so it would stand on most stored pages. No fix was tried.
-`caughtUp` does not wait for the mentions that were passed over. Every reported gap opens one in the mentions, so any overload would keep it false for minutes. The expected failure is in `hostile::mentions::a_gap_in_the_mentions_is_filled`.
+**In the app.** A thread, or a window that stops short of the present, has a note while any of its posts has that mark, and is read again when the gaps change. Other windows have all later messages, or say that they are incomplete.
+The test is `old posts say that their reactions` in `holes.spec.ts`.
+
+**What is left.** `caughtUp` does not wait for the mentions that were passed over. Every reported gap opens one in the mentions, so any overload would keep it false for minutes. The expected failure is in `hostile::mentions::a_gap_in_the_mentions_is_filled`.

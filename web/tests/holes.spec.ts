@@ -1,8 +1,8 @@
 // The device holds only parts of a channel. What is shown has no hole in it, or says that it may.
 
-import type { Anchor, Post } from "../src/api/types";
+import type { Anchor, Page, Post } from "../src/api/types";
 import { Front } from "./front.ts";
-import { entries, expect, type Member, test, type World, write } from "./world.ts";
+import { entries, expect, type Member, NATIVE, test, type World, write } from "./world.ts";
 
 const isUnbroken = (all: number[]) => all.every((n, i) => n === (all[0] ?? 0) + i);
 
@@ -35,15 +35,15 @@ async function writeSlowly(author: Member, from: number, to: number) {
     .toBe("saved");
 }
 
-/** The first and the last of 751 entries mention Bede, whose device has no others. */
-async function withMentions(world: World) {
+/** The first and the last entry mention Bede, whose device has no others. */
+async function withMentions(world: World, last = 750) {
   const { ada, bede } = await withLog(world);
   const channel = ada.bot.layout?.channels.find(({ name }) => name === "log")?.id ?? "";
   const mention = (n: number) =>
     ada.bot.call("send", { channel, text: `Entry ${n}, ahoy.`, replyTo: null, mentions: [bede.key] });
   await mention(0);
-  await writeSlowly(ada, 1, 750);
-  await mention(750);
+  await writeSlowly(ada, 1, last);
+  await mention(last);
   await expect(bede.channel("log")).toContainText("2 mentions");
   await bede.button("Search").click();
   await bede.page.getByRole("searchbox").fill("ahoy");
@@ -61,6 +61,27 @@ test("reading on from a mention in a channel that was never opened skips nothing
   await jumpTo(bede, 0);
   expect(await scrollTo(bede, 750)).toHaveLength(751);
 });
+
+test(
+  "old posts say that their reactions may be out of date, until all later messages have come",
+  NATIVE,
+  async ({ world }) => {
+    const bede = await withMentions(world, 1500);
+    const note = bede.text("Reactions here may be out of date");
+    await jumpTo(bede, 0);
+    await expect(note).toBeVisible();
+    const channel = bede.bot.layout?.channels.find(({ name }) => name === "log")?.id ?? "";
+    // A fetch closes no gap in the last seconds, since messages may still be on their way to the relays.
+    await expect(async () => {
+      for (let anchor: Anchor | undefined = "newest"; anchor; ) {
+        const { more, posts }: Page = await bede.bot.call("posts", { channel, anchor, limit: 200, fetch: true });
+        anchor = more && posts[0] ? { before: { at: posts[0].at, id: posts[0].id } } : undefined;
+      }
+      await expect(note).toBeHidden({ timeout: 2_000 });
+    }).toPass();
+    await expect(bede.post("Entry 0,")).toBeInViewport();
+  },
+);
 
 test("what was fetched for one jump is not spliced into the next", async ({ world }) => {
   const bede = await withMentions(world);

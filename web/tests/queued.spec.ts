@@ -136,6 +136,7 @@ test("arrow-up-edits-a-removed-post", NATIVE, async ({ world }) => {
   await expect(bede.post("Rude")).toBeHidden();
   await bede.box.press("ArrowUp");
   await expect(bede.text("Editing your message")).toBeVisible();
-  test.fail();
   expect(await bede.box.inputValue()).toBe("Kept");
+  const edit = bede.bot.call("edit", { channel: found?.channel ?? "", post: found?.id ?? "", text: "Polite" });
+  await expect(edit).rejects.toThrow("staff have removed");
 });

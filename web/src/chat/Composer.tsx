@@ -174,7 +174,7 @@ function Editor({ channel, feed, onIntent }: Props) {
     const sent = await lastSent.current;
     const own = feed.store.getState().posts.filter((post) => post.author.key === me.key);
     const post =
-      sent && !ended.current.has(sent.id) && !own.some(({ id }) => id === sent.id)
+      sent && !ended.current.has(sent.id) && !feed.hidden.has(sent.id) && !own.some(({ id }) => id === sent.id)
         ? sent
         : own.findLast(({ deleted }) => !deleted);
     if (post) onIntent(editOf(community, post));

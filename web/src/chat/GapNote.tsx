@@ -5,7 +5,7 @@ import type { Gap, GapCause } from "../api/types";
 import { useSeat } from "../state/community";
 import { Button } from "../ui/Button";
 import { count, day } from "../ui/format";
-import { type Feed, type FeedState, mayYetCome } from "./feed";
+import { type Feed, type FeedState, mayLackReactions, mayYetCome } from "./feed";
 
 const REASONS: Partial<Record<GapCause, string>> = {
   noKey: "A key has not reached your app yet",
@@ -13,6 +13,8 @@ const REASONS: Partial<Record<GapCause, string>> = {
   buried: "A relay holds too much junk to read through",
   uncarried: "The relays have changed, and one of you has yet to bring this conversation over",
 };
+
+const OLD_REACTIONS = "Reactions here may be out of date, since this device has not fetched all later messages.";
 
 /** Notes that the member can do nothing about stay away once they have been read, until the page is loaded again. */
 const useDismissed = create(() => ({ notes: [] as string[] }));
@@ -33,7 +35,7 @@ function lastingNotes(gaps: Gap[]): string[] {
   ].filter((note) => note !== false);
 }
 
-export function GapNote({ feed, state }: { feed: Feed; state: Pick<FeedState, "partial" | "gaps" | "previewing"> }) {
+export function GapNote({ feed, state }: { feed: Feed; state: Omit<FeedState, "missed"> }) {
   const isOffline = useSeat((seat) => seat.community.hold?.kind === "offline");
   const mayFetch = useSeat((seat) => ["member", "leaving"].includes(seat.community.membership));
   const { notes } = useDismissed();
@@ -55,7 +57,11 @@ export function GapNote({ feed, state }: { feed: Feed; state: Pick<FeedState, "p
       </p>
     );
   }
-  const note = lastingNotes(state.gaps).find((note) => !notes.includes(note));
+  // What the device has is shown first, and the relays may be about to settle it.
+  const isOutdated = !(state.loading && state.atEnd) && mayLackReactions(state, feed.thread);
+  const note = [...lastingNotes(state.gaps), ...(isOutdated ? [OLD_REACTIONS] : [])].find(
+    (note) => !notes.includes(note),
+  );
   if (!note) return null;
   return (
     <p className="note waiting holes" role="status">

@@ -343,7 +343,7 @@ impl Outbox {
     pub(super) fn forget_saved(&mut self, core: &mut Core, post: &Message) {
         for flights in [&mut self.flights, &mut self.lingering] {
             let its = flights.extract_if(.., |flight| flight.intent.id == post.id);
-            its.for_each(|flight| _ = core.net.withdraw(&flight.envelope));
+            its.for_each(|flight| core.net.withdraw(&flight.envelope));
         }
         self.queued.retain(|intent| intent.id != post.id || intent.acks().is_none());
         self.saved.retain(|saved| saved.message.id != post.id);

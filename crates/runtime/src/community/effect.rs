@@ -1,6 +1,6 @@
 //! Refusing what the relays would save and every reader would ignore.
 
-use folkmoot_client::{Command, Hold, Refusal};
+use folkmoot_client::{Command, Hidden, Hold, Refusal};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 use folkmoot_protocol::message::Body;
 use folkmoot_session::timeline::Post;
@@ -38,6 +38,12 @@ impl Community {
                     "only its author can edit or delete a message, though staff can remove it",
                 ),
             },
+            None if matches!(body, Body::Edit { .. })
+                && self.latest_view().await?.hides(self.me(), target)
+                    == Some(Hidden::RemovedByStaff) =>
+            {
+                refuse("staff have removed that message")
+            }
             _ => Ok(()),
         }
     }
