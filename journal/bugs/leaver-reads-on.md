@@ -10,7 +10,19 @@ With a steward online the key changed after 600 s, and her reads stopped. With o
 **Cause.** A leave [waits for the next rotation](../starting-design.md), or for `LEAVE_ROTATION`, which a steward counts from when it sees the leave. Private channels go on meanwhile, so she holds every key in use.
 Her client cut a search of a former private channel at her removal, but not threads, links or the fetch for reactions. 0fc936e held the same keys, and did not ask for the private posts.
 
-**Fix.** Those fetches of a private channel now end at her leave. `e2e::export::someone_who_has_left_fetches_no_later_posts` tests it.
+**First fix.** Those fetches of a private channel now end at her leave. `e2e::export::someone_who_has_left_fetches_no_later_posts` tests it.
 
-**Still open.** She still gets public posts and edits, and an altered client gets everything. Only a rotation at each leave would end that, and any member could then force rotations by leaving and returning. It was not tried. `moot rotate` locks her out at once.
-`e2e::export::someone_who_has_left_reads_no_later_public_posts` is expected to fail.
+**Second fix.** In a scope of up to 1,000 members a leave is rotated out at once, but no sooner than 60 s after the scope's last rotation (`steward/schedule.rs`). Each scope goes by its own size, so that covers the small private channels and roles of a large community.
+A member who leaves and returns can force no more than before: returns already take a rotation in 38 s, and leaves wait longer than that, so they ride along. `hostile::churn::members_who_leave_and_rejoin` still holds.
+
+**Cost.** Up to one rotation a minute in a small scope that people keep leaving, in place of one in ten minutes. Whoever comes back soon after leaving now needs a new epoch, and so a steward who may rotate. Tidewater's own key changes as often as before.
+
+**Tests.** Three of `hostile::leavers` failed before it, and `e2e::export::someone_who_has_left_reads_no_later_public_posts` was an expected failure.
+
+**Still open.** `hostile::leavers::in_a_large_community` is expected to fail.
+
+| Case | Why it stays |
+| --- | --- |
+| Over 1,000 members: ten minutes | Tidewater loses 120 members a minute, so it would rotate ten times as often at its peak. That was not measured |
+| Up to a minute after the last rotation | A rotation for each leave would let any member force them |
+| A private channel with none of its staff online waits for the community's key | Its senders could hold their posts and deal a key, as after a kick. Anyone who may pick its role could then hold it up again and again. Not built |

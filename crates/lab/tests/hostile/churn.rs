@@ -17,7 +17,7 @@ fn members_who_leave_and_rejoin_cannot_force_rotations() {
     let puppets: Vec<_> = (0..8).map(|_| moot.arrive(&invite)).collect();
     moot.wait(10);
     puppets.iter().for_each(|&puppet| moot.command(puppet, Command::Leave));
-    // The leaves' own rotation comes after ten minutes, or with any ban.
+    // By then the leaves have had their own rotation.
     moot.wait(620);
     let count = |moot: &Moot| moot.fold(OWNER).rotations(Scope::Community).count();
     let standing = |moot: &Moot, puppet: usize| moot.members[puppet].client.status().membership;

@@ -146,7 +146,5 @@ fn someone_who_has_left_reads_no_later_public_posts() {
     ann.ok(["leave"]);
     std::thread::sleep(std::time::Duration::from_secs(6));
     olive.say("later");
-    let read = ann.read();
-    assert_eq!(read[0], "before");
-    crate::operating::known_bug::known_bug("leaver-reads-on", read.len() == 1);
+    assert_eq!(ann.read(), ["before"]);
 }

@@ -1,0 +1,82 @@
+//! How long someone who leaves keeps a key that is in use, and what it costs to end that.
+
+use folkmoot_client::{Command, Setting, StaffCommand};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::ids::{ChannelId, Scope};
+use folkmoot_protocol::message::Body;
+
+use crate::known_bug::known_bug;
+use crate::moot::*;
+use crate::precomputed_cohorts::admit;
+use crate::stolen_keys::readable_with;
+
+const VAULT: ChannelId = ChannelId([0x80; 16]);
+
+/// The owner, Xan and Yul share a private channel. Both keys are two minutes old, and the community has `crowd` more members.
+fn settled(feeds: bool, crowd: usize) -> Moot {
+    let mut moot = Moot::on(3, feeds);
+    (0..crowd / 400).for_each(|_| admit(&mut moot, 400));
+    moot.set(OWNER, Field::ChannelName(VAULT), Setting::Text(String::new()));
+    let members = Vec::from([OWNER, XAN, YUL].map(|member| moot.key(member)));
+    moot.order(OWNER, StaffCommand::AddToChannel { channel: VAULT, members });
+    for scope in [VAULT.scope(), Scope::Community] {
+        moot.order(OWNER, StaffCommand::Rotate(scope));
+    }
+    moot.wait(120);
+    moot
+}
+
+/// Whether Xan's keys open what Yul says in public and in private, 5 s after he has asked to leave.
+fn reads_on(moot: &mut Moot) -> [bool; 2] {
+    let (public, private) = (moot.epoch(), moot.fold(XAN).epoch(VAULT.scope()).unwrap());
+    moot.command(XAN, Command::Leave);
+    moot.wait(5);
+    for channel in [moot.general(), VAULT] {
+        moot.command(YUL, Command::Send { channel, body: Body::text("later") });
+    }
+    moot.wait(5);
+    assert_eq!(moot.members[YUL].client.status().unsaved, 0);
+    let view = moot.members[XAN].client.view();
+    let keys = [None, Some(private)].map(|it| view.keyring().chat_key(public, it).unwrap());
+    keys.map(|key| !readable_with(moot, &key).is_empty())
+}
+
+#[test]
+fn a_lone_leave_changes_the_keys_at_once() {
+    for feeds in [true, false] {
+        assert_eq!(reads_on(&mut settled(feeds, 0)), [false; 2], "feeds: {feeds}");
+    }
+}
+
+#[test]
+fn in_a_large_community_it_changes_those_of_small_private_channels() {
+    let [public, private] = reads_on(&mut settled(true, 1_200));
+    assert!(!private);
+    known_bug("leaver-reads-on", !public);
+}
+
+#[test]
+fn leaves_that_follow_one_another_share_a_rotation_a_minute() {
+    let mut moot = settled(true, 0);
+    let invite = moot.invite();
+    let leavers = Vec::from_iter((0..12).map(|_| moot.arrive(&invite)));
+    moot.wait(10);
+    let before = moot.fold(OWNER).rotation_count(Scope::Community);
+    for leaver in leavers {
+        moot.command(leaver, Command::Leave);
+        moot.wait(10);
+    }
+    moot.wait(10);
+    assert_eq!(moot.fold(OWNER).awaiting_lockout(), 0);
+    assert_eq!(moot.fold(OWNER).rotation_count(Scope::Community) - before, 3);
+}
+
+#[test]
+fn a_ban_that_follows_a_leave_waits_for_no_batch() {
+    let mut moot = settled(true, 0);
+    moot.command(XAN, Command::Leave);
+    moot.wait(5);
+    let ban = moot.ban(OWNER, moot.key(YUL));
+    moot.wait(2);
+    assert!(moot.fold(OWNER).in_past(ban, moot.epoch()));
+}
