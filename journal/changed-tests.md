@@ -467,3 +467,5 @@ Tests of open bugs that only lost their mark, and those that only gained cases o
 | Under load, `message_kept` owes a last read only the copies that were stored before it was asked | Narrower, accepted | It was changed after seed 14032 failed. Every relay had been wiped, and a member stored the post again 50 s after the read. Self-tests show both sides |
 | `scripts/open-scenarios.txt` lists three latency limits of `tidewater`, and the new `rift-busy` | Accepted | They are the expected failures of `peak-is-late` and `chat-is-late-in-a-rift`. No promise of `tidewater` is excused, and `rift` has no excuse. But those limits can now be missed by any amount |
 | The new `nor_does_one_whose_sending_never_reached_the_disk` stops its sender once she is not busy | Stricter | It had given her 20 s, and so missed that short commands never sent the post |
+| `someone_who_has_left_reads_no_later_public_posts` is a plain assertion | Stricter | What is left of `leaver-reads-on` is expected to fail in `hostile::leavers` |
+| The pause of 13 s in `hostile::overtaking` is a plain assertion, with 16 and 20 s | Stricter | The expected failure is now that pause followed by answers that take 3 s |

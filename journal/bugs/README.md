@@ -629,6 +629,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A steward fetches hostile staff's junk again and again (open)](junk-is-fetched-again.md)
 - [A thousand pardons at once need more than eight cores (open)](pardon-at-once.md)
 - [Chat overtakes its author's ban (open)](chat-overtakes-a-ban.md)
+- [A waiting ban held its target's posts only during the search](waiting-ban-holds-posts-too-briefly.md)
 - [A nearly full machine does not catch up under load (open)](shortage-without-room.md)
 - [Restored relays lost bans that a member still held](restore-loses-two-bans.md)
 - [A take after a restore voided a saved ban](take-after-a-restore-voids-a-saved-ban.md)

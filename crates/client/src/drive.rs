@@ -250,7 +250,7 @@ impl Client {
             &ignored,
             ends_a_term,
         );
-        self.reader.note_gap(&mut self.core, &self.fold, &self.catch_up.held_up_by);
+        self.reader.note_gap(&mut self.core, &self.fold, self.catch_up.believed(&self.fold));
         self.epochs.unjudged = self.catch_up.unjudged_scopes().collect();
         self.epochs.is_likely_current = self.catch_up.has_likely_epoch(&self.core, &self.fold);
         self.epochs.is_recovering =

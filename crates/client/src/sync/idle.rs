@@ -15,6 +15,8 @@ use crate::wake::{Change, Part};
 pub struct Idle {
     /// See [`crate::Command::Idle`].
     pub declared: bool,
+    /// When we last ran again after missing a [`PULSE`](crate::limits::PULSE).
+    pub resumed: Option<Duration>,
     /// Chat that came after the last sync was sent.
     waiting: Vec<Incoming>,
     /// Chat that the last sync covers, until it is answered.

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use folkmoot_client::StaffCommand;
-use folkmoot_protocol::control::{Action, Draft, Permissions, Rank};
+use folkmoot_client::{Hold, StaffCommand};
+use folkmoot_protocol::control::{Action, ControlEvent, Draft, Permissions, Rank};
 use folkmoot_protocol::ids::EventId;
 
 use crate::known_bug::known_bug;
 use crate::moot::*;
+use crate::obstruction::rotation_without_keys;
 
 /// Xan is banned while no steward is online, so Xan still holds the current key.
 fn with_xan_banned() -> Moot {
@@ -121,8 +122,56 @@ fn but_not_for_good_if_that_past_is_withheld() {
     assert!(shown_despite_a_waiting_ban(false).contains(&"spam".into()));
 }
 
-/// Xan is banned, Yul's primary misses that, and he posts 12 s later. Says whether she shows it, if she is paused for so long meanwhile.
-fn shows_a_post_from_after_a_ban(paused_s: u64) -> bool {
+/// Meg bans Xan, and `rotator` follows that with a rotation. No relay has the ban's parent, which is returned. Xan posts when
+/// Yul's search for it is long over.
+fn post_below_a_waiting_rotation(rotator: usize) -> (Moot, ControlEvent) {
+    let mut moot = Moot::on(8, true);
+    (OWNER..=XAN).for_each(|member| moot.members[member].running = false);
+    let past = moot.draft(MEG, Action::Merge { packed: false });
+    let past = past.sign(&moot.secret_key(MEG)).unwrap();
+    let ban = Action::Ban { targets: vec![moot.key(XAN)], purge: false, reason: None };
+    let ban = moot.forge(MEG, Draft { parents: vec![past.id()], ..moot.draft(MEG, ban) });
+    let rotation = rotation_without_keys(&mut moot, rotator);
+    moot.forge(rotator, Draft { parents: vec![ban], ..rotation });
+    moot.wait(60);
+    moot.post(XAN, "spam", moot.now().unix_ms);
+    moot.post(ANN, "hello", moot.now().unix_ms);
+    moot.wait(60);
+    (moot, past)
+}
+
+#[test]
+fn a_waiting_ban_holds_its_targets_posts_for_as_long_as_a_rotation_holds_sends() {
+    for rotator in [OWNER, ANN] {
+        let (mut moot, past) = post_below_a_waiting_rotation(rotator);
+        assert_eq!(moot.members[YUL].client.status().hold, Some(Hold::CatchingUp));
+        assert_eq!(moot.shown(YUL), ["hello"]);
+        moot.publish(MEG, |publisher, rng| publisher.control(&past, 0, rng));
+        moot.wait(10);
+        assert!(moot.fold(YUL).is_banned(moot.key(XAN)));
+        assert_eq!(moot.shown(YUL), ["hello"]);
+    }
+}
+
+#[test]
+fn a_moderator_cannot_silence_a_member_by_adding_a_rotation_to_such_a_ban() {
+    let (moot, _) = post_below_a_waiting_rotation(MEG);
+    assert_eq!(moot.shown(YUL), ["spam", "hello"]);
+}
+
+#[test]
+fn what_such_a_ban_held_is_shown_once_the_rotator_or_its_signer_is_demoted() {
+    for demoted in [ANN, MEG] {
+        let (mut moot, _) = post_below_a_waiting_rotation(ANN);
+        moot.forge(OWNER, moot.draft(OWNER, Action::Demote { target: moot.key(demoted) }));
+        moot.wait(30);
+        assert_eq!(moot.shown(YUL), ["hello", "spam"], "{demoted}");
+    }
+}
+
+/// Xan is banned, Yul's primary misses that, and he posts 12 s later. Says whether she shows it, if she is paused for so long meanwhile,
+/// and then takes `lag` to read what comes.
+fn shows_a_post_from_after_a_ban(paused_s: u64, lag: Duration) -> bool {
     let mut moot = Moot::on(8, true);
     moot.wait(10);
     (OWNER..=XAN).for_each(|member| moot.members[member].running = false);
@@ -137,7 +186,7 @@ fn shows_a_post_from_after_a_ban(paused_s: u64) -> bool {
     moot.post(XAN, "spam", moot.now().unix_ms);
     moot.post(ANN, "hello", moot.now().unix_ms);
     moot.wait(paused_s.saturating_sub(12));
-    moot.members[YUL].running = true;
+    (moot.members[YUL].lag, moot.members[YUL].running) = (lag, true);
     moot.wait(10);
     assert!(moot.fold(YUL).is_banned(moot.key(XAN)) && moot.shown(YUL).contains(&"hello"));
     moot.shown(YUL).contains(&"spam")
@@ -145,13 +194,13 @@ fn shows_a_post_from_after_a_ban(paused_s: u64) -> bool {
 
 #[test]
 fn a_reader_who_was_paused_takes_in_a_ban_before_its_targets_later_posts() {
-    for paused_s in [0, 25, 30, 60] {
-        assert!(!shows_a_post_from_after_a_ban(paused_s), "{paused_s} s");
+    for paused_s in [0, 13, 16, 20, 25, 30, 60] {
+        assert!(!shows_a_post_from_after_a_ban(paused_s, TICK), "{paused_s} s");
     }
 }
 
-/// A client notices a pause only by a timer that it has missed.
+/// Chat waits only 2 s for the relays' answers.
 #[test]
-fn but_not_after_a_pause_that_is_too_short_to_notice() {
-    known_bug("chat-overtakes-a-ban", !shows_a_post_from_after_a_ban(13));
+fn but_not_if_she_is_slow_to_read_the_answers() {
+    known_bug("chat-overtakes-a-ban", !shows_a_post_from_after_a_ban(13, Duration::from_secs(3)));
 }

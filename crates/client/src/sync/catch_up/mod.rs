@@ -133,7 +133,7 @@ impl CatchUp {
             has_gap: !self.held_up_by.is_empty(),
             gives_way: self.gives_way,
             is_digging: self.dig.is_searching(),
-            has_unjudged_rotation: self.unjudged_scopes().any(|scope| scope == Scope::Community),
+            has_unjudged_rotation: self.has_unjudged_rotation(),
             may_have_moved: core.net.is_list_in_doubt()
                 || RelayList::unplaced(core, fold).any(|list| {
                     (core.net.read() & core.net.named(&list.listed)).len() < core.net.quorum()
@@ -194,6 +194,20 @@ impl CatchUp {
         let sponsors = self.unjudged.iter().map(|(sponsor, _)| sponsor);
         let all: BTreeSet<_> = self.held_up_by.iter().chain(sponsors).copied().collect();
         all.into_iter().collect()
+    }
+
+    /// The staff whose waiting bans and kicks are believed for now. A rotation that holds all messages may answer any of
+    /// them. One of a private channel does not count, or its signer could silence a member while all else goes on.
+    pub fn believed(&self, fold: &Fold) -> BTreeSet<MemberKey> {
+        if !self.has_unjudged_rotation() {
+            return self.held_up_by.iter().copied().collect();
+        }
+        let signers = fold.authority.waiting().map(|event| event.signer());
+        signers.filter(|&signer| rules::is_staff(&fold.authority, signer)).collect()
+    }
+
+    fn has_unjudged_rotation(&self) -> bool {
+        self.unjudged_scopes().any(|scope| scope == Scope::Community)
     }
 
     /// Whether someone seems to be feeding the gap. An honest log takes few passes, however slow the line is.

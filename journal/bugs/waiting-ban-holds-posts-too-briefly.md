@@ -1,0 +1,21 @@
+# A waiting ban held its target's posts only during the search
+
+**Who found it.** A model that tested [the hold](chat-overtakes-a-ban.md) from outside.
+
+**How it showed.** A reader had a ban and the rotation after it, but no relay had their past. Her sends stayed held. Once her first search had failed, she showed the banned account's new posts.
+
+**Cause.** Two things hold sends: a gap, until one search has failed, and a rotation that cannot be judged, until it can. The reader was told only of the first.
+
+**Fix.** While such a rotation of the community holds sends, the waiting bans and kicks of all sitting staff hold their targets' posts (`CatchUp::believed`).
+Nobody can be singled out by that: it lasts only while the reader can send nothing, which she is told, and a demotion of the ban's or the rotation's signer ends it.
+
+| Considered | Why not |
+| --- | --- |
+| Believe those whom `blamed()` names | That is the rotation's signer, who is usually a steward and did not sign the ban. It also names the signer of a private channel's rotation, who could silence a member while public chat went on |
+| Hold for as long as the ban waits | A moderator could silence a member for good, with nothing in the log to see or undo |
+
+So a ban with no rotation above it, whose past a quorum says it lacks, still holds nothing after the search. A reader cannot tell it from a made-up one.
+
+**Cost.** A look through the waiting events in each turn of `sync/`, only while such a rotation waits.
+
+**Tests.** In `hostile::overtaking`, `a_waiting_ban_holds_its_targets_posts_for_as_long_as_a_rotation_holds_sends` and `what_such_a_ban_held_is_shown` failed before the fix. `a_moderator_cannot_silence_a_member` guards it.
