@@ -16,7 +16,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A refill left out the chat under a rotation whose past was lost](copy-skips-unplaced-rotations.md)
 - [A copy left out the keys of someone whose appointment was void](copy-skips-void-appointees.md)
 - [A follower passed what only the former relays held](follower-passes-former-relays.md)
-- [Former relays are not read while every listed one is down](former-relays-are-not-read.md)
+- [Former relays were not read while every listed one was down](former-relays-are-not-read.md)
 - [A copy left out the chat of all but 32 void epochs](copy-skips-many-void-epochs.md)
 - [One member's false receipt lost a private channel](false-receipt.md)
 - [After relays are added to a short list, a read can lack a message and call itself whole](added-relays-hide-a-message.md)
@@ -36,6 +36,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A former relay that came back empty counted as copied](emptied-former-relay-counts-as-copied.md)
 - [A loss was forgotten while a relisted relay was down](relisted-relay-forgets-the-loss.md)
 - [A loss is not reported if the other relays were down](majority-restored-while-the-third-was-down.md)
+- [Dropping one relay forgets a loss](dropping-one-relay-forgets-a-loss.md)
+- [A post that was on its way passed for a refill](post-in-flight-passes-for-a-refill.md)
+- [A post that is offered again passes for a refill](post-at-risk-passes-for-a-refill.md)
 - [`relays set` with one more relay passed for a finished move](set-with-one-more-relay-exits-0.md)
 - [After a wipe, a new device denied a channel](no-such-channel-after-a-wipe.md)
 - [An added relay cleared a private channel's loss](added-relay-clears-a-private-channels-loss.md)
@@ -82,7 +85,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Slow mode hid honest posts that arrived together](slow-mode-hides-late-posts.md)
 - [A page gave up on relays that it had not yet asked](page-gives-up-before-asking.md)
 - [A page left out one or two slow relays](page-leaves-two-slow-relays.md)
-- [A read gives up on relays that are still connecting](read-leaves-relays-that-are-connecting.md)
+- [A read gave up on relays that were still connecting](read-leaves-relays-that-are-connecting.md)
+- [A former member's reads lacked public posts from her own time](former-member-misses-public-posts.md)
 - [A stranger's false write proofs were held against honest stock relays](false-write-proofs-shut-out.md)
 - [One liar can make a page run out of time](liar-drips-a-page.md)
 - [Relays that damaged their answers made history very slow](made-up-junk-slows-history.md)

@@ -1,11 +1,11 @@
-# Former relays are not read while every listed one is down (open)
+# Former relays were not read while every listed one was down
 
 Found by a model that checked a record of clients' requests against the promises.
 
-**How it shows.** `relays set` stops with a private channel owed, and the new relays go down. The old ones, which saved a post, are up. `moot read` exits with 4 without it, and says that no relay is in reach. With one new relay up it shows the post.
+**How it showed.** `relays set` stops with a private channel owed, and the new relays go down. The old ones, which saved a post, are up. `moot read` exited with 4 without it, and said that no relay was in reach.
 
-**Cause.** By reading, a fetch of history or of a thread stops if no relay is connected, and counts only the listed ones.
+**Cause.** A fetch of history, of a thread or for a search stops if no relay is connected, and counted only the listed ones.
 
-No fix has been tried.
+**Fix.** `history::Connection`, which all three ask, counts the former ones too. The read still exits with 4, since the listed relays may hold more.
 
-**Test.** `e2e::moved_history::former_relays_are_read_while`, expected to fail.
+**Test.** `e2e::moved_history::former_relays_are_read_while`.

@@ -19,3 +19,6 @@ So "in reach" means that a relay answers within 8 s. A message is missing only i
 **The second fix.** That argument is only about how long a reader waits. The page now names the relays that it left out, in the app too, and keeps them as a [gap](../stored-gaps.md), which is fetched from them in the background.
 `hostile::filled_gaps::a_page_names_the_relays` shows it. A single `moot read` still ends before then, with a warning and exit code 0.
 `hostile::filled_gaps::a_page_that_leaves_two_slow_relays` is the test of that, and is expected to fail.
+
+**An attempt that was undone.** A page was called incomplete if two relays were connected and had not answered it. That passed the open test. But it is also what two liars or two hanging relays look like, so they could make every read exit with 4 for as long as they liked,
+though the other six hold every message. That breaks the promise that a community works beside three such relays.

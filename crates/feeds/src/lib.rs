@@ -46,3 +46,6 @@ pub const AUTHOR_SETS_EXTENSION: &str = "feeds-author-sets";
 
 /// Listed beside it by a relay that takes [`Request::Defer`].
 pub const DEFERRED_OKS_EXTENSION: &str = "feeds-deferred-oks";
+
+/// The most `outages` that the document tells of.
+pub const KEPT_OUTAGES: usize = 32;

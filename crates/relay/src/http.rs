@@ -190,6 +190,9 @@ fn information(shared: &Shared) -> String {
             document["store"]["backed_up_at"] = json!(date);
         }
     }
+    if !shared.outages.is_empty() {
+        document["outages"] = json!(shared.outages);
+    }
     if let Some(retention) = limits.retention {
         document["retention"] = json!([{ "time": retention.as_secs() }]);
     }

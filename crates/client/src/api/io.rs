@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use folkmoot_pool::{Connection, Features, Frame, StoreDate};
+pub use folkmoot_pool::{Connection, Features, Frame, Outages, StoreDate};
 use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::ids::EventId;
 

@@ -1,12 +1,13 @@
-//! What a channel has lost because every relay was wiped or restored, and none was refilled from another in time.
+//! What a channel has lost because every relay was wiped, restored or down, and none was refilled from another in time.
 //!
 //! Relays that were never given a post answer just as if it had not been sent. A refill copies all of a scope, so one of its
 //! envelopes from a time that every store began without shows that there has been one.
 
+use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
 use folkmoot_protocol::control::{Action, Field};
-use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::wire::Tag;
 
 use crate::core::Core;
@@ -16,7 +17,8 @@ use crate::limits::{
 };
 use crate::log::fold::Fold;
 use crate::log::rules;
-use crate::net::{Purpose, RelaySet, Search, SearchId};
+use crate::net::{Purpose, RelayId, RelaySet, Search, SearchId};
+use crate::replication::comparison::mark_addresses;
 use crate::{Cause, Gap};
 
 const CLOCK_TOLERANCE_S: u64 = CLOCK_TOLERANCE_MS / 1000;
@@ -31,21 +33,40 @@ pub struct Unrefilled {
 }
 
 /// The time that some relays' stores all began without, in Unix seconds.
-struct Lack {
-    /// Unset if they all began empty.
+pub struct Lack {
+    relays: RelaySet,
+    /// Or the start of an outage, if that is later. Unset if they all began empty.
     last_backup: Option<u64>,
     oldest_store: u64,
     youngest_store: u64,
+    /// The relays that kept their stores and were down instead, and when the first of them was back.
+    down: Option<(RelaySet, u64)>,
+}
+
+/// The date of a relay's store, if that says that it began without something.
+fn surely_lost_before(core: &Core, relay: RelayId) -> Option<u64> {
+    let is_sure = |&date: &u64| core.net.emptied_after(relay, date.saturating_sub(1)) == Some(date);
+    core.net.lost_before(relay).filter(is_sure)
 }
 
 impl Lack {
+    /// Both kinds of time that `relays` may all lack. The `silent` ones cannot show that they have caught up.
+    pub fn all(
+        core: &Core,
+        fold: &Fold,
+        channel: ChannelId,
+        relays: RelaySet,
+        silent: RelaySet,
+    ) -> [Option<Self>; 2] {
+        let missed = Self::beside_outages(core, relays).filter(|_| (relays & silent).is_empty());
+        [Self::of(core, fold, channel, relays), missed]
+    }
+
     fn of(core: &Core, fold: &Fold, channel: ChannelId, relays: RelaySet) -> Option<Self> {
         // One that is merely seen to be empty may be new, and a copy of a folder may be whole.
         let date = |relay| match channel.is_private() {
             true => core.net.lost_before(relay),
-            false => core.net.lost_before(relay).filter(|&date| {
-                core.net.emptied_after(relay, date.saturating_sub(1)) == Some(date)
-            }),
+            false => surely_lost_before(core, relay),
         };
         let youngest_store = relays.iter().filter_map(date).max()?;
         // One that was added later began without all that came before its listing.
@@ -60,52 +81,96 @@ impl Lack {
         };
         let is_real = last_backup
             .map_or_else(|| channel.is_private() || was_in_use(), |at| at < oldest_store);
-        is_real.then_some(Self { last_backup, oldest_store, youngest_store })
+        is_real.then_some(Self { relays, last_backup, oldest_store, youngest_store, down: None })
     }
 
-    /// The dates of envelopes that neither a backup nor a sender who was still offering them has brought.
+    /// The last time that as many stores as save a message began without, and in which the other relays were down.
+    fn beside_outages(core: &Core, relays: RelaySet) -> Option<Self> {
+        let lacked = |relay| {
+            Some((core.net.backed_up_at(relay).unwrap_or(0), surely_lost_before(core, relay)?))
+        };
+        let mut youngest_first = Vec::from_iter(relays.iter());
+        youngest_first.sort_by_key(|&relay| Reverse(surely_lost_before(core, relay)));
+        let youngest_store = surely_lost_before(core, *youngest_first.first()?)?;
+        let (mut from, mut until, mut oldest_store) = (0, youngest_store, youngest_store);
+        let mut down = RelaySet::default();
+        for relay in youngest_first {
+            let shared = |(first, last): (u64, u64)| {
+                Some((first.max(from), last.min(until))).filter(|(from, until)| from <= until)
+            };
+            (from, until) = match lacked(relay).filter(|&time| shared(time).is_some()) {
+                Some(time @ (_, date)) => {
+                    oldest_store = date;
+                    shared(time)?
+                }
+                None => {
+                    down.insert(relay);
+                    core.net.outages(relay).iter().copied().find_map(shared)?
+                }
+            };
+        }
+        let is_real = !down.is_empty() && (relays - down).len() >= core.saved_acks();
+        let (last_backup, down) = (Some(from), Some((down, until)));
+        is_real.then_some(Self { relays, last_backup, oldest_store, youngest_store, down })
+    }
+
+    fn until(&self) -> u64 {
+        self.down.map_or(self.oldest_store, |(_, until)| until)
+    }
+
+    /// The dates of envelopes that neither a backup nor a sender who was still offering them has brought. After an outage,
+    /// later ones do too: they show a member who was online while the relays could still be compared.
     fn dates_of_copies(&self, from: u64) -> RangeInclusive<u64> {
         let offered_to = match self.oldest_store.saturating_sub(from) {
+            // The first relay to be back takes what senders still offer, and a refill spreads that.
+            _ if self.last_backup.is_some() => self.oldest_store,
             LONG_LOSS_S.. => self.oldest_store,
             // All that there was to copy is as new as that.
             ..MARK_SLACK_S if self.oldest_store < self.youngest_store => u64::MAX,
             _ => self.youngest_store,
         };
         let last = offered_to.saturating_sub(CHAT_LIFETIME.as_secs() + CLOCK_TOLERANCE_S);
-        self.last_backup.map_or(0, |at| at.saturating_add(CLOCK_TOLERANCE_S + 1))
-            ..=last.min(self.oldest_store)
+        let first = self.last_backup.map_or(0, |at| at.saturating_add(CLOCK_TOLERANCE_S + 1));
+        self.down.map_or(first, |(_, back)| first.min(back))..=last.min(self.oldest_store)
     }
 }
 
 impl Unrefilled {
-    /// For a page that covers `seconds`, at the addresses `tags`. It goes by the stores of `relays`.
+    /// For a page that covers `seconds`, at the addresses `tags`.
     pub fn begin(
         core: &mut Core,
         fold: &Fold,
         keys: &Keys,
         (channel, tags): (ChannelId, &[Tag]),
         seconds: &RangeInclusive<u64>,
-        relays: RelaySet,
+        lack: Lack,
     ) -> Option<Self> {
         let (authority, scope) = (&fold.authority, channel.scope());
-        let lack = Lack::of(core, fold, channel, relays)?;
-        let (made, until) =
-            (authority.first_edit(Field::ChannelName(channel))?.at(), lack.oldest_store);
+        let (made, until) = (authority.first_edit(Field::ChannelName(channel))?.at(), lack.until());
         let from = lack.last_backup.map_or(0, |at| at.saturating_sub(MARK_SLACK_S));
-        let gap = Gap { from, until, cause: Cause::Lost { relays: core.net.urls_of(relays) } };
+        let gap = Gap { from, until, cause: Cause::Lost { relays: core.net.urls_of(lack.relays) } };
         gap.within(seconds).filter(|_| made < until)?;
         // It would have expired by now, as has any sign of a refill.
         if core.net.kept_from(core.io.unix_s()) > Some(until) {
             return None;
         }
-        let mut secrets = keys.keyring.addresses(authority, scope);
-        secrets.retain(|&(epoch, _)| authority.event(epoch).is_some_and(|it| it.at() <= until));
+        let secrets_until = |scope, until| {
+            let mut all = keys.keyring.addresses(authority, scope);
+            all.retain(|&(epoch, _)| authority.event(epoch).is_some_and(|it| it.at() <= until));
+            all
+        };
         // That time was never ours to read.
-        secrets.first()?;
+        secrets_until(scope, until).first()?;
+        // A private channel is too often silent to show by itself that an outage was over in time.
+        let scope = if lack.down.is_some() { Scope::Community } else { scope };
+        let secrets = secrets_until(scope, lack.oldest_store);
 
         let dates = lack.dates_of_copies(from.max(made));
         let search = |tags: Vec<Tag>| {
             let search = Search::new(Purpose::Presence, tags).sample(1);
+            // A mark is only on the relay that was down, however slow that is.
+            let search =
+                if lack.down.is_some() { search.on(lack.relays).patient(true) } else { search };
             (!dates.is_empty()).then(|| search.since(*dates.start()).until(Some(*dates.end())))
         };
         let mut others = rules::channels_ever(authority, scope);
@@ -114,8 +179,10 @@ impl Unrefilled {
         let addresses = (secrets.iter().rev())
             .flat_map(|(_, secret)| others.iter().map(|&other| Tag::channel(secret, other)));
         let wider = search(addresses.take(REFILL_SIGN_ADDRESSES).collect());
+        let marks = lack.down.map(|(down, _)| mark_addresses(core, fold, keys, down));
+        let own = tags.iter().copied().chain(marks.into_iter().flatten());
         Some(Self {
-            search: search(tags.to_vec()).map(|own| core.net.search(own, &core.io)),
+            search: search(own.collect()).map(|own| core.net.search(own, &core.io)),
             wider: wider.filter(|_| !others.is_empty()),
             gap: Some(gap),
         })

@@ -85,6 +85,11 @@ impl Net {
         self.relays.get(&relay)?.store_date?.backed_up_at
     }
 
+    /// The first and last Unix second of the times in which a relay says that it did not serve, newest first.
+    pub fn outages(&self, relay: RelayId) -> &[(u64, u64)] {
+        self.relays.get(&relay).map_or(&[], |relay| &relay.outages)
+    }
+
     /// The Unix second since which the owner lists a relay, once we have been connected to it.
     pub fn listed_at(&self, relay: RelayId) -> Option<u64> {
         self.relays.get(&relay)?.listed_s

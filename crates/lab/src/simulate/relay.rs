@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use folkmoot_client::{Features, RelayInfo, StoreDate};
+use folkmoot_client::{Features, Outages, RelayInfo, StoreDate};
 use folkmoot_feeds::{Envelope, Incarnation, Reply, Request, StoreId, model};
 use folkmoot_protocol::ids::PublicKey;
 use folkmoot_protocol::wire::{EPHEMERAL_KIND, NostrId, Tag};
@@ -93,6 +93,8 @@ pub struct Relay {
     created_at: Duration,
     is_restored: bool,
     backed_up_at: Option<u64>,
+    stopped_at: Option<u64>,
+    outages: Vec<(u64, u64)>,
     /// How old an ephemeral event can be, if it has such a limit as strfry has.
     pub ephemeral_lifetime_s: Option<u64>,
     /// It refuses expired events (NIP-40), and takes ephemeral ones without an `OK`, as nostr-rs-relay does.
@@ -113,6 +115,8 @@ impl Relay {
             created_at: Duration::ZERO,
             is_restored: false,
             backed_up_at: None,
+            stopped_at: None,
+            outages: Vec::new(),
             ephemeral_lifetime_s: None,
             heeds_expiry: false,
         }
@@ -131,6 +135,7 @@ impl Relay {
                 is_restored,
                 backed_up_at: self.backed_up_at,
             }),
+            outages: Outages::new(self.outages.iter().copied()),
             ..Features::default()
         };
         RelayInfo { features, unix_ms: Some(unix_s * 1000) }
@@ -160,7 +165,18 @@ impl Relay {
         }
     }
 
+    /// Begins an outage, which a relay with feeds tells of once it [serves](Self::serve) again.
+    pub fn stop(&mut self, unix_s: u64) {
+        self.restart();
+        self.stopped_at = self.stopped_at.or(Some(unix_s)).filter(|_| self.feeds.is_some());
+    }
+
+    pub fn serve(&mut self, unix_s: u64) {
+        self.outages.extend(self.stopped_at.take().map(|from| (from, unix_s)));
+    }
+
     pub fn wipe(&mut self) {
+        (self.stopped_at, self.outages) = Default::default();
         self.events.clear();
         (self.created_at, self.is_restored, self.backed_up_at) = (self.last_published, false, None);
         let incarnation = self.next_incarnation(None);

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Cause, Command, Event, Gap, Gaps, Outcome};
+use folkmoot_client::{Cause, Command, Event, Gap, Gaps, Outcome, StaffCommand};
+use folkmoot_protocol::ids::Scope;
 
 use crate::flooder::read_history;
 use crate::moot::*;
@@ -176,10 +177,46 @@ fn a_page_waits_for_relays_that_could_hide_a_message_and_take_five_seconds_to_co
             }
             _ => None,
         });
-        let is_whole = unanswered.unwrap() == 0;
-        match connect_s {
-            3 => assert!(is_whole),
-            _ => crate::known_bug::known_bug("read-leaves-relays-that-are-connecting", is_whole),
-        }
+        assert_eq!(unanswered, Some(0), "{connect_s}");
+    }
+}
+
+#[test]
+fn a_reader_who_is_paused_while_connecting_gives_the_relays_one_more_attempt() {
+    let mut moot = held_by(8, true);
+    let connecting = |moot: &Moot| {
+        moot.members[YUL].client.status().relays.iter().filter(|it| it.connecting).count()
+    };
+    moot.connect_time = (0..8).map(|relay| (relay, Duration::from_secs(60))).collect();
+    moot.restart_with_records(YUL);
+    moot.wait(1);
+    moot.members[YUL].running = false;
+    moot.wait(20);
+    moot.members[YUL].running = true;
+    moot.wait(1);
+    assert_eq!(connecting(&moot), 8);
+    moot.wait(16);
+    assert_eq!(connecting(&moot), 0);
+}
+
+#[test]
+fn a_former_member_reads_what_was_said_in_her_time_under_a_key_that_she_had_missed() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        moot.command(YUL, Command::Unfollow(moot.general()));
+        moot.wait(1);
+        moot.members[YUL].running = false;
+        moot.sever(YUL);
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        moot.wait(5);
+        moot.post(XAN, "in her time", moot.now().unix_ms);
+        moot.wait(60);
+        moot.ban(OWNER, moot.key(YUL));
+        moot.wait(60);
+        moot.post(XAN, "later", moot.now().unix_ms);
+        moot.restart_with_records(YUL);
+        moot.wait(10);
+        read_history(&mut moot);
+        assert_eq!((moot.shown(YUL), stored_causes(&moot, YUL)), (vec!["in her time"], vec![]));
     }
 }

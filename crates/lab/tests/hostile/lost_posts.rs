@@ -10,7 +10,7 @@ use crate::filled_gaps::stored_gaps;
 use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, VAULT, urls, with_a_private_channel};
-use crate::witnesses::{Stopped, start, stop, stop_everyone, wipe};
+use crate::witnesses::{Stopped, restart, start, stop, stop_everyone, wipe};
 
 const QUIET: ChannelId = ChannelId([2; 16]);
 
@@ -159,13 +159,90 @@ fn a_time_that_has_expired_is_not_called_lost() {
 
 #[test]
 fn a_post_is_called_lost_if_the_two_relays_that_saved_it_are_restored() {
+    for (is_wiped, is_third_back_first) in [(false, false), (true, false), (false, true)] {
+        let mut moot = with_a_quiet_channel(3);
+        let (general, (made_s, mut backups)) = (moot.general(), back_up(&mut moot));
+        let kept = post(&mut moot, "kept");
+        let mut third = stop(&mut moot, [2]);
+        let lost = post(&mut moot, "lost");
+        backups.truncate(2);
+        if is_third_back_first {
+            let failed = stop(&mut moot, 0..2);
+            start(&mut moot, std::mem::take(&mut third));
+            moot.wait(120);
+            start(&mut moot, failed);
+        }
+        if is_wiped {
+            moot.post(XAN, "dates the stores", moot.now().unix_ms);
+            wipe(&mut moot, 0..2);
+        } else {
+            restore(&mut moot, made_s, backups);
+        }
+        start(&mut moot, third);
+        post(&mut moot, "later");
+        restart(&mut moot, [2]);
+        moot.wait(60);
+        let gap = loss(&mut moot, general);
+        let is_told = |gap: &Gap| gap.seconds().contains(&lost) && !gap.seconds().contains(&kept);
+        assert!(gap.as_ref().is_some_and(is_told), "{is_wiped} {is_third_back_first}: {gap:?}");
+    }
+}
+
+#[test]
+fn two_restored_relays_have_lost_nothing_if_the_third_was_up_or_has_caught_up() {
+    for (down_s, has_missed_a_post) in
+        [(None, false), (Some(0), false), (Some(300), false), (Some(0), true)]
+    {
+        let mut moot = with_a_private_channel(true);
+        moot.wait(60);
+        let (general, (made_s, mut backups)) = (moot.general(), back_up(&mut moot));
+        let third = stop(&mut moot, down_s.map(|_| 2));
+        moot.wait(down_s.unwrap_or(0));
+        if has_missed_a_post {
+            post(&mut moot, "missed");
+        }
+        start(&mut moot, third);
+        moot.wait(120);
+        backups.truncate(2);
+        restore(&mut moot, made_s, backups);
+        moot.wait(60);
+        restart(&mut moot, [2]);
+        moot.wait(60);
+        for channel in [general, VAULT] {
+            assert_eq!(
+                loss(&mut moot, channel),
+                None,
+                "{down_s:?} {has_missed_a_post} {channel:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn one_restored_relay_has_lost_nothing_whichever_others_were_down() {
     let mut moot = with_a_quiet_channel(3);
     let (general, (made_s, mut backups)) = (moot.general(), back_up(&mut moot));
+    let others = stop(&mut moot, 1..3);
+    moot.wait(60);
+    backups.truncate(1);
+    restore(&mut moot, made_s, backups);
+    start(&mut moot, others);
+    moot.wait(120);
+    assert_eq!(loss(&mut moot, general), None);
+}
+
+#[test]
+fn a_post_is_called_lost_if_the_third_relay_was_back_and_nobody_refilled_it() {
+    let mut moot = with_a_quiet_channel(3);
+    let (general, (made_s, mut backups)) = (moot.general(), back_up(&mut moot));
+    stop_everyone(&mut moot);
     let third = stop(&mut moot, [2]);
     post(&mut moot, "lost");
+    start(&mut moot, third);
+    post(&mut moot, "on all three");
     backups.truncate(2);
     restore(&mut moot, made_s, backups);
-    start(&mut moot, third);
+    moot.restart_with_records(OWNER);
     moot.wait(120);
     let is_told = loss(&mut moot, general).is_some();
     known_bug("majority-restored-while-the-third-was-down", is_told);
@@ -205,4 +282,50 @@ fn a_time_that_was_given_up_with_a_relay_is_not_called_lost_once_it_has_expired(
     moot.wait(700);
     let is_over = loss(&mut moot, general).is_none();
     known_bug("expired-marks-raise-false-alarms", is_over);
+}
+
+#[test]
+fn a_post_that_was_on_its_way_to_the_first_restored_relay_shows_no_refill() {
+    let mut moot = with_a_quiet_channel(3);
+    let (general, (made_s, mut backups)) = (moot.general(), back_up(&mut moot));
+    post(&mut moot, "lost");
+    stop(&mut moot, 0..3);
+    let late = backups.split_off(2);
+    restore(&mut moot, made_s, backups);
+    moot.post(XAN, "was on its way", moot.now().unix_ms - 1_000);
+    moot.wait(12);
+    restore(&mut moot, made_s, late);
+    moot.wait(60);
+    assert!(loss(&mut moot, general).is_some());
+}
+
+#[test]
+fn a_loss_outlasts_the_relay_that_had_the_newer_backup() {
+    let mut moot = with_a_quiet_channel(2);
+    let (general, (older_s, mut older)) = (moot.general(), back_up(&mut moot));
+    post(&mut moot, "between the backups");
+    let (newer_s, mut newer) = back_up(&mut moot);
+    post(&mut moot, "lost");
+    restore(&mut moot, older_s, vec![older.remove(0)]);
+    restore(&mut moot, newer_s, vec![newer.remove(1)]);
+    moot.wait(120);
+    assert!(loss(&mut moot, general).is_some());
+    let mut change = Move::new(&mut moot);
+    change.list(0..1, 1..2);
+    change.list(0..1, 0..0);
+    drop(change);
+    known_bug("dropping-one-relay-forgets-a-loss", loss(&mut moot, general).is_some());
+}
+
+#[test]
+fn an_old_post_that_its_sender_offers_again_shows_no_refill() {
+    let mut moot = with_a_quiet_channel(3);
+    let (general, sent_ms) = (moot.general(), moot.now().unix_ms);
+    moot.wait(60);
+    moot.post(XAN, "dates the stores", moot.now().unix_ms);
+    wipe(&mut moot, 0..3);
+    moot.wait(120);
+    assert!(loss(&mut moot, general).is_some());
+    moot.post(XAN, "was at risk", sent_ms);
+    known_bug("post-at-risk-passes-for-a-refill", loss(&mut moot, general).is_some());
 }

@@ -751,7 +751,7 @@ impl Moot {
 
     /// Takes a relay down. Put it back in `relays` to bring it up again, as a new incarnation.
     pub fn stop_relay(&mut self, relay: usize) -> Option<Relay> {
-        self.relays[relay].as_mut()?.restart();
+        self.relays[relay].as_mut()?.stop(clocks(self.elapsed).unix_ms / 1000);
         self.cut(self.links_where(|link| link.relay == relay));
         self.relays[relay].take()
     }
@@ -781,6 +781,8 @@ impl Moot {
     }
 
     pub fn tick(&mut self) {
+        let unix_s = clocks(self.elapsed).unix_ms / 1000;
+        self.relays.iter_mut().flatten().for_each(|relay| relay.serve(unix_s));
         self.elapsed += TICK;
         if self.now().unix_ms.is_multiple_of(PUSH_TICK_MS) {
             for (link, frame) in std::mem::take(&mut self.unpushed) {

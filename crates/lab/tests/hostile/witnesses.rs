@@ -51,7 +51,7 @@ pub fn start(moot: &mut Moot, stopped: Stopped) {
     stopped.into_iter().for_each(|(relay, server)| moot.relays[relay] = server);
 }
 
-fn restart(moot: &mut Moot, relays: impl IntoIterator<Item = usize>) {
+pub fn restart(moot: &mut Moot, relays: impl IntoIterator<Item = usize>) {
     let stopped = stop(moot, relays);
     start(moot, stopped);
 }

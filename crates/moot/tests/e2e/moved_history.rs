@@ -252,6 +252,30 @@ fn what_was_said_since_the_only_relays_backup_reads_as_lost() {
 }
 
 #[test]
+fn what_only_two_restored_relays_had_saved_reads_as_lost() {
+    for was_down in [false, true] {
+        let mut world = World::on(Kind::Ours, 3);
+        let olive = world.owner.clone();
+        olive.say("kept");
+        let backups = [0, 1].map(|relay| {
+            let backup = world.relays[relay].data().with_extension("backup");
+            let [data, to] = [world.relays[relay].data(), &backup].map(|it| it.to_str().unwrap());
+            olive.ok(["relay", "backup", "--data", data, "--to", to]);
+            backup
+        });
+        world.only(0..if was_down { 2 } else { 3 });
+        olive.say("since the backups");
+        world.relays.iter_mut().zip(backups).for_each(|(relay, backup)| relay.roll_back(backup));
+        world.only(0..3);
+        olive.say("later");
+        let read = new_device(&world, &olive, "phone").start(["read", "general"]);
+        let read = read.exits(if was_down { 4 } else { 0 });
+        assert_eq!(read.output().contains("since the backups"), !was_down);
+        assert_eq!(read.errors().contains("gone"), was_down);
+    }
+}
+
+#[test]
 fn a_move_to_a_relay_that_fills_up_fails() {
     let world = World::on(Kind::Ours, 3);
     let lines = String::from_iter((0..200).map(|number| format!("{number:05000}\n")));
@@ -289,12 +313,10 @@ fn former_relays_are_read_while_every_listed_one_is_down() {
     world.owner.fails(["relays", "set", new.url()], "not wholly copied");
     bo.ok(["channels"]);
     new.kill();
-    let mut read = bo.start(["read", "general", "--timeout", "5s"]);
-    read.wait();
-    let is_shown = read.output().contains("on the old relay");
+    let read = bo.start(["read", "general", "--timeout", "5s"]).exits(4);
+    assert!(read.output().contains("on the old relay"), "{}", read.errors());
     new.start();
     assert_eq!(bo.read(), ["on the old relay"]);
-    known_bug("former-relays-are-not-read", is_shown);
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! The relay's starts, and the offsets that each gave out.
 
-use folkmoot_feeds::{Incarnation, Position as FeedPosition};
+use folkmoot_feeds::{Incarnation, KEPT_OUTAGES, Position as FeedPosition};
 
 use super::envelopes::BUFFER_WEIGHT;
 use super::traces::Traces;
 use super::{Batch, Tables, decoded, encoded};
 use crate::error::Error;
-use crate::event::Position;
+use crate::event::{Position, unix_now};
 use crate::feeds::{Arrival, Compact};
 
 /// Keys of the `marks` table.
@@ -16,6 +16,9 @@ const CREATED_AT: &[u8] = b"b";
 const IS_RESTORED: &[u8] = b"r";
 /// The positions of the envelopes in the last commit that had any, in order. A clean stop removes it.
 const IN_DOUBT: &[u8] = b"p";
+const OUTAGES: &[u8] = b"u";
+/// The Unix second in which the store stopped serving. It is absent while it serves, and after a crash.
+const STOPPED_AT: &[u8] = b"t";
 
 /// A reader whose position is older than this many starts lists everything again.
 const KEPT_INCARNATIONS: usize = 1_024;
@@ -57,6 +60,25 @@ impl Tables {
         let is_restored = self.marks.get(IS_RESTORED)?.map_or(Ok(false), |it| decoded(&it))?;
         let created_at = self.marks.get(CREATED_AT)?.map(|bytes| decoded(&bytes)).transpose()?;
         Ok(created_at.map(|created_at| Birth { created_at, is_restored }))
+    }
+
+    /// The first and last Unix second of the latest times in which the store did not serve, oldest first.
+    pub fn outages(&self) -> Result<Vec<(u64, u64)>, Error> {
+        self.marks.get(OUTAGES)?.map_or(Ok(vec![]), |bytes| decoded(&bytes))
+    }
+
+    fn stopped_at(&self) -> Result<Option<u64>, Error> {
+        self.marks.get(STOPPED_AT)?.map(|bytes| decoded(&bytes)).transpose()
+    }
+
+    /// The last Unix second in which the store is known to have served. A crash leaves only its start and its last envelope.
+    fn served_until(&self) -> Result<Option<u64>, Error> {
+        if let Some(second) = self.stopped_at()? {
+            return Ok(Some(second));
+        }
+        let born = self.birth()?.map(|birth| birth.created_at);
+        let started = self.outages()?.pop().map(|(_, until)| until).max(born);
+        Ok(started.max(self.last_envelope()?.map(|(_, arrival)| arrival.at / 1_000)))
     }
 
     fn incarnations(&self) -> Result<Vec<FeedPosition>, Error> {
@@ -106,6 +128,14 @@ impl Tables {
             batch.insert(&self.marks, CREATED_AT, encoded(&birth.created_at));
             batch.insert(&self.marks, IS_RESTORED, encoded(&birth.is_restored));
         }
+        let (mut outages, now) = (vec![], birth.created_at);
+        if name.is_some() {
+            outages = self.outages()?;
+            outages.extend(self.served_until()?.map(|from| (from.min(now), now)));
+            outages.drain(..outages.len().saturating_sub(KEPT_OUTAGES));
+        }
+        batch.insert(&self.marks, OUTAGES, encoded(&outages));
+        batch.remove(&self.marks, STOPPED_AT);
         let incarnations = self.begin(batch, name)?;
         if name.is_none() {
             self.adopt_name()?;
@@ -115,7 +145,12 @@ impl Tables {
 
     /// Begins one in which events are added, and nobody is served.
     pub fn begin_filling(&self) -> Result<(), Error> {
-        self.begin(self.batch(), self.name()?).map(drop)
+        let (mut batch, name) = (self.batch(), self.name()?);
+        // Or the arrival of those events would pass for a time in service.
+        if let Some(second) = self.served_until()? {
+            batch.insert(&self.marks, STOPPED_AT, encoded(&second));
+        }
+        self.begin(batch, name).map(drop)
     }
 
     /// To be called before any offset is given out: the last run may have given out some that never reached the disk.
@@ -162,6 +197,7 @@ impl Tables {
     pub fn end_incarnation(&self, next_offset: u64) -> Result<(), Error> {
         let mut batch = self.batch();
         self.settle(&mut batch, next_offset);
+        batch.insert(&self.marks, STOPPED_AT, encoded(&self.stopped_at()?.unwrap_or(unix_now())));
         self.commit_envelopes(batch, &[], &[], 0)
     }
 

@@ -104,10 +104,36 @@ fn store(fixture: &Fixture) -> serde_json::Value {
 }
 
 pub fn store_at(url: &str) -> serde_json::Value {
+    document_at(url)["store"].take()
+}
+
+fn document_at(url: &str) -> serde_json::Value {
     let request = "GET / HTTP/1.1\r\nAccept: application/nostr+json\r\n\r\n";
     let response = http(url, request);
     let (_, body) = response.split_once("\r\n\r\n").unwrap();
-    serde_json::from_str::<serde_json::Value>(body).unwrap()["store"].take()
+    serde_json::from_str(body).unwrap()
+}
+
+#[test]
+fn a_store_tells_when_it_did_not_serve_and_a_copy_does_not_inherit_that() {
+    let outages = |fixture: &Fixture| {
+        let told = document_at(&fixture.url())["outages"].take();
+        serde_json::from_value::<Vec<(u64, u64)>>(told).unwrap_or_default()
+    };
+    let (fixture, started) = (Fixture::new(), now());
+    assert_eq!(outages(&fixture), []);
+    wait_until("a second has passed", || now() > started);
+    let (data, stopped) = (fixture.stop(), now());
+    wait_until("a second has passed", || now() > stopped);
+    let sent = Draft::at(0).times(1);
+    folkmoot_relay::import(data.path(), sent[0].to_json().unwrap().as_bytes()).unwrap();
+    let fixture = start(start(data).stop());
+    let [(from, until), _] = outages(&fixture)[..] else { panic!("{:?}", outages(&fixture)) };
+    assert!(started < from && from <= stopped && stopped < until);
+
+    let (data, copied) = (fixture.stop(), tempfile::tempdir().unwrap());
+    copy(data.path(), copied.path());
+    assert_eq!(outages(&start(copied)), []);
 }
 
 #[test]

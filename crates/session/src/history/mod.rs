@@ -49,8 +49,8 @@ impl Fetched {
 #[derive(Debug, Clone, Copy)]
 pub struct Connection {
     pub relays: usize,
-    /// With those that are being connected to afresh, for a new list of relays or after a sleep. A device that has only just
-    /// started may have no network, and does not wait to find out.
+    /// With former ones, and those that are being connected to afresh, for a new list of relays or after a sleep. A device that
+    /// has only just started may have no network, and does not wait to find out.
     pub connected: usize,
 }
 
@@ -58,7 +58,7 @@ impl From<Status> for Connection {
     fn from(status: Status) -> Self {
         let counts =
             |relay: &&RelayStatus| relay.connected || relay.connecting && status.has_been_online;
-        let connected = status.relays.iter().filter(counts).count();
+        let connected = status.relays.iter().chain(&status.former_relays).filter(counts).count();
         Self { relays: status.relays.len(), connected }
     }
 }

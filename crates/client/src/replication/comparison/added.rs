@@ -97,6 +97,13 @@ pub(super) fn refilled_from(core: &Core, relay: RelayId, covered: &Covered) -> R
     sources.map(|(&source, _)| source).collect::<RelaySet>() & core.net.all()
 }
 
+/// Whether marks that are read as `covered` show that `relay` has been compared with another since its last outage.
+pub(super) fn is_caught_up(core: &Core, relay: RelayId, covered: &Covered) -> bool {
+    core.net.outages(relay).first().is_some_and(|&(_, back_s)| {
+        covered.iter().any(|(&source, &until)| source != relay && until + MARK_CLOCKS_S >= back_s)
+    })
+}
+
 /// Whether these listed relays were enough to save a message of `scope` that no other is known to have been given.
 fn may_hide(core: &Core, fold: &Fold, known: &CopyMarks, scope: Scope, silent: RelaySet) -> bool {
     let shown = known.0.get(&scope);

@@ -109,8 +109,8 @@ impl Watch {
                     target.is_ahead = true;
                 }
             }
-            // Readers need to be shown that the relays of a short list have been copied, or a wiped relay refilled,
-            // even if nothing was lacking. The community's members are too many to each say so.
+            // Readers need to be shown that the relays of a short list have been copied, a wiped relay refilled, or an outage
+            // made up for, even if nothing was lacking. The community's members are too many to each say so.
             let is_news = || {
                 let covered = as_read(&target.covered, core.io.unix_s());
                 let [now, before] =
@@ -119,8 +119,11 @@ impl Watch {
                     Subject::Chat(scope) => scope != Scope::Community || self.role != Role::Member,
                     _ => false,
                 };
+                let ends_an_outage = self.subject == Subject::Chat(Scope::Community)
+                    && added::is_caught_up(core, relay, &covered)
+                    && !added::is_caught_up(core, relay, &target.marked);
                 added::is_news(core, fold, self.subject, &covered, &target.marked)
-                    || tells_of_refills && !(now - before).is_empty()
+                    || tells_of_refills && (ends_an_outage || !(now - before).is_empty())
             };
             if target.is_ahead
                 && (is_worth_marks || is_news())
