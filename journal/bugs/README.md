@@ -241,6 +241,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## Requests that never end
 
+- [Short commands left a queued post unsent](short-commands-leave-a-post.md)
 - [Four full relays stalled a sender and a change of relays](full-relays.md)
 - [A relay that dropped one request was never used again](unanswered-once.md)
 - [What others published on an honest relay was held against that relay](shut-out.md)
@@ -282,6 +283,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## Wrong answers
 
+- [A first search missed a new direct message](first-search-misses-a-request.md)
+- [A private channel's topic was given as blank](private-topic-is-blank.md)
 - [The app's queued commands were not checked again](app-queued-command-is-not-checked.md)
 - [A wrong clock spoiled staff commands](wrong-clock-in-staff-commands.md)
 - [A command hit a namesake](command-hits-a-namesake.md)

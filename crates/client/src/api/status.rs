@@ -18,7 +18,7 @@ pub struct Status {
     pub is_backlog_coming: bool,
     /// The relays have told of every direct conversation that this member has, and of every block.
     pub knows_conversations: bool,
-    /// The key is on its way that opens the name of one of the member's private channels.
+    /// The key is on its way that opens the name, topic or category of one of the member's private channels.
     pub awaits_names: bool,
     /// The relays are being asked for the pieces of some key, and have not failed to give one.
     pub is_opening_a_key: bool,
@@ -63,6 +63,8 @@ pub struct Status {
     pub leave_saved: bool,
     /// Something is still on its way to a connected relay, or this steward has work in hand.
     pub busy: bool,
+    /// A message waits for a key or an answer that is on its way. No event tells of a change in this alone.
+    pub asks_before_sending: bool,
     /// A steward that may rotate, other than this device, has lately said that it is online. Only staff know.
     pub steward_online: bool,
     pub relays: Vec<RelayStatus>,

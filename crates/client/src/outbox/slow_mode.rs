@@ -181,6 +181,12 @@ impl SlowMode {
         self.channels.entry(channel).or_default().watched.insert(id, watched);
     }
 
+    pub fn is_looking(&self) -> bool {
+        self.channels
+            .values()
+            .any(|it| matches!(it.look, Look::Wanted { .. } | Look::Running { .. }))
+    }
+
     /// Why a message may not be sealed yet.
     pub fn hold(&mut self, core: &mut Core, fold: &Fold, intent: &Intent) -> Option<Hold> {
         let seconds = rules::slow_mode(&fold.authority, &intent.content, core.io.unix_s())?.seconds;

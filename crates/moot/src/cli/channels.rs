@@ -121,6 +121,7 @@ impl Command {
         let Self::Channel(change) = self else {
             session.doubt_names(&view);
             let (channels, keys) = (view.channels(), view.channel_keys());
+            session.doubt_topics(&view, channels.iter().map(|channel| channel.id));
             channels
                 .iter()
                 .filter_map(|each| channel_keys::notice(&view, &keys, each))

@@ -71,10 +71,22 @@ impl Args {
     }
 }
 
-/// Waits to hear of the conversations that began while this device was away. Says whether it has.
-pub async fn until_known(session: &Session<'_>) -> Result<bool> {
+pub const MAY_LACK: &str = "the relays may have conversations and messages that this home lacks";
+
+/// Waits to hear of the member's conversations and blocks. Says whether it has.
+async fn until_known(session: &Session<'_>) -> Result<bool> {
     let known = session.community.until_conversations_are_known();
     Ok(session.wait(session.patience(), known).await?.transpose()? == Some(true))
+}
+
+/// Also waits for the requests that came while this device was away, which are among its mentions.
+/// `None` if the conversations cannot be known, and else whether those have all come.
+pub async fn until_all_known(session: &Session<'_>) -> Result<Option<bool>> {
+    if !until_known(session).await? {
+        return Ok(None);
+    }
+    let has_all = session.until(session.patience(), |status| !status.has_backlog).await?.is_some();
+    Ok(Some(has_all && until_known(session).await?))
 }
 
 /// The members, and the former ones with whom there is a conversation. It first waits for what the member's other devices have decided.
@@ -117,10 +129,9 @@ pub async fn conversation(session: &Session<'_>, who: &str) -> Result<ChannelId>
 }
 
 async fn list(session: &Session<'_>) -> Result<()> {
-    let (community, patience) = (&session.community, session.patience());
-    let has_all = |status: &Status| !status.has_backlog;
-    if !until_known(session).await? || session.until(patience, has_all).await?.is_none() {
-        session.doubt("the relays may have conversations and messages that this home lacks");
+    let community = &session.community;
+    if until_all_known(session).await? != Some(true) {
+        session.doubt(MAY_LACK);
     }
     community.flush_messages().await?;
     let (view, marks) = (community.view().await?, community.marks().await?);

@@ -37,7 +37,9 @@ impl Args {
         let only = self.only.find(session).await?;
         let index_path = place(folder, "index.json")?;
         ensure!(fs::read_dir(folder)?.next().is_none(), "{} is not empty", folder.display());
+        let view = community.latest_view().await?;
         let index = community.export_index(only).await?;
+        session.doubt_topics(&view, index.channels.iter().map(|channel| channel.id.0));
         let lacking = backfill(session, only, true).await?;
         let (mut posts, mut files) = (0, Vec::new());
         for channel in &index.channels {

@@ -57,8 +57,8 @@ impl Args {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         let (text, limit) = (self.words.join(" "), self.limit.unwrap_or(USUAL_LIMIT));
         let only = self.only.find(session).await?;
-        if only.is_none() {
-            super::direct::until_known(session).await?;
+        if only.is_none() && super::direct::until_all_known(session).await? == Some(false) {
+            session.doubt(super::direct::MAY_LACK);
         }
         let to_the_end = self.all || only.is_some();
         if let left @ 1.. = backfill(session, only, to_the_end).await?.len() {

@@ -104,7 +104,7 @@ pub async fn follow_link(session: &Session<'_>, link: MessageLink) -> Result<Pos
         "that link is to another community: add --community {community:.8}"
     );
     if !session.community.latest_view().await?.channels().iter().any(|it| it.id == channel) {
-        super::direct::until_known(session).await?;
+        super::direct::until_all_known(session).await?;
     }
     let patience = session.patience();
     let found =

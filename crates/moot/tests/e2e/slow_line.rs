@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
 
-use crate::harness::{Kind, Relay, World};
+use crate::harness::{Kind, Member, Relay, World, until};
 
 fn pass_on(mut from: TcpStream, mut to: TcpStream, delay_ms: Arc<AtomicU64>) {
     let (line, arrivals) = mpsc::channel();
@@ -34,7 +34,7 @@ fn line_to(relay: &Relay, delay_ms: Arc<AtomicU64>) -> String {
     let url = format!("ws://{}", listener.local_addr().unwrap());
     spawn(move || {
         for client in listener.incoming().flatten() {
-            let Ok(relay) = TcpStream::connect(&relay) else { return };
+            let Ok(relay) = TcpStream::connect(&relay) else { continue };
             for (from, to) in [(&client, &relay), (&relay, &client)] {
                 pass_on(from.try_clone().unwrap(), to.try_clone().unwrap(), delay_ms.clone());
             }
@@ -43,15 +43,78 @@ fn line_to(relay: &Relay, delay_ms: Arc<AtomicU64>) -> String {
     url
 }
 
-#[test]
-fn slow_line_gives_up_on_the_key() {
+fn behind_lines() -> (World, Arc<AtomicU64>) {
     let (world, delay_ms) = (World::empty(Kind::Ours, 3), Arc::new(AtomicU64::new(0)));
     let urls = Vec::from_iter(world.relays.iter().map(|relay| line_to(relay, delay_ms.clone())));
     world.owner.ok(["create", "Commons", "--relay"].into_iter().chain(urls.iter().map(|it| &**it)));
+    (world, delay_ms)
+}
+
+#[test]
+fn slow_line_gives_up_on_the_key() {
+    let (world, delay_ms) = behind_lines();
     let [bo] = world.admit(["bo"]);
     bo.ok(["members"]);
     world.owner.ok(["rotate"]);
     sleep(Duration::from_secs(3));
     delay_ms.store(500, Relaxed);
     assert_eq!(bo.list(["members", "--timeout", "60s"], "name").len(), 2);
+}
+
+struct Line {
+    world: World,
+    delay_ms: Arc<AtomicU64>,
+    bo: Member,
+}
+
+/// Bo has read the private channel #vault. The line has no delay yet.
+fn line() -> Line {
+    let (world, delay_ms) = behind_lines();
+    let [bo] = world.admit(["bo"]);
+    world.owner.ok(["channel", "create", "vault", "--private"]);
+    world.owner.ok(["channel", "add", "vault", &bo.key()]);
+    bo.ok(["read", "vault"]);
+    Line { world, delay_ms, bo }
+}
+
+/// Bo queues a post offline, and the owner does `meanwhile`. Then Bo gives one short command.
+fn short_command_sends(channel: &str, meanwhile: &[&str], delay: u64) {
+    let Line { mut world, delay_ms, bo } = line();
+    world.only([]);
+    bo.start(["send", channel, "queued", "--timeout", "1"]).exits(3);
+    world.only(0..3);
+    world.owner.ok(meanwhile.iter().copied());
+    delay_ms.store(delay, Relaxed);
+    bo.ok(["status", "--timeout", "60s"]);
+    delay_ms.store(0, Relaxed);
+    until("the post is read", || world.owner.list(["read", channel], "text") == ["queued"]);
+}
+
+#[test]
+fn a_short_command_sends_a_post_whose_private_key_has_changed() {
+    short_command_sends("vault", &["rotate", "--channel", "vault"], 100);
+}
+
+#[test]
+fn a_short_command_sends_a_post_in_slow_mode() {
+    short_command_sends("general", &["channel", "set", "general", "--slow-mode", "5s"], 100);
+}
+
+#[test]
+fn a_first_search_finds_a_direct_message_from_after_a_missed_rotation() {
+    let Line { world, delay_ms, bo } = line();
+    let to = bo.key();
+    world.owner.ok(["rotate"]);
+    world.owner.ok(["dm", &to, "tide"]);
+    delay_ms.store(100, Relaxed);
+    assert_eq!(bo.list(["search", "tide", "--timeout", "60s"], "text"), ["tide"]);
+}
+
+#[test]
+fn a_private_topic_is_listed_though_its_key_has_changed() {
+    let Line { world, delay_ms, bo } = line();
+    world.owner.ok(["rotate", "--channel", "vault"]);
+    world.owner.ok(["channel", "set", "vault", "--topic", "tides"]);
+    delay_ms.store(100, Relaxed);
+    assert!(bo.list(["channels", "--timeout", "60s"], "topic").contains(&"tides".into()));
 }
