@@ -1,10 +1,12 @@
 """What `broker start` checks first. Kafka may elect a broker that lacks records, and then cuts the good copies to match.
 
+broker_checks.py stopped DIR      fails while the broker runs, since a log that grows would look damaged
 broker_checks.py whole SEGMENT    reads Kafka's dump of the newest segment, and fails if acknowledged records are missing
 broker_checks.py empty DIR        waits until a broker that has never run can do no harm
 """
 
 import contextlib
+import fcntl
 import os
 import re
 import socket
@@ -19,6 +21,15 @@ BATCH_HEAD = re.compile(rb"\0\0\0.{5}[\0-\5].{3}\0\0..\x02.{4}\0\x08", re.DOTALL
 # What one empty broker tells another. Kafka takes it for a request of a negative size, and hangs up.
 EMPTY = b"\xffempty "
 PATIENCE_S = 15
+
+
+def is_running(folder: Path) -> bool:
+    try:
+        with (folder / "log" / ".lock").open() as lock:
+            fcntl.lockf(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
 
 
 def is_whole(segment: Path) -> bool:
@@ -94,6 +105,8 @@ def others_lead(brokers: str, own: str) -> bool:
 
 
 if __name__ == "__main__":
+    if sys.argv[1] == "stopped":
+        sys.exit(is_running(Path(sys.argv[2])))
     if sys.argv[1] == "whole":
         sys.exit(not is_whole(Path(sys.argv[2])))
     await_safety(Path(sys.argv[2]))

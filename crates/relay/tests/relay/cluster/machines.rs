@@ -128,6 +128,12 @@ impl Machines {
             .into()
     }
 
+    /// What it says of one that runs.
+    pub fn refusal_to_start_twice(&self, index: usize) -> String {
+        let second = Command::new(BROKER).arg("start").arg(self.broker_data(index)).output();
+        String::from_utf8(second.unwrap().stderr).unwrap()
+    }
+
     pub fn start_relay(&mut self, index: usize) {
         let mut command =
             Command::new(std::env::var_os(MOOT).expect("`make test-cluster` runs this"));

@@ -376,8 +376,10 @@ fn restored_torn_damaged_or_emptied_brokers_lose_nothing() {
     assert!((0..2).all(|index| store_at(&urls[index])["id"] != names[index]["id"]));
     assert_eq!((notes_at(&urls[2]), list(&urls[1], EVERYTHING).len()), (20, 20));
 
-    // A flipped bit in a batch's length is damage.
     let leader = machines.leader();
+    assert!(machines.refusal_to_start_twice(leader).contains("already running"));
+
+    // A flipped bit in a batch's length is damage.
     (machines.relays, machines.brokers) = Default::default();
     let mut bytes = fs::read(&segments[leader]).unwrap();
     bytes[9] ^= 16;
