@@ -77,6 +77,17 @@ fn a_mirror_fetches_only_what_it_lacks() {
 }
 
 #[test]
+fn a_mirror_goes_on_after_a_large_event() {
+    let events = [envelope("a", 1, 1), envelope("a", 2, 3_000_000), envelope("a", 3, 1)];
+    let upstream = Fixture::open(seeded(&events), Limits::DEFAULT);
+    let roomy = Limits { max_event_bytes: 4_000_000, ..Limits::DEFAULT };
+    for (limits, stored) in [(Limits::DEFAULT, 2), (roomy, 3)] {
+        let data = tempdir().unwrap();
+        assert_eq!(mirror(data.path(), &upstream.relay.url(), &limits).unwrap().stored, stored);
+    }
+}
+
+#[test]
 fn a_relay_that_we_did_not_write_can_be_mirrored() {
     let (runtime, data) = (tokio::runtime::Runtime::new().unwrap(), tempdir().unwrap());
     let upstream = LocalRelay::new(RelayBuilder::default());
