@@ -7,6 +7,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 - [A made-up rotation kept the former relays from being retired](made-up-rotation-holds-a-move.md)
 - [The messages of those who had left were missing after a move](departed-authors.md)
+- [A move onto a damaged store loses a post](move-onto-a-damaged-store.md)
 - [A move dropped private channels](move-loses-private-channels.md)
 - [Messages that were saved during a move were left behind](said-during-a-move.md)
 - [A long move filled only the first new relay](long-move-starves.md)
@@ -138,6 +139,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## The relay's disk
 
+- [A mirror stopped at a large event](mirror-stops-at-a-large-event.md)
 - [A relay lost what it had confirmed after one failed sync](failed-sync.md)
 - [One damaged byte made a relay delete every later event](damaged-journal-is-cut-off.md)
 - [A relay never started again after a power cut](torn-commit.md)
@@ -426,6 +428,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## Clusters
 
+- [A second `broker start` called a healthy log damaged](second-broker-start.md)
 - [A cluster's backup lacked acknowledged events](backup-lacks-acknowledged.md)
 - [The brokers' check missed damage, and refused torn writes](broker-check-misses-damage.md)
 - [A cluster multiplied its shares](cluster-multiplies-quotas.md)
@@ -547,6 +550,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Files on a voided list's server could not be copied back](take-strands-files-on-a-voided-list.md)
 - [Deleting one post took another's file](two-posts-share-a-file.md)
 - [A steward without the early keys refills none of their files](keyless-steward-refills-no-files.md)
+- [A move retired the only good copy of a file](move-retires-the-only-good-copy.md)
+- [A server that was listed again kept a deleted file](relisted-server-keeps-a-deleted-file.md)
+- [A copy by a former member outlived its post](copy-outlives-its-copier.md)
 - [Relays that never took files need receipts](fileless-relays-need-receipts.md)
 - [A file's second send is not queued](second-send.md)
 - [A command deleted a file that another process was queueing](command-deletes-a-queued-file.md)

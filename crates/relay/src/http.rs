@@ -193,6 +193,9 @@ fn information(shared: &Shared) -> String {
     if !shared.outages.is_empty() {
         document["outages"] = json!(shared.outages);
     }
+    if shared.is_damaged() {
+        document["damaged"] = json!(true);
+    }
     if let Some(retention) = limits.retention {
         document["retention"] = json!([{ "time": retention.as_secs() }]);
     }

@@ -16,7 +16,7 @@ pub fn trouble(shared: &Shared) -> Option<String> {
     let limits = &shared.config.limits;
     let needed = shared.pending.stored_bytes() + limits.max_event_bytes as u64;
     let upkept_at = shared.metrics.upkeep_timestamp_seconds.get() as u64;
-    if shared.metrics.damaged_reads.get() > 0 {
+    if shared.is_damaged() {
         Some("error: the store is damaged; stop the relay, and export it to a new folder or restore a backup".into())
     } else if let Some(refusal) = &*shared.storage_trouble.read() {
         Some(refusal.to_string())

@@ -541,6 +541,18 @@ async fn server_only_says_it_has_a_file() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn server_keeps_its_damaged_copy() {
+    let (world, new) = (World::new(0).await, [Server::start().await]);
+    let file = world.upload(&[0; 200_000]).await.unwrap();
+    world.post(std::slice::from_ref(&file)).await;
+    new[0].be(Mood::Alters);
+    let copy = new[0].folder(&file.blob);
+    std::fs::create_dir_all(&copy).and_then(|()| std::fs::write(copy.join("cut"), "")).unwrap();
+    let refused = world.owner.set_file_servers(urls(&new), false).await;
+    assert!(matches!(refused, Err(Error::Files(FileError::NotCopied(_)))), "{refused:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn deleting_one_post_takes_anothers_file_and_a_repost_is_saved_without_it() {
     let world = World::new(0).await;
     let file = world.upload(b"minutes").await.unwrap();

@@ -5,9 +5,9 @@
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Field, Value};
-use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
-use super::rules::ended_term;
+use super::rules::{ended_term, former_members, former_staff};
 use super::urls;
 use crate::{RelayList, View};
 
@@ -44,6 +44,14 @@ impl View {
         let relays = by_owners(Field::Relays).filter_map(|edit| RelayList::set_by(edit.action()));
         let listed = by_owners(Field::FileServers).filter_map(text).flat_map(servers);
         relays.flat_map(|list| list.listed).chain(listed).collect()
+    }
+
+    /// Those who once had to copy others' files in `scope`, and no longer do.
+    pub fn former_copiers(&self, scope: Scope) -> Vec<MemberKey> {
+        match scope {
+            Scope::Community => former_staff(self.authority()).collect(),
+            _ => former_members(self.authority(), scope).into_iter().collect(),
+        }
     }
 
     /// The change of servers or of relays whose files are still being copied.

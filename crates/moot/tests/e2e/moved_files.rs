@@ -426,3 +426,84 @@ fn a_lost_file_and_a_server_that_is_down_keep_no_other_relay_from_retiring() {
     olive.ok(["relays", "remove", world.relays[0].url()]);
     crate::operating::known_bug::known_bug("move-after-a-flood-is-late", is_retired);
 }
+
+/// Flips a bit beyond the first chunk of each of a relay's files, or cuts them off there.
+fn damage_files(relay: &Relay, cuts: bool) {
+    let within =
+        |folder: std::path::PathBuf| folder.read_dir().unwrap().map(|it| it.unwrap().path());
+    for copy in within(relay.data().join("files")).flat_map(within).flat_map(within) {
+        let mut bytes = std::fs::read(&copy).unwrap();
+        bytes[1_500_000] ^= 1;
+        std::fs::write(copy, if cuts { &bytes[..1_500_000] } else { &bytes }).unwrap();
+    }
+}
+
+#[test]
+fn move_retires_the_only_good_copy() {
+    for cuts in [false, true] {
+        let mut world = World::on(Kind::Ours, 2);
+        let (olive, text) = (world.owner.clone(), "x".repeat(2_000_000));
+        let file = write(&olive, "file", text.as_bytes());
+        let id = olive.field(["send", "general", "--file", &file], "id");
+        damage_files(&world.relays[0], cuts);
+        olive.ok(["relays", "remove", world.relays[1].url()]);
+        world.only([0]);
+        assert!(olive.ok(["download", &id, "--to", "-"]) == text);
+    }
+}
+
+#[test]
+fn damaged_copy_of_a_conversations_file() {
+    let mut world = World::on(Kind::Ours, 2);
+    let [ana, _] = world.admit(["ana", "bob"]);
+    let file = write(&ana, "file", &[b'x'; 2_000_000]);
+    let id = ana.field(["dm", "bob", "--file", &file], "id");
+    damage_files(&world.relays[0], true);
+    world.owner.ok(["relays", "remove", world.relays[1].url()]);
+    ana.ok(["read", "--dm", "bob"]);
+    world.only([0]);
+    let is_whole = ana.start(["download", &id, "--to", "-"]).wait().success();
+    crate::operating::known_bug::known_bug("damaged-copy-of-a-conversations-file", is_whole);
+
+    world.only([0, 1]);
+    ana.ok(["servers", "copy"]);
+    world.only([0]);
+    ana.ok(["download", &id, "--to", "-"]);
+}
+
+#[test]
+fn relisted_server_keeps_a_deleted_file() {
+    let (world, mut old, new) = on_a_server();
+    let [ana] = world.admit(["ana"]);
+    let id = post(&ana, ["send", "general"]);
+    world.owner.ok(["servers", "set", &as_server(&new)]);
+    old.kill();
+    ana.ok(["delete", &id]);
+    old.start();
+    world.owner.ok(["servers", "set", &as_server(&old)]);
+    ana.say("hello");
+    assert_eq!((old.files(), new.files()), (0, 0));
+}
+
+#[test]
+fn copy_outlives_its_copier() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ana, bob, meg], olive) = (world.admit(["ana", "bob", "meg"]), &world.owner);
+    olive.ok(["grant", "ana", "admin"]);
+    olive.ok(["grant", "meg", "moderator"]);
+    ana.ok(["channel", "create", "den", "--private"]);
+    ana.ok(["channel", "add", "den", "bob"]);
+    let mut spare = world.spare_relay("spare");
+    let posts = ["den", "general"].map(|channel| post(&ana, ["send", channel]));
+    olive.ok(["relays", "add", spare.url()]);
+    if spare.data().join("files").exists() {
+        spare.lose_files();
+    }
+    meg.ok(["servers", "copy"]);
+    bob.ok(["servers", "copy"]);
+    assert_eq!(spare.files(), 2);
+    olive.ok(["demote", "meg"]);
+    ana.ok(["channel", "remove", "den", "bob"]);
+    posts.iter().for_each(|id| _ = ana.ok(["delete", id]));
+    assert_eq!(spare.files(), 0);
+}

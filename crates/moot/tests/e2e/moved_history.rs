@@ -341,3 +341,38 @@ fn someone_who_is_out_awaits_no_name() {
     olive.ok(["channel", "create", "later"]);
     ada.ok(["channels"]);
 }
+
+#[test]
+fn move_onto_a_damaged_store() {
+    let (mut world, server) = (World::on(Kind::Ours, 2), World::empty(Kind::Ours, 1));
+    let olive = world.owner.clone();
+    let [damaged, sound] = [0, 1].map(|index| world.relays[index].url().to_owned());
+    // Otherwise the search for files might come upon the damage.
+    olive.ok(["servers", "set", &format!("http://{}", server.relays[0].address())]);
+    let lines = String::from_iter((0..800).map(|line| format!("{line}{}\n", "x".repeat(24_000))));
+    olive.start(["send", "general", "-", "--lines"]).input(&lines).exits(0);
+    let within = |folder: std::path::PathBuf| folder.read_dir().unwrap().flatten();
+    let table = crate::harness::eventually("the posts are in a table", || {
+        let tables = within(world.relays[0].data().join("keyspaces"))
+            .flat_map(|keyspace| within(keyspace.path().join("tables")));
+        let mut large = tables.filter(|it| it.metadata().is_ok_and(|it| it.len() > 10_000_000));
+        large.next().map(|table| table.path())
+    });
+    // After a kill it would read the newest posts at its start, and refuse.
+    world.relays[0].stop();
+    let mut bytes = std::fs::read(&table).unwrap();
+    bytes[5_000_000] ^= 1;
+    std::fs::write(table, bytes).unwrap();
+    world.relays[0].start();
+    let is_refused = !olive.start(["relays", "remove", &sound]).wait().success();
+    known_bug("move-onto-a-damaged-store", is_refused);
+
+    olive.ok(["relays", "add", &sound]);
+    // This reads all of it, so the relay knows.
+    let mut export = std::process::Command::new(crate::harness::MOOT);
+    export.args(["relay", "export", "--data"]).arg(world.relays[0].data());
+    assert!(!export.output().unwrap().status.success());
+    olive.fails(["relays", "remove", &sound], "damaged");
+    olive.ok(["relays", "set", &sound]);
+    assert!(!olive.ok(["relays"]).contains(&damaged));
+}

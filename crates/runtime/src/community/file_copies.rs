@@ -114,11 +114,17 @@ impl<'a> Copying<'a> {
 
     async fn copy_one(&self, blob: Blob, author: MemberKey) -> Result<Fate> {
         let blossom = &self.community.0.blossom;
-        let asked = self.to.iter().map(|server| blossom.holds(server, &blob, self.proof));
+        let asked = self.to.iter().map(|server| blossom.holds(server, &blob, Proof::Word));
         let answers = join_all(Vec::from_iter(asked)).await;
         let serving = answers.iter().flatten().count();
-        let holders = self.to.iter().zip(answers).filter(|(_, holds)| *holds == Some(true));
-        let holders = Vec::from_iter(holders.map(|(server, _)| server));
+        let (mut holders, mut is_claim_false) = (Vec::new(), false);
+        // In turn, since each must keep a pace, and they share our line.
+        for (server, _) in self.to.iter().zip(answers).filter(|(_, holds)| *holds == Some(true)) {
+            match blossom.prove(server, &blob, self.proof).await {
+                Ok(()) => holders.push(server),
+                Err(_) => is_claim_false = true,
+            }
+        }
         if holders.len() >= serving.clamp(1, COPIES)
             && blossom.outlasting(&self.to, &holders).await.is_empty()
         {
@@ -130,7 +136,11 @@ impl<'a> Copying<'a> {
             sealed => sealed?,
         };
         let signer = self.community.signer().await?.shared_with(author);
-        blossom.put(&(blob, sealed), &signer, &self.to, &holders, |_| ()).await?;
+        blossom.put(&(blob.clone(), sealed), &signer, &self.to, &holders, |_| ()).await?;
+        // A server may answer an upload with the damaged copy that it has, and keep that.
+        if is_claim_false && holders.is_empty() {
+            blossom.get(&blob, &[&self.to], Keep::Ciphertext, |_| ()).await?;
+        }
         Ok(Fate::Copied)
     }
 

@@ -8,6 +8,7 @@ use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 use futures_util::future::{join, join_all};
 
 use super::Community;
+use super::file_redeletions::in_use;
 use crate::files::{COPIERS_TRIED, Deletion, SERVER_PATIENCE, Server, Signer, TIDYING_PATIENCE};
 use crate::host::timeout;
 use crate::store::{DeletedPost, Job, Reader};
@@ -72,7 +73,7 @@ impl Community {
                     copies.extend(file.blobs().map(|blob| signer.owning(blob)));
                 }
             }
-            self.owe_deletions(copies).await?;
+            self.owe_deletions(copies, &in_use(&self.latest_view().await?)).await?;
             self.0.handle.call(move |client, now| client.end_uploads(now, id, None)).await?;
         }
         Ok(())
@@ -116,8 +117,16 @@ impl Community {
             }
             join_all(all).await.into_iter().max().unwrap_or(Deletion::Gone)
         };
-        // Most of the retired ones have been switched off, so they are only told.
-        Ok(join(from(&in_use), timeout(TIDYING_PATIENCE, from(&retired))).await.0)
+        // Most of the retired ones have been switched off, so they are only told, and again if they are ever listed.
+        let (deletion, told) = join(from(&in_use), timeout(TIDYING_PATIENCE, from(&retired))).await;
+        if told.unwrap_or(Deletion::Unanswered) == Deletion::Unanswered {
+            let ours = signer.shared_with(sharers[0]);
+            let copies = file.blobs().map(|blob| ours.owning(blob)).collect();
+            if let Err(error) = self.owe_deletions(copies, &retired).await {
+                tracing::warn!("cannot note a deleted file: {error}");
+            }
+        }
+        Ok(deletion)
     }
 
     async fn delete_from(
@@ -161,7 +170,8 @@ fn copiers(view: &View, channel: ChannelId) -> Vec<MemberKey> {
     let (log, mut all) = (view.authority(), vec![view.me()]);
     let staff = log.staff().into_iter().map(|(key, _)| key).filter(|&key| view.is_in(channel, key));
     let members = channel.is_private().then(|| log.members(channel.scope())).into_iter().flatten();
-    for key in log.founder().into_iter().chain(staff).chain(members).take(COPIERS_TRIED) {
+    let present = log.founder().into_iter().chain(staff).chain(members).take(COPIERS_TRIED);
+    for key in present.chain(view.former_copiers(channel.scope()).into_iter().take(COPIERS_TRIED)) {
         all.extend((!all.contains(&key)).then_some(key));
     }
     all

@@ -141,14 +141,14 @@ impl Community {
         .await
     }
 
-    /// Has every server in use given these next.
-    pub(super) async fn owe_deletions(&self, owed: Vec<Owned>) -> Result<()> {
-        let (runs, servers) = (self.server_runs().await?, in_use(&self.latest_view().await?));
+    /// Has each of `servers` given these next, as soon as it is in use.
+    pub(super) async fn owe_deletions(&self, owed: Vec<Owned>, servers: &[Server]) -> Result<()> {
+        let runs = self.server_runs().await?;
         self.edit_deleted(|Deleted { copies, rounds, .. }| {
             owed.into_iter().for_each(|copy| remember(copies, copy));
             for server in servers {
                 rounds.retain(|it| it.server != server.name());
-                rounds.push(Round::new(&server, runs.get(server.name()).copied(), 0));
+                rounds.push(Round::new(server, runs.get(server.name()).copied(), 0));
             }
         })
         .await
@@ -182,7 +182,7 @@ impl Community {
 }
 
 /// The relays have the files from before any server was listed.
-fn in_use(view: &View) -> Vec<Server> {
+pub(super) fn in_use(view: &View) -> Vec<Server> {
     [Server::all(view.relays()), Server::read(view)].concat()
 }
 

@@ -34,7 +34,7 @@ impl<'a> Sweep<'a> {
         Self {
             community,
             inventory: Inventory::new(community, drained.to_vec()),
-            copying: Copying::new(community, view, to, Proof::FirstChunk),
+            copying: Copying::new(community, view, to, Proof::Whole),
             whole: BTreeSet::new(),
             oldest_ms: None,
             _is_copying: community.0.copying_files.clone(),

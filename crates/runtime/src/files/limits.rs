@@ -126,10 +126,10 @@ pub const FILE_RECEIPTS_AGAIN: Duration = Duration::from_secs(1);
 /// How many stored posts are gone through again for the member's own files, before the note of how far that has got is rewritten.
 pub const POSTS_PER_TENDING_NOTE: u64 = 1_000;
 
-/// For a server to say how long it keeps files.
+/// For a server to say how long it keeps files, or that it is damaged.
 pub const RETENTION_PATIENCE: Duration = Duration::from_secs(5);
 
-/// The members whose copies an author tries to delete, when a server says that its copy is another's.
+/// The members whose copies an author tries to delete, when a server says that its copy is another's. As many former ones follow.
 pub const COPIERS_TRIED: usize = 32;
 /// The deletions that are repeated on a server that may have been put back to a backup. Each takes 64 bytes.
 pub const DELETIONS_REMEMBERED: usize = 2_000;

@@ -220,6 +220,12 @@ impl Blossom {
         }
     }
 
+    /// Whether a relay says soon that it has found its store of events damaged.
+    pub async fn says_damaged(&self, relay: &Server) -> bool {
+        let document = timeout(RETENTION_PATIENCE, self.document(relay)).await;
+        matches!(document, Ok(Ok(document)) if document["damaged"] == true)
+    }
+
     /// Whether any of them may hold files, or has not said.
     pub async fn may_have_files(&self, servers: &[Server]) -> bool {
         let offers = join_all(Vec::from_iter(servers.iter().map(|one| self.check_may_hold(one))));
@@ -371,7 +377,7 @@ impl Blossom {
     }
 
     /// Holds a server to its word that it has a file.
-    async fn prove(&self, server: &Server, blob: &Blob, proof: Proof) -> Result<(), Fault> {
+    pub async fn prove(&self, server: &Server, blob: &Blob, proof: Proof) -> Result<(), Fault> {
         match self.read_back(server, blob, proof).await {
             // The author may have given a false key, which is no fault of the server's.
             Err(Fault::Altered) => Err(Fault::Missing),

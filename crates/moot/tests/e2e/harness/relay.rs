@@ -150,6 +150,14 @@ impl Relay {
         Server::Library { _runtime: runtime }
     }
 
+    /// SIGTERM.
+    pub fn stop(&mut self) {
+        self.signal(Signal::TERM);
+        if let Some(Server::Process(mut child)) = self.server.take() {
+            child.wait().unwrap();
+        }
+    }
+
     /// SIGKILL.
     pub fn kill(&mut self) {
         if let Some(Server::Process(mut child)) = self.server.take() {
