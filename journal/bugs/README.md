@@ -389,6 +389,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A request is listed though requests are off](requests-off.md)
 - [A link into a new conversation was refused](their-conversation.md)
 - [A second device's block showed what the first had hidden](two-devices-block-twice.md)
+- [An offline block did nothing](block-is-dropped.md)
 - [`moot dms` was incomplete after leaving](dms-after-leaving.md)
 - [A search found a post that a blocked member had deleted](app-finds-a-blocked-members-deleted-words.md)
 - [An unanswered request reads as incomplete after a wipe](unanswered-request-after-a-wipe.md)
@@ -421,6 +422,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Drafts lay in the clear in the browser's profile](unsent-words-lie-bare-on-disk.md)
 - [A private channel that 0.1.0 queued is set aside](upgrade-mishandles-queued-private-channels.md)
 - [Two devices that wrote together overwrote each other](devices-overwrite-each-other.md)
+- [A backup did not bring back every community](backup-misses-communities.md)
 - [Commands on a second device kept the old name](renamed-on-one-device.md)
 - [After a `forget`, commands went to another community](forget-redirects.md)
 - [A pipe lost the recovery key](piped-create.md)

@@ -48,6 +48,8 @@ struct Wishes {
     /// The communities in which something has been read.
     read: BTreeSet<CommunityId>,
     has_read_a_mention: bool,
+    /// The relays that may have lost the records, or have come back since they failed to take them.
+    restarted: BTreeSet<String>,
 }
 
 pub struct Devices {
@@ -65,6 +67,10 @@ pub struct Devices {
     disputed: Mutex<BTreeMap<CommunityId, Instant>>,
     /// How often the member had been removed from each community, when she was last seen in it.
     removals: Mutex<BTreeMap<CommunityId, usize>>,
+    /// The run in which each community last saw each of its relays.
+    runs: Mutex<BTreeMap<(CommunityId, String), u64>>,
+    /// The relays whose last visit failed.
+    missed: Mutex<BTreeSet<String>>,
 }
 
 impl Devices {
@@ -91,6 +97,8 @@ impl Devices {
             has_granted: AtomicBool::new(false),
             disputed: Mutex::default(),
             removals: Mutex::default(),
+            runs: Mutex::default(),
+            missed: Mutex::default(),
         }
     }
 
@@ -188,6 +196,16 @@ impl Devices {
         let lists =
             named.filter(|url| in_use.contains(url)).filter_map(|url| notes.listed.get(&url));
         lists.flatten().copied().collect()
+    }
+
+    /// Returns whether the relay now holds the records.
+    async fn visit(&self, url: &str, communities: &[CommunityId]) -> bool {
+        let given = async { self.give(url, self.take(url, communities).await?, communities).await };
+        let is_served =
+            given.await.map_err(|error| tracing::debug!(url, %error, "no record")).is_ok();
+        let mut missed = lock(&self.missed);
+        _ = if is_served { missed.remove(url) } else { missed.insert(url.into()) };
+        is_served
     }
 
     /// Takes in what one relay holds.

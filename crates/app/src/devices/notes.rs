@@ -16,6 +16,7 @@ use crate::limits::{
 const NAME: &str = "name";
 const SETTING: &str = "setting/";
 const COMMUNITY: &str = "community/";
+const BACKUP: &str = "backup/";
 const DEVICE: &str = "device/";
 const THREAD: &str = "thread/";
 const MENTIONS: &str = "mentions/";
@@ -127,6 +128,16 @@ impl Notes {
         address.staff.truncate(STAFF_LISTED);
         self.account.set(key, json!(address.to_string()), now_ms);
         listed.is_none_or(|listed| listed.relays != address.relays)
+    }
+
+    /// Returns whether no backup was known to name this relay.
+    pub fn note_backup_relay(&mut self, url: &str, now_ms: u64) -> bool {
+        self.account.set(format!("{BACKUP}{url}"), json!(true), now_ms)
+    }
+
+    /// Those that any backup names, on whichever device it was saved.
+    pub fn backup_relays(&self) -> impl Iterator<Item = String> {
+        self.account.under::<bool>(BACKUP).map(|(url, _)| url.into())
     }
 
     pub fn knows_of(&self, id: CommunityId) -> bool {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use folkmoot_client::Membership;
+use folkmoot_client::{Membership, RelayStatus};
 use folkmoot_protocol::ids::{CommunityId, EventId, Scope};
 use folkmoot_runtime::Snapshot;
 use folkmoot_runtime::devices::Record;
@@ -14,6 +14,7 @@ use folkmoot_runtime::host::{Instant, timeout};
 use folkmoot_session::api::to_ms;
 use folkmoot_session::names;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 
 use super::{ACCOUNT, Devices, Wishes, notes};
@@ -79,9 +80,21 @@ impl Rounds {
         if std::mem::replace(&mut self.mentions, mentions) < mentions {
             self.mentioned = Instant::now();
         }
-        let Some(tour) = self.due(tour) else { return stored };
-        self.round(account, tour).await?;
+        match self.due(tour.clone()) {
+            Some(tour) => self.round(account, tour).await?,
+            None if lock(&self.devices.wishes).restarted.is_empty() => return stored,
+            None => self.refill(account, tour).await?,
+        }
         self.devices.store().await
+    }
+
+    /// Visits the relays that have restarted, since nobody else can give them the member's records again.
+    async fn refill(&self, account: &Account, tour: Tour) -> Result<()> {
+        let restarted = std::mem::take(&mut lock(&self.devices.wishes).restarted);
+        let due = tour.iter().filter(|(url, _)| restarted.contains(*url));
+        let visits = Vec::from_iter(due.map(|(url, ids)| self.devices.visit(url, ids)));
+        join_all(visits).await;
+        self.devices.apply(account).await
     }
 
     /// The part of `tour` that is due now. A member with one device is spared nearly every round.
@@ -134,9 +147,7 @@ impl Rounds {
         }
         let mut unserved = BTreeSet::from_iter(tour.values().flatten().copied());
         let visit = async |url: String, communities: Vec<CommunityId>| {
-            let shelf = devices.take(&url, &communities).await;
-            let given = async { devices.give(&url, shelf?, &communities).await }.await;
-            given.map(|()| communities).map_err(|error| tracing::debug!(url, %error, "no record"))
+            devices.visit(&url, &communities).await.then_some(communities)
         };
         let mut visits = FuturesUnordered::new();
         for (url, communities) in tour {
@@ -174,9 +185,12 @@ impl Devices {
     /// Brings the notes up to date with this device, and says which relays should hold them.
     pub async fn look_around(&self, account: &Account) -> Tour {
         // A backup will look for the list on the relays that it names, however old.
-        let named = self.home.backed_up_relays().into_values().flatten();
-        let mut tour = Tour::from_iter(named.map(|url| (url, Vec::new())));
         let mut is_changed = false;
+        for url in self.home.backed_up_relays().values().flatten() {
+            is_changed |= lock(&self.notes).note_backup_relay(url, now_ms());
+        }
+        let mut tour =
+            Tour::from_iter(lock(&self.notes).backup_relays().map(|url| (url, Vec::new())));
         let (mut disputed, mut corrections) = (BTreeMap::new(), Vec::new());
         for seat in account.seats() {
             let Ok(Snapshot { status, view, address }) = seat.community.stored_snapshot().await
@@ -194,6 +208,7 @@ impl Devices {
             for url in &address.relays {
                 tour.entry(url.clone()).or_default().push(address.community);
             }
+            self.note_runs(address.community, &status.relays);
             let joined_ms = to_ms(names::account(&view, view.me()).joined_at);
             corrections.extend(seat.community.checked_clock_correction_ms().await);
             let (mut notes, id) = (lock(&self.notes), address.community);
@@ -221,6 +236,15 @@ impl Devices {
         is_changed |= self.note_name(&mut lock(&self.notes));
         lock(&self.wishes).is_changed |= is_changed;
         tour
+    }
+
+    fn note_runs(&self, id: CommunityId, relays: &[RelayStatus]) {
+        for (url, run) in relays.iter().filter_map(|relay| Some((&relay.url, relay.run?))) {
+            let earlier = lock(&self.runs).insert((id, url.clone()), run);
+            if earlier.map_or_else(|| lock(&self.missed).contains(url), |earlier| earlier != run) {
+                lock(&self.wishes).restarted.insert(url.clone());
+            }
+        }
     }
 
     fn note_name(&self, notes: &mut notes::Notes) -> bool {

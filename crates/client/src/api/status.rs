@@ -178,6 +178,8 @@ pub struct RelayStatus {
     pub failing: bool,
     /// For how many seconds it says that it keeps chat, if not for good.
     pub retention_s: Option<u64>,
+    /// Known once it has answered. It changes whenever the relay may have restarted, and so lost data.
+    pub run: Option<u64>,
 }
 
 /// Someone in the approval queue.

@@ -123,6 +123,12 @@ impl Choices {
         self.untold.is_empty()
     }
 
+    /// Whether another device may have lifted the block of `peer` unheard. One that is untold must not be replaced.
+    pub fn may_be_lifted(&self, core: &Core, peer: MemberKey) -> bool {
+        !self.untold.contains_key(&peer)
+            && (!self.are_read() || core.net.hearing(Topic::Mentions).len() < core.net.quorum())
+    }
+
     pub fn make(
         &mut self,
         core: &mut Core,

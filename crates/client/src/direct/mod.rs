@@ -150,9 +150,10 @@ impl Direct {
         self.table
             .ensure(core, fold, peer)
             .ok_or(Refusal::Invalid("that is nobody's key".into()))?;
-        // A second block would show what the first has hidden.
-        let stance =
-            stance.filter(|&it| (state, it) != (Some(ConversationState::Blocked), Stance::Blocked));
+        // On a device that lacks the first block, a second shows what that has hidden. So it is made only if it may be needed.
+        let stays_blocked =
+            state == Some(ConversationState::Blocked) && !self.choices.may_be_lifted(core, peer);
+        let stance = stance.filter(|&it| it != Stance::Blocked || !stays_blocked);
         stance.into_iter().for_each(|it| self.choices.make(core, fold, &mut self.table, peer, it));
         Ok(())
     }

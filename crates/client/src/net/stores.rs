@@ -75,6 +75,12 @@ impl Net {
         self.relays.get(&relay)?.incarnation
     }
 
+    /// The same as a number. A stock relay names none, so each connection to it counts as one.
+    pub(super) fn run(&self, relay: RelayId) -> Option<u64> {
+        let named = self.incarnation(relay).map(|it| u64::from_le_bytes(it.0));
+        named.or_else(|| Some(self.connection(relay)?.0))
+    }
+
     /// The Unix second in which a relay says that its store was made.
     pub fn store_made_at(&self, relay: RelayId) -> Option<u64> {
         Some(self.relays.get(&relay)?.store_date?.created_at)

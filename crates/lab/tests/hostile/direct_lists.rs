@@ -215,6 +215,36 @@ fn two_devices_block_twice() {
 }
 
 #[test]
+fn block_is_dropped() {
+    for (is_lifted, restarts) in [(true, true), (true, false), (false, true)] {
+        let mut moot = in_conversation();
+        let phone = moot.second_device(YUL);
+        moot.wait(15);
+        decide(&mut moot, YUL, XAN, Stance::Blocked);
+        moot.part(YUL, 0..3);
+        if is_lifted {
+            decide(&mut moot, phone, XAN, Stance::Open);
+        }
+        let between_ms = moot.now().unix_ms;
+        moot.wait(10);
+        if restarts {
+            moot.restart_with_records(YUL);
+        }
+        decide(&mut moot, YUL, XAN, Stance::Blocked);
+        moot.part(YUL, []);
+        moot.wait(90);
+        let tablet = moot.second_device(YUL);
+        moot.wait(15);
+        let (channel, now_ms) = (conversation(&mut moot, YUL, XAN), moot.now().unix_ms);
+        for device in [YUL, phone, tablet] {
+            let view = moot.members[device].client.view();
+            let hides = |ms| view.rules_out(moot.key(XAN), channel, Act::Write, ms);
+            assert_eq!([between_ms, now_ms].map(hides), [!is_lifted, true], "{device}");
+        }
+    }
+}
+
+#[test]
 fn requests_off() {
     [false, true].into_iter().for_each(post_outruns_the_switch);
 }

@@ -2,6 +2,7 @@
 
 mod bad_day;
 mod commands;
+mod devices;
 mod direct;
 mod export;
 mod files;

@@ -1,0 +1,67 @@
+//! The app keeps the list of a member's communities where a backup will look for it.
+
+use folkmoot_protocol::invite::Address;
+use folkmoot_runtime::Home;
+use folkmoot_runtime::devices::Record;
+
+use crate::harness::{Kind, Member, Relay, Running, World, until};
+use crate::operating::known_bug::known_bug;
+
+fn app(member: &Member) -> Running {
+    member.start(["app", "--no-open", "--port", "0"])
+}
+
+/// How many communities are in the member's list on this relay.
+fn listed(member: &Member, relay: &Relay) -> usize {
+    let home = Home::open(&member.home, None).unwrap();
+    let shelf = tokio::runtime::Runtime::new().unwrap().block_on(home.open_shelf(relay.url(), 0));
+    let account = shelf.ok().and_then(|shelf| shelf.get::<Record>("account"));
+    account.map_or(0, |account| account.under::<String>("community/").count())
+}
+
+#[test]
+fn wiped_relays_forget_the_members_list() {
+    let mut world = World::on(Kind::Ours, 3);
+    let [ana] = world.admit(["ana"]);
+    world.relays[2].kill();
+    let _app = app(&ana);
+    until("the list is on a relay", || listed(&ana, &world.relays[0]) == 1);
+    world.relays[2].start();
+    for relay in world.relays.iter_mut().rev() {
+        until("the relay has the list", || listed(&ana, relay) == 1);
+        relay.restore(&[]);
+        until("the wiped relay has the list again", || listed(&ana, relay) == 1);
+    }
+}
+
+#[test]
+fn backup_misses_what_another_device_joined() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ana], mut former) = (world.admit(["ana"]), world.spare_relay("former"));
+    let link = ana.field(["address"], "address");
+    let address: Address = link.parse().unwrap();
+    // A later backup does not name the relay of the first.
+    for named in [&former, &world.relays[0]] {
+        let address = Address { relays: vec![named.url().into()], ..address.clone() };
+        Home::open(&ana.home, None).unwrap().set_backed_up(vec![address]).unwrap();
+        let _app = app(&ana);
+        until("both have the list", || {
+            [&former, &world.relays[0]].map(|it| listed(&ana, it)) == [1; 2]
+        });
+    }
+    former.restore(&[]);
+    let laptop = ana.second_device("laptop");
+    laptop.ok(["recover", &link]);
+    let _app = app(&laptop);
+    until("the first backup's relay has the list", || listed(&ana, &former) == 1);
+}
+
+#[test]
+fn backup_misses_a_pending_join() {
+    let (world, other) = (World::on(Kind::Ours, 1), World::on(Kind::Ours, 1));
+    let [ana] = world.admit(["ana"]);
+    ana.start(["join", &other.owner.invite(["--approval"]), "--timeout", "3s"]).exits(3);
+    let _app = app(&ana);
+    until("the list is on the relay", || listed(&ana, &world.relays[0]) > 0);
+    known_bug("backup-misses-a-pending-join", listed(&ana, &world.relays[0]) == 2);
+}

@@ -1,0 +1,19 @@
+# A backup did not bring back every community
+
+Found by a model that tested backups and relays' upkeep from outside. A backup finds later communities in the member's list, on the relays that it names.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| Those relays were wiped in turn while her app ran. The backup brought back only what it named | A lone device wrote the list only at its start or after a change, and stewards cannot copy it | The app visits a relay again when it names a new run, or comes back after a failed visit. Each connection to a stock relay counts as a run |
+| She left the backup's community on a second device, and joined another. The backup missed that | Only the device that had saved a backup knew its relays | They are in the account's record, so every device writes to them |
+| The same on one device, after she had saved a second backup | That replaced the relays of the first | The record keeps those of every backup |
+
+**Tests.** `e2e::devices::wiped_relays_forget_the_members_list` and `backup_misses_what_another_device_joined`.
+
+**Cost.** One more connection from each running app after a relay's restart. Every device goes on visiting each relay that any backup has named, and one that hangs makes a round last until its timeout.
+A relay of no present community is given the list again only in the next round.
+
+## Still open
+
+`backup-misses-a-pending-join`. A community is listed once the app sees that she is a member. If her device is lost before her request is approved, an earlier backup misses it. Opening the invite again brings it back.
+No fix has been tried. Listing it sooner would make her other devices open a community that may decline her. `e2e::devices::backup_misses_a_pending_join` is expected to fail.
