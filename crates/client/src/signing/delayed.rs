@@ -32,6 +32,15 @@ pub(super) fn is_decision(action: &Action) -> bool {
     )
 }
 
+/// The decisions among `unsaved` that their signer may yet discard, since only events among those follow them.
+pub fn discardable(log: &Authority, unsaved: &BTreeSet<EventId>) -> Vec<EventId> {
+    let events = || unsaved.iter().filter_map(|&id| log.event(id));
+    let cited = events().flat_map(|event| event.parents().iter().copied());
+    let public = BTreeSet::from_iter(log.heads().chain(cited).filter(|id| !unsaved.contains(id)));
+    let decisions = events().filter(|event| is_decision(event.action())).map(|event| event.id());
+    decisions.filter(|&id| !public.iter().any(|&other| log.in_past(id, other))).collect()
+}
+
 /// A rescue, or the undoing of a theft. Both are signed without a quorum, which may never answer.
 fn is_emergency(action: &Action) -> bool {
     matches!(action, Action::Succeed { bans, .. } if !bans.is_empty())

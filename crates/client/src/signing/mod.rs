@@ -19,7 +19,7 @@ use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::NostrId;
 use tracing::warn;
 
-pub use self::delayed::former_staff_among;
+pub use self::delayed::{discardable, former_staff_among};
 pub use self::pen::{Pen, Signed};
 pub use self::reread::{EndingPermit, Reread};
 use crate::Refusal;
