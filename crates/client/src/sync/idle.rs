@@ -17,6 +17,8 @@ pub struct Idle {
     pub declared: bool,
     /// When we last ran again after missing a [`PULSE`](crate::limits::PULSE).
     pub resumed: Option<Duration>,
+    /// Some chat has been held because of a pause.
+    pub is_for_pause: bool,
     /// Chat that came after the last sync was sent.
     waiting: Vec<Incoming>,
     /// Chat that the last sync covers, until it is answered.
@@ -30,6 +32,12 @@ impl Idle {
             core.io.raise(Change::Progress(Part::Intake));
         }
         self.waiting.push(chat);
+    }
+
+    /// All that is held, oldest first.
+    pub fn take_all(&mut self) -> Vec<Incoming> {
+        self.is_for_pause = false;
+        self.covered.drain(..).chain(self.waiting.drain(..)).collect()
     }
 
     pub fn holds_chat(&self) -> bool {

@@ -204,3 +204,20 @@ fn a_reader_who_was_paused_takes_in_a_ban_before_its_targets_later_posts() {
 fn but_not_if_she_is_slow_to_read_the_answers() {
     known_bug("chat-overtakes-a-ban", !shows_a_post_from_after_a_ban(13, Duration::from_secs(3)));
 }
+
+#[test]
+fn new_chat_does_not_overtake_what_a_pause_has_held() {
+    let mut moot = Moot::on(8, true);
+    moot.wait(10);
+    (OWNER..=XAN).for_each(|member| moot.members[member].running = false);
+    (moot.members[YUL].lag, moot.members[YUL].running) = (Duration::from_millis(200), false);
+    moot.wait(13);
+    let texts = Vec::from_iter((0..40).map(|number| format!("m{number}")));
+    for (number, text) in texts.iter().enumerate() {
+        moot.members[YUL].running = number >= 10;
+        moot.post(ANN, text, moot.now().unix_ms);
+        (0..2).for_each(|_| moot.tick());
+    }
+    moot.wait(5);
+    assert_eq!(moot.shown(YUL), texts);
+}
