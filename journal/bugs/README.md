@@ -645,6 +645,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A thousand pardons at once need more than eight cores (open)](pardon-at-once.md)
 - [Chat overtakes its author's ban (open)](chat-overtakes-a-ban.md)
 - [A waiting ban held its target's posts only during the search](waiting-ban-holds-posts-too-briefly.md)
+- [After a pause, new chat overtook the chat that was held](new-chat-overtakes-held-chat.md)
+- [A saved staff action cited an event that was then discarded](saved-action-cites-a-discarded-one.md)
+- [A mention from before its author's timeout never reached a member who was away](timeout-swallows-earlier-mentions.md)
 - [A nearly full machine does not catch up under load (open)](shortage-without-room.md)
 - [Restored relays lost bans that a member still held](restore-loses-two-bans.md)
 - [A take after a restore voided a saved ban](take-after-a-restore-voids-a-saved-ban.md)

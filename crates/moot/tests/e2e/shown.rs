@@ -51,6 +51,29 @@ fn so_does_one_that_an_earlier_version_swallowed() {
     });
 }
 
+#[test]
+fn a_mention_from_before_its_authors_timeout_counts_once_that_is_over() {
+    for (length, is_lifted) in [("1s", false), ("1h", true)] {
+        let mut world = World::on(Kind::Ours, 1);
+        let (olive, [bo, cy]) = (world.owner.clone(), world.admit(["bo", "cy"]));
+        cy.say("@bo please call");
+        std::thread::sleep(Duration::from_secs(1));
+        olive.ok(["timeout", "cy", length]);
+        world.only([]);
+        world.only([0]);
+        let found = || {
+            bo.ok(["dms"]);
+            bo.json(["search", "please"])[0]["mentions_me"].as_bool()
+        };
+        if is_lifted {
+            until("the mention has come", || found().is_some());
+            assert_eq!(found(), Some(false));
+            olive.ok(["timeout", "cy", "0"]);
+        }
+        until("the mention counts", || found() == Some(true));
+    }
+}
+
 fn mention_before_a_lockdown(in_its_second: bool, meanwhile: fn(&Member)) {
     let mut world = World::on(Kind::Ours, 1);
     let (olive, [bo, cy]) = (world.owner.clone(), world.admit(["bo", "cy"]));

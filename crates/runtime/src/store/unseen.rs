@@ -35,7 +35,7 @@ pub(super) const TABLE: &str = "
     END;
 ";
 
-/// `is_mention` is 2 for a mention that does not count while only staff may post, since it could have been backdated to get round that.
+/// `is_mention` is 2 for a mention that does not count while only staff may post or its author is timed out, since it could have been backdated to get round that.
 pub(super) const WAITING: &str =
     "CREATE INDEX waiting_mentions ON unseen (channel) WHERE is_mention = 2";
 
@@ -90,7 +90,7 @@ impl Archive {
         }
         let waits = arrival.hidden.is_some();
         let may_wait = |view: &View| {
-            view.precedes_staff_only(content.author, content.channel, arrival.at_ms)
+            view.precedes_restriction(content.author, content.channel, arrival.at_ms)
                 && (arrival.mentions(self.me) || !content.body.is_post())
         };
         if waits && !view.is_some_and(may_wait) && !matches!(content.body, Body::Delete { .. }) {
@@ -133,11 +133,15 @@ impl Archive {
         Ok(())
     }
 
-    /// Lets the mentions count that have waited in channels where all may post again. Gives their posts.
-    pub(super) fn release_mentions(&self, channel: ChannelId) -> Result<Vec<MessageId>> {
-        let sql = "UPDATE unseen SET is_mention = 1 WHERE channel = ? AND is_mention = 2 RETURNING id, author";
+    /// Lets the mentions count that have waited until their author may post in a channel again. Gives their posts.
+    pub(super) fn release_mentions(
+        &self,
+        channel: ChannelId,
+        author: MemberKey,
+    ) -> Result<Vec<MessageId>> {
+        let sql = "UPDATE unseen SET is_mention = 1 WHERE channel = ? AND author = ? AND is_mention = 2 RETURNING id, author";
         let mut statement = self.database.prepare_cached(sql)?;
-        let rows = statement.query_map([channel.0], |row| row.try_into())?;
+        let rows = statement.query_map(params![channel.0, author.0], |row| row.try_into())?;
         let mut posts = Vec::new();
         for (id, author) in rows.collect::<Result<Vec<(_, [u8; 32])>, _>>()? {
             let sql = "UPDATE posts SET mentions_me = 1 WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND author = ?2";
@@ -146,16 +150,24 @@ impl Archive {
         Ok(posts)
     }
 
-    /// The channels for which that is due.
-    pub(super) fn releasable(&self, view: &View) -> Result<Vec<ChannelId>> {
+    /// The channels and authors for which that is due at the Unix second `now`.
+    pub(super) fn releasable(&self, view: &View, now: u64) -> Result<Vec<(ChannelId, MemberKey)>> {
         let sql = "SELECT channel FROM unseen INDEXED BY waiting_mentions WHERE is_mention = 2 AND channel > ? ORDER BY channel";
         let mut next = self.database.prepare_cached(sql)?;
-        let (mut channels, mut after) = (Vec::new(), Vec::new());
+        let (mut due, mut after) = (Vec::new(), Vec::new());
         while let Some(id) = next.query_row([&after], |row| row.get(0).map(ChannelId)).optional()? {
-            channels.extend((!view.is_staff_only(id)).then_some(id));
             after = id.0.into();
+            if view.is_staff_only(id) {
+                continue;
+            }
+            let sql = "SELECT DISTINCT author FROM unseen INDEXED BY waiting_mentions WHERE is_mention = 2 AND channel = ?";
+            let mut authors = self.database.prepare_cached(sql)?;
+            for author in authors.query_map([id.0], |row| row.get(0).map(PublicKey))? {
+                let author = author?;
+                due.extend((!view.is_timed_out(author, now)).then_some((id, author)));
+            }
         }
-        Ok(channels)
+        Ok(due)
     }
 
     /// Whether it is a post after its channel's mark that does not mention the member, as nearly all are.
