@@ -208,7 +208,7 @@ impl World {
             }
             let Some(Process { client, links, .. }) = self.members[account].awake() else { return };
             match packet {
-                Packet::Opened(info) => client.handle_connected(now, connection, info),
+                Packet::Opened(info) => client.handle_connected(now, connection, *info),
                 Packet::Frame(Frame::Text(text)) => client.handle_text(now, connection, &text),
                 Packet::Frame(Frame::Binary(message)) => {
                     client.handle_binary(now, connection, &message)

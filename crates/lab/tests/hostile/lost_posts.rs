@@ -5,6 +5,7 @@ use std::time::Duration;
 use folkmoot_client::{Cause, Command, Gap, RelayList, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::publish::Publisher;
 
 use crate::filled_gaps::stored_gaps;
 use crate::known_bug::known_bug;
@@ -326,6 +327,9 @@ fn an_old_post_that_its_sender_offers_again_shows_no_refill() {
     wipe(&mut moot, 0..3);
     moot.wait(120);
     assert!(loss(&mut moot, general).is_some());
-    moot.post(XAN, "was at risk", sent_ms);
+    let (content, sealed, address) = moot.seal(XAN, "was at risk", sent_ms);
+    moot.publish(XAN, |publisher, _| {
+        Publisher { date: sent_ms / 1000, ..publisher }.message(&content, &sealed, &address)
+    });
     known_bug("post-at-risk-passes-for-a-refill", loss(&mut moot, general).is_some());
 }
