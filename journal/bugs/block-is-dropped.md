@@ -11,3 +11,8 @@ Found by a model that tested direct messages from outside.
 **Test.** `hostile::direct_lists::block_is_dropped`.
 
 **Cost.** If nothing had lifted the first block, a device that never gets it hides only what follows the second, as when two devices have blocked.
+
+## An offline unblock did nothing
+
+The same model found `unblock-is-undone`. A phone that had not heard of the laptop's block gave `moot dms unblock` offline. It exited with 0, and the block stood, since a choice lifts no block that it does not know.
+The command now fails if the home knows of no block and cannot ask. Letting it lift by the clock would let a fast one lift later blocks. The test is `e2e::direct::unblock_is_undone`.

@@ -59,6 +59,12 @@ impl Args {
             !accepts || !is_blocked,
             "you have blocked that member. `moot dms unblock` ends that"
         );
+        // An unblocking lifts no block that this home has not heard of.
+        let unblocks = stance == Stance::Open && !accepts;
+        ensure!(
+            !unblocks || is_blocked || until_known(session).await?,
+            "this home knows of no block of that member, and cannot check whether another device has made one. Try again online"
+        );
         if stance == Stance::Closed {
             // It closes the conversation only on what this home has.
             let has_all = |status: &Status| !status.has_backlog || status.hold.is_some();

@@ -260,3 +260,18 @@ fn a_leavers_list_does_not_pass_for_whole_without_a_request_under_a_missed_key()
         assert!(!listed.wait().success() || listed.output().contains("bo#"), "{}", listed.output());
     }
 }
+
+#[test]
+fn unblock_is_undone() {
+    let mut world = World::on(Kind::Ours, 1);
+    let [ann, bo] = world.admit(["ann", "bo"]);
+    ann.ok(["dm", "bo", "hello"]);
+    let phone = bo.second_device("phone");
+    phone.ok(["recover", &bo.field(["address"], "address")]);
+    assert_eq!(phone.list(["dms"], "state"), ["request"]);
+    bo.ok(["dms", "block", "ann"]);
+    world.only([]);
+    let (key, timeout) = (ann.key(), "--timeout=1s");
+    phone.fails(["dms", "unblock", &key, timeout], "knows of no block");
+    bo.ok(["dms", "unblock", &key, timeout]);
+}
