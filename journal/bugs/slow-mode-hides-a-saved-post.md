@@ -25,19 +25,25 @@ A model that read the code for the same mistake found these:
 - Of two posts that were saved just before their device heard of slow mode, followers were shown one.
 - A post that had been cancelled was queued again when its rival came.
 
+A model that tested the programs met the second as `late-post-hides-a-saved-one`, and found two more:
+
+- A look that no relay had answered counted as having found no rival.
+- A post that had lost its turn kept its envelope on the disk. After a restart that was offered again as it was, if someone had joined without history.
+
 **Fix.** A device keeps the member's newest envelopes apart from its own posts, and judges against them every post that is on its way, and the last 32 that it called saved. Those are stored.
-It asks the relays once more 30 s after each, or at its next start. Readers are unchanged.
+It asks the relays once more 30 s after each, or at its next start. A look without a quorum is made again after 2 s, and the post waits. Readers are unchanged.
 
 | Considered | Why not |
 | --- | --- |
 | Let a post take only the first turn that it wins | A page that lacks the first copy would judge the second differently, and each verdict would hang on the one before |
+| Show the loser too, in a later turn | Its place would hang on all of her earlier posts, which a page does not have, and an altered client could fill every later turn at once |
 | Let the winning device send the loser again | It cannot tell a saved post from one that was cancelled |
 | Say "saved" only after the last look | Every `moot send` in slow mode would take 30 s |
 
-**Tests.** In `hostile::slow_mode`: `a_post_that_has_lost_its_turn` plays the case above. The others are `a_saved_post_is_sent_again`, `a_saved_post_that_yields`, `posts_that_are_saved_before` and `a_late_rival_brings_back`.
+**Tests.** In `hostile::slow_mode`: `a_post_that_has_lost_its_turn` plays the case above. The others are `a_saved_post_is_sent_again`, `a_saved_post_that_yields`, `posts_that_are_saved_before`, `a_look_that_no_relay_answers` and `a_late_rival_brings_back`.
 In 160 random plays of two devices at 4 s, with lags, restarts, rotations and relays that dropped writes, every post got a turn.
 
-**Cost.** For each post in slow mode, two small writes, and one more request to each relay unless the device follows the channel. A post whose last copy is beaten is sent again even if an earlier copy has a turn.
+**Cost.** For each post in slow mode, two small writes, and one more request to each relay unless the device follows the channel. The next command waits for that answer, for up to 3 s. A post whose last copy is beaten is sent again even if an earlier copy has a turn.
 
 **What is left.** Only the device that saved a post sends it again. If that stops before the rival reaches the relays, the post is hidden until it runs again. A rival that is later than the last look is found only by following or reading that time.
 The expected failure is `a_saved_post_waits_for_its_device`.

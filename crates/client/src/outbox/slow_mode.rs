@@ -42,6 +42,10 @@ enum Look {
         began: Duration,
         search: SearchId,
     },
+    /// Too few relays answered.
+    Failed {
+        ended: Duration,
+    },
     Done {
         began: Duration,
         ended: Duration,
@@ -114,15 +118,12 @@ impl Channel {
         is_all_heard: bool,
     ) {
         if let Some((search, sent_ms)) = self.recheck {
-            let is_answered = has_quorum(core, search);
-            if !is_all_heard || !has_ended(core, search) {
-                return;
+            match is_all_heard.then(|| ending(core, search)).flatten() {
+                Some(Ending::Answered) => self.note_rechecked(core, id, sent_ms),
+                Some(Ending::Unanswered) => self.next_recheck = core.io.now + LATE_RIVALS,
+                None => return,
             }
             self.recheck = None;
-            match is_answered {
-                true => self.note_rechecked(core, id, sent_ms),
-                false => self.next_recheck = core.io.now + LATE_RIVALS,
-            }
         }
         while let Some(sent_ms) = self.oldest_to_recheck() {
             let due = Duration::from_millis(sent_ms) + LATE_RIVALS;
@@ -163,7 +164,12 @@ impl Channel {
     }
 
     fn look_again(&mut self, core: &mut Core, seconds: u64) {
-        if matches!(self.look, Look::None | Look::Done { .. }) {
+        let is_due = match self.look {
+            Look::None | Look::Done { .. } => true,
+            Look::Failed { ended } => core.io.due(ended + SLOW_SAVE),
+            Look::Wanted { .. } | Look::Running { .. } => false,
+        };
+        if is_due {
             let from = core.io.unix_s().saturating_sub(seconds.saturating_add(RESUME_SLACK_S));
             self.look = Look::Wanted { began: core.io.now, from };
             core.io.raise(Change::Progress(Part::Outbox));
@@ -233,6 +239,10 @@ impl SlowMode {
         {
             self.forget(core, id, oldest);
         }
+    }
+
+    pub fn is_rechecking(&self) -> bool {
+        self.channels.values().any(|channel| channel.recheck.is_some())
     }
 
     /// Ends the watch on a post.
@@ -310,9 +320,11 @@ impl SlowMode {
                         None => channel.look,
                     }
                 }
-                Look::Running { began, search } if is_all_heard && has_ended(core, search) => {
-                    Look::Done { began, ended }
-                }
+                Look::Running { began, search } if is_all_heard => match ending(core, search) {
+                    Some(Ending::Answered) => Look::Done { began, ended },
+                    Some(Ending::Unanswered) => Look::Failed { ended },
+                    None => channel.look,
+                },
                 look => look,
             };
             let lost = channel.watched.values().filter(|each| each.is_beaten);
@@ -329,14 +341,16 @@ fn has_followed(core: &Core, following: &Following, channel: ChannelId, from: u6
         && following.until_ms().is_some_and(|ms| ms / 1000 + RESUME_SLACK_S >= core.io.unix_s())
 }
 
-fn has_quorum(core: &Core, search: SearchId) -> bool {
-    core.net.so_far(search).is_some_and(|found| found.answered.len() >= core.net.quorum())
+enum Ending {
+    Answered,
+    Unanswered,
 }
 
 /// A post that has left an outbox is on a majority of the relays, so no straggler is waited for.
-fn has_ended(core: &mut Core, search: SearchId) -> bool {
-    if has_quorum(core, search) {
+fn ending(core: &mut Core, search: SearchId) -> Option<Ending> {
+    if core.net.so_far(search).is_some_and(|found| found.answered.len() >= core.net.quorum()) {
         core.net.cancel(search);
+        return Some(Ending::Answered);
     }
-    core.net.finished(search).is_some()
+    core.net.finished(search).map(|_| Ending::Unanswered)
 }

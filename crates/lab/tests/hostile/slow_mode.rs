@@ -256,6 +256,32 @@ fn posts_that_are_saved_before_their_device_hears_of_slow_mode_each_get_a_turn()
 }
 
 #[test]
+fn a_look_that_no_relay_answers_confirms_no_post() {
+    let (mut moot, phone) = in_slow_mode(false);
+    let (rival, address) =
+        (stuck_on_the_line(&mut moot, phone, "phone"), general_address(&mut moot));
+    moot.members[XAN].lag = TICK;
+    let mut is_acknowledged = false;
+    moot.tamper = Box::new(move |p| {
+        is_acknowledged |= p.member == XAN && p.frame.is_ok();
+        match is_acknowledged && p.member == XAN && p.cause.reads(address) {
+            true => vec![p.cause.refusal("error: try later")],
+            false => vec![p.frame],
+        }
+    });
+    say(&mut moot, XAN, "laptop");
+    moot.wait(1);
+    let_through(&mut moot, &rival);
+    moot.wait(25);
+    assert_eq!(outbox(&moot, XAN).len(), 1);
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    // The relays still have the subscriptions that they were made to refuse.
+    moot.wake(XAN);
+    moot.wait(INTERVAL_S);
+    assert_eq!(with_a_turn(&mut moot), all_of(["laptop", "phone"]));
+}
+
+#[test]
 fn a_late_rival_brings_back_no_post_that_was_cancelled_or_deleted() {
     for is_saved in [false, true] {
         let (mut moot, phone) = in_slow_mode(true);
