@@ -476,6 +476,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 - [Quoted asterisks in brackets vanished](bracketed-asterisks-vanish.md)
 - [The up arrow edited a post that staff had removed](arrow-up-edits-a-removed-post.md)
+- [The app could not remove a file's caption](app-keeps-a-caption.md)
+- [A completed name that was deleted was still mentioned](deleted-name-is-still-mentioned.md)
+- [After a reload, the up arrow edited the post before a queued one](arrow-up-skips-a-queued-post.md)
 - [Closing one tab locks the other](closing-a-tab-locks-the-other.md)
 - [A forced reload took the new version](forced-reload-takes-the-new-version.md)
 - [Half an emoji lost the message](half-an-emoji-loses-the-message.md)

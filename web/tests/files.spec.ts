@@ -184,3 +184,21 @@ test("the owner lists other servers, and the files go with them", async ({ world
   await ada.text("Back to channels").click();
   expect(String((await saved(ada.button("Download minutes.txt")))[1])).toBe("nothing was decided");
 });
+
+test("an edit can remove a file's caption, but not empty a message", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await pick(ada, [given("tides.txt", "low water")]);
+  await expect(tray(ada).locator("[data-state=ready]")).toHaveCount(1);
+  const emptyLast = async (text: string) => {
+    await ada.say(text);
+    await expect(ada.post(text)).toContainText("Saved on");
+    await ada.box.press("ArrowUp");
+    await expect(ada.box).toHaveValue(text);
+    await ada.say("");
+  };
+  await emptyLast("A caption");
+  await expect(ada.post("tides.txt")).not.toContainText("A caption");
+  await emptyLast("Plain");
+  await expect(ada.text("The message is empty")).toBeVisible();
+  await expect(ada.text("Editing your message")).toBeVisible();
+});

@@ -7,3 +7,16 @@ test("a name that is typed, and not picked from the list, is a mention too", asy
   await expect(olive.post("she knows")).toHaveAttribute("data-mentioned");
   await expect(olive.post("she knows").locator(".mention")).toHaveText("@Olive");
 });
+
+test("a completed name that has been deleted is not mentioned by a longer one", async ({ world }) => {
+  const [ada, , anabel] = await world.community("Ada", "Ana", "Anabel");
+  await ada.box.pressSequentially("@An");
+  await ada.page.getByRole("option").filter({ hasNotText: "Anabel" }).click();
+  await expect(ada.box).toHaveValue("@Ana ");
+  await ada.box.press("Backspace");
+  await ada.box.pressSequentially("bel about the surprise");
+  await ada.box.press("Enter");
+  await expect(anabel.post("about the surprise")).toBeVisible();
+  const [post] = await anabel.bot.call("search", { text: "surprise", limit: 1 });
+  expect(post?.mentions.map(({ name }) => name)).toEqual(["Anabel"]);
+});

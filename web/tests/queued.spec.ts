@@ -140,3 +140,21 @@ test("arrow-up-edits-a-removed-post", NATIVE, async ({ world }) => {
   const edit = bede.bot.call("edit", { channel: found?.channel ?? "", post: found?.id ?? "", text: "Polite" });
   await expect(edit).rejects.toThrow("staff have removed");
 });
+
+test("after a reload the up arrow edits the queued post, and its row shows the edit", NATIVE, async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await ada.say("Kept");
+  await expect(ada.post("Kept")).toContainText("Saved on");
+  await Promise.all(world.relays.map((relay) => relay.kill()));
+  await expect(ada.text("You’re offline.")).toBeVisible();
+  await ada.say("Waiting");
+  await expect(ada.post("Waiting")).toContainText("Queued");
+  await ada.page.reload();
+  await expect(ada.post("Waiting")).toContainText("Queued");
+  await expect(ada.post("Kept")).toBeVisible();
+  await ada.box.press("ArrowUp");
+  await expect(ada.text("Editing your message")).toBeVisible();
+  expect(await ada.box.inputValue()).toBe("Waiting");
+  await ada.say("Mended");
+  await expect(ada.post("Waiting")).toContainText("Your edit: Mended");
+});

@@ -14,11 +14,12 @@ import { amend, type Editable, editOf, giveBack, type Intent, useChannelDraft } 
 import { EmojiButton } from "./EmojiPicker";
 import type { Feed } from "./feed";
 import { prose } from "./markup";
-import { type Crowd, idOf, useMentionChoices } from "./mentions";
+import { type Crowd, idOf, stillNamed, useMentionChoices } from "./mentions";
 import { AttachButton, DropZone, Outgoing, Tray, useStaged } from "./Tray";
 import { attach, sendInTurn } from "./uploads";
 
 const TYPING_MS = 5000;
+const ENDED = ["cancelled", "refused", "unconfirmed"];
 
 function barrier(
   { me, membership, permissions, timedOutUntil, lockedDown }: Community,
@@ -70,7 +71,8 @@ function Editor({ channel, feed, onIntent }: Props) {
   const editing = intent?.kind === "edit" ? intent.post : undefined;
   const text = editing?.text ?? unsent;
   const staged = useStaged(feed.draft);
-  const isEmpty = text.trim() === "" && (editing !== undefined || staged.length === 0);
+  // An edit may remove a file's caption, and the client refuses any other empty one.
+  const isEmpty = text.trim() === "" && editing === undefined && staged.length === 0;
   const place = `${useConversation(channel.id) ? "@" : "#"}${channel.name}${feed.thread ? ", in this thread" : ""}`;
   const purpose = intent && intent.kind + intent.post.id;
   const [caret, setCaret] = useState(0);
@@ -106,7 +108,7 @@ function Editor({ channel, feed, onIntent }: Props) {
   useEffect(
     () =>
       onPush((push) => {
-        if (push.event === "delivery" && ["cancelled", "refused", "unconfirmed"].includes(push.delivery.progress.state))
+        if (push.event === "delivery" && ENDED.includes(push.delivery.progress.state))
           ended.current.add(push.delivery.id);
       }),
     [],
@@ -132,10 +134,7 @@ function Editor({ channel, feed, onIntent }: Props) {
     const isBeingChanged = () => [...(useStore.getState().seats[community]?.deliveries.values() ?? [])].some(isUnsaved);
     if (editing && said === edited()?.text && !isBeingChanged()) return onIntent(undefined);
     const answered = intent?.kind === "reply" ? intent.post : undefined;
-    const people = [
-      ...named.filter(({ name }) => prose(said).includes(`@${name}`)),
-      ...(answered ? [answered.author] : []),
-    ];
+    const people = [...stillNamed(named, prose(said)), ...(answered ? [answered.author] : [])];
     const mentions = [...new Set(people.map(({ key }) => key))].filter((key) => key !== me.key);
     const sentAt = performance.now();
     const restore = () => giveBack(feed.draft, text, sentAt, editing ? [] : named);
@@ -173,10 +172,17 @@ function Editor({ channel, feed, onIntent }: Props) {
   const editLast = async () => {
     const sent = await lastSent.current;
     const own = feed.store.getState().posts.filter((post) => post.author.key === me.key);
+    const isComing = (id: string) =>
+      !ended.current.has(id) && !feed.hidden.has(id) && !own.some((post) => post.id === id);
+    // These outlast a reload, and a visit to another channel.
+    const queued = [...(useStore.getState().seats[community]?.deliveries.values() ?? [])].flatMap((one) =>
+      one.channel === channel.id && one.text !== null && feed.holds(one) && !ENDED.includes(one.progress.state)
+        ? [{ id: one.id, text: one.text }]
+        : [],
+    );
     const post =
-      sent && !ended.current.has(sent.id) && !feed.hidden.has(sent.id) && !own.some(({ id }) => id === sent.id)
-        ? sent
-        : own.findLast(({ deleted }) => !deleted);
+      [...queued, ...(sent ? [sent] : [])].findLast(({ id }) => isComing(id)) ??
+      own.findLast(({ deleted }) => !deleted);
     if (post) onIntent(editOf(community, post));
   };
 

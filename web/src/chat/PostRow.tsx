@@ -105,12 +105,7 @@ function Row({ post, continued, progress, changes, inThread, latestOwn, sought, 
         {post.reactions.length > 0 && !post.deleted && <Reactions post={post} tabIndex={tabIndex} />}
         {post.replies && !inThread && <ThreadLine post={post} replies={post.replies} />}
         {progress && progress.state !== "saved" && <Waiting id={post.id} progress={progress} />}
-        {changes?.map(({ id, change, progress }) => (
-          <div key={id} className="change">
-            {change && progress.state !== "sending" && <ChangeLine change={change} />}
-            <Waiting id={id} progress={progress} />
-          </div>
-        ))}
+        {changes && <Changes changes={changes} />}
       </div>
       {progress?.state === "saved" && !post.deleted && !changes && (
         <span className="saved" data-latest={latestOwn || undefined}>
@@ -189,8 +184,21 @@ function Reactions({ post, tabIndex }: { post: Post; tabIndex: number }) {
   );
 }
 
+function Changes({ changes }: { changes: Delivery[] }) {
+  return changes.map(({ id, change, progress }) => (
+    <div key={id} className="change">
+      {change && progress.state !== "sending" && <ChangeLine change={change} />}
+      <Waiting id={id} progress={progress} />
+    </div>
+  ));
+}
+
 /** One of the member's own messages that no one else has seen yet. */
-export function PendingRow({ delivery, continued }: { delivery: Delivery; continued: boolean }) {
+export function PendingRow({
+  delivery,
+  continued,
+  changes,
+}: { delivery: Delivery } & Pick<Props, "continued" | "changes">) {
   const me = useSeat((seat) => seat.community.me);
   return (
     <article className="post pending" data-continued={continued || undefined} tabIndex={-1}>
@@ -201,6 +209,7 @@ export function PendingRow({ delivery, continued }: { delivery: Delivery; contin
         </Boundary>
         <FileNames files={delivery.files} />
         <Waiting id={delivery.id} progress={delivery.progress} />
+        {changes && <Changes changes={changes} />}
       </div>
     </article>
   );

@@ -62,7 +62,7 @@ export function Timeline({
       one.channel === channel.id && one.text !== null && feed.holds(one) && !posts.some(({ id }) => id === one.id),
   );
   const unsaved = [...deliveries.values()].filter(({ change, progress }) => change && progress.state !== "saved");
-  const changes = (post: Post) => {
+  const changes = (post: Pick<Post, "id">) => {
     const own = unsaved.filter(({ change }) => change?.post === post.id);
     // A new empty list would redraw every row.
     return own.length > 0 ? own : undefined;
@@ -98,7 +98,10 @@ export function Timeline({
             </Fragment>
           );
         })}
-        {atEnd && pending.map((delivery, i) => <PendingRow key={delivery.id} delivery={delivery} continued={i > 0} />)}
+        {atEnd &&
+          pending.map((delivery, i) => (
+            <PendingRow key={delivery.id} delivery={delivery} continued={i > 0} changes={changes(delivery)} />
+          ))}
       </Scroller>
       <GapNote feed={feed} state={state} />
       <Unseen channel={channel.id} feed={feed} scroller={scroller} newAfter={readAt} onNewAfter={setReadAt} />

@@ -44,3 +44,14 @@ export function useMentionChoices(channel: string, beforeCaret: string, speakers
   const exact = fitting.filter(({ name }) => name.length === query.length);
   return { query, choices: [...new Set([...exact, ...found, ...fitting.slice(0, CROWDS_OFFERED)])] };
 }
+
+/** Those of the completed names that `text` still has. Each `@` means the longest that fits, and no part of a word. */
+export function stillNamed(completed: Person[], text: string): Person[] {
+  return [...text.matchAll(/@/g)].flatMap(({ index }) => {
+    const rest = text.slice(index + 1);
+    const fits = completed.filter(
+      ({ name }) => rest.startsWith(name) && !/^[\p{Cased}\p{N}]/u.test(rest.slice(name.length)),
+    );
+    return fits.filter(({ name }) => fits.every((other) => other.name.length <= name.length));
+  });
+}
