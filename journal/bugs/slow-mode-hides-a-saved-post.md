@@ -28,7 +28,7 @@ A model that read the code for the same mistake found these:
 A model that tested the programs met the second as `late-post-hides-a-saved-one`, and found two more:
 
 - A look that no relay had answered counted as having found no rival.
-- A post that had lost its turn kept its envelope on the disk. After a restart that was offered again as it was, if someone had joined without history.
+- A post that had lost its turn kept its envelope on the disk. After a restart that was offered again as it was, if someone had joined without history. Now it is given up and listed then.
 
 **Fix.** A device keeps the member's newest envelopes apart from its own posts, and judges against them every post that is on its way, and the last 32 that it called saved. Those are stored.
 It asks the relays once more 30 s after each, or at its next start. A look without a quorum is made again after 2 s, and the post waits. Readers are unchanged.
