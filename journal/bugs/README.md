@@ -9,6 +9,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [The messages of those who had left were missing after a move](departed-authors.md)
 - [A move onto a damaged store loses a post](move-onto-a-damaged-store.md)
 - [A move dropped private channels](move-loses-private-channels.md)
+- [After two hand-overs and a move, new devices dialled the founding relays for ever](move-leaves-successions-behind.md)
 - [Messages that were saved during a move were left behind](said-during-a-move.md)
 - [A long move filled only the first new relay](long-move-starves.md)
 - [A move succeeded without the history of slow or restarting relays](move-drops-unread-relays.md)
@@ -501,6 +502,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Editing a staff role changed nothing for its holders](edited-role-keeps-its-powers.md)
 - [A grant to a banned account was saved, and gave it the request key](grant-to-the-banned-succeeds.md)
 - [A hand-over left private channels with nobody to pass on their keys](hand-over-strands-private-channels.md)
+- [An heir's new device could read nothing from before her time](former-staffs-deliveries-are-not-read.md)
 - [An heir who had asked to leave was told that she was leaving](heir-has-asked-to-leave.md)
 - [An heir's home kept the founder's key, and only that home had the history](heir-keeps-the-founders-key.md)
 - [A moderator's leave voided her saved ban](leave-voids-a-saved-ban.md)

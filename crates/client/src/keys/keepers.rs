@@ -59,10 +59,13 @@ pub fn copied_signers(core: &Core, fold: &Fold) -> BTreeSet<PublicKey> {
     signers(core, all.filter(|each| !authority.is_banned(each.keeper)))
 }
 
-/// Whose deliveries we look for in our inbox: the staff's, and those of the keepers in our channels.
+/// Whose deliveries we look for in our inbox: anyone's, or in a flood the staff's and those of the keepers in our channels.
 pub fn deliverers(core: &Core, fold: &Fold) -> Vec<PublicKey> {
-    let all = fold.scopes.iter().flat_map(|&scope| kept(&fold.authority, scope));
-    let (staff, keepers) = (core.net.staff(), signers(core, all));
+    let staff = core.net.staff();
+    if staff.is_empty() {
+        return Vec::new();
+    }
+    let keepers = signers(core, fold.scopes.iter().flat_map(|&scope| kept(&fold.authority, scope)));
     let room = FILTER_AUTHORS.saturating_sub(staff.len());
     staff.iter().copied().chain(keepers.into_iter().take(room)).collect()
 }

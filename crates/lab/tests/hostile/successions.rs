@@ -593,6 +593,22 @@ fn a_void_channel_key_is_passed_on_to_a_newcomer() {
 }
 
 #[test]
+fn a_channels_keeper_does_not_hide_the_staffs_deliveries() {
+    let (mut moot, nina) = with_a_newcomer_after_a_void_channel_key();
+    for scope in [Scope::Community, VAULT.scope()] {
+        moot.order(ANN, StaffCommand::Rotate(scope));
+    }
+    moot.wait(15);
+    stop(&mut moot, OWNER..=nina);
+    let device = moot.second_device(nina);
+    moot.members[device].running = false;
+    moot.members[device].log = moot.members[nina].log.clone();
+    moot.restart(device);
+    assert!(reads_whole(&mut moot, device, VAULT));
+    assert_eq!(moot.shown(device), ["during"]);
+}
+
+#[test]
 fn a_void_community_key_is_passed_on_to_a_newcomer() {
     for feeds in BOTH_KINDS {
         let mut moot = Moot::on(3, feeds);
