@@ -593,6 +593,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Forgetting a community dropped a queued leave](forget-drops-a-queued-leave.md)
 - [A key from another community was reported as removed](foreign-key-is-reported-removed.md)
 - [Slow mode hid a saved post of a member with two devices (partly fixed)](slow-mode-hides-a-saved-post.md)
+- [Readers disagree on the date of a post that lost its turn in slow mode (open)](beaten-post-keeps-its-lost-turn.md)
 - [A message that waited for slow mode blamed the relays](slow-mode-blames-the-relays.md)
 - [Cancelling by the start of an id said that the work had been carried out](short-id-is-called-carried-out.md)
 - [A member who was not in a channel was reported as taken out of it](outsider-is-reported-taken-out.md)
