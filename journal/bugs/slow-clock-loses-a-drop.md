@@ -9,7 +9,9 @@ If she picks and drops it with no steward online, and then picks it again offlin
 
 **Fix.** A device stores when it last sent such a request. If its clock is behind that, or behind the admission that a drop gives up, the new wish is dated 5 s after it, which is as far as two checked clocks can differ.
 
-**Tests.** The tests in `hostile::wishes` with `under_a_slow_clock` in their names.
+A model that tried to break this found that, on relays that tell no time, one request under a fast clock dated the next pick ahead, so that its drop was never answered. Only a time that the relays have checked is stored now.
+
+**Tests.** The tests in `hostile::wishes` with `under_a_slow_clock` or `no_relay_checked` in their names.
 
 **Cost.** One small write for each request to join, to leave or about a role.
 

@@ -893,3 +893,19 @@ fn slow_clock_loses_a_drop() {
     assert!(is_dropped[0]);
     known_bug("slow-clock-loses-a-drop", is_dropped[1]);
 }
+
+#[test]
+fn a_request_under_a_fast_clock_that_no_relay_checked_dates_no_later_wish() {
+    let (mut moot, blue, _) = offline(false);
+    let red = role(&mut moot, "Red", true);
+    moot.boast = Box::new(|_, info| info.unix_ms = None);
+    moot.members[XAN].fast_ms = 200_000;
+    come_back(&mut moot, true);
+    pick(&mut moot, XAN, red, true);
+    moot.members[XAN].fast_ms = 0;
+    for on in [true, false] {
+        moot.restart_with_records(XAN);
+        pick(&mut moot, XAN, blue, on);
+        assert_eq!(ends_with(&moot, blue), on);
+    }
+}
