@@ -7,14 +7,14 @@ use folkmoot_feeds::{Priority, Reply};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::wire::Payload;
 
+use crate::leavers::xan_leaves;
 use crate::moot::*;
 use crate::traffic::*;
 
-fn say_goodbye_and_leave(moot: &mut Moot) {
+fn say_goodbye_and_leave(moot: &mut Moot, rotates: bool) {
     moot.post(XAN, "goodbye", moot.now().unix_ms);
     moot.wait(1);
-    moot.command(XAN, Command::Leave);
-    moot.wait(40);
+    xan_leaves(moot, rotates, 40);
 }
 
 #[track_caller]
@@ -27,33 +27,37 @@ fn assert_goodbye_is_shown_once_relays_behave(moot: &mut Moot, within_s: u64) {
 
 #[test]
 fn a_leavers_last_message_is_shown_however_long_it_takes_to_fetch() {
-    let mut moot = Moot::on(3, true);
-    let address = general_address(&mut moot);
-    let lies = Lies::default();
-    let told = lies.clone();
-    // The relays only announce it to Yul, and are too busy to serve it.
-    moot.tamper = Box::new(move |passing| {
-        if passing.member != YUL {
-            return vec![passing.frame];
-        }
-        let fetches_chat = passing.cause.is_fetch()
-            && matches!(
-                priority(passing.cause),
-                Some(Priority::Chat | Priority::LateChat | Priority::History)
-            );
-        if told.tell_if(fetches_chat) {
-            return Vec::from_iter(passing.frame.is_end().then(|| passing.cause.refusal("error:")));
-        }
-        match passing.frame {
-            Said::Record(Reply::Event { number, .. }) if passing.cause.reads(address) => {
-                vec![Reply::Ids { number, ids: passing.ids() }.into()]
+    for rotates in [false, true] {
+        let mut moot = Moot::on(3, true);
+        let address = general_address(&mut moot);
+        let lies = Lies::default();
+        let told = lies.clone();
+        // The relays only announce it to Yul, and are too busy to serve it.
+        moot.tamper = Box::new(move |passing| {
+            if passing.member != YUL {
+                return vec![passing.frame];
             }
-            other => vec![other],
-        }
-    });
-    say_goodbye_and_leave(&mut moot);
-    lies.assert_told();
-    assert_goodbye_is_shown_once_relays_behave(&mut moot, 31);
+            let fetches_chat = passing.cause.is_fetch()
+                && matches!(
+                    priority(passing.cause),
+                    Some(Priority::Chat | Priority::LateChat | Priority::History)
+                );
+            if told.tell_if(fetches_chat) {
+                return Vec::from_iter(
+                    passing.frame.is_end().then(|| passing.cause.refusal("error:")),
+                );
+            }
+            match passing.frame {
+                Said::Record(Reply::Event { number, .. }) if passing.cause.reads(address) => {
+                    vec![Reply::Ids { number, ids: passing.ids() }.into()]
+                }
+                other => vec![other],
+            }
+        });
+        say_goodbye_and_leave(&mut moot, rotates);
+        lies.assert_told();
+        assert_goodbye_is_shown_once_relays_behave(&mut moot, 31);
+    }
 }
 
 #[test]
@@ -86,29 +90,30 @@ fn a_leavers_last_message_is_shown_however_long_it_has_waited_for_its_key() {
     });
     moot.ban(OWNER, moot.key(guest));
     moot.wait(5);
-    say_goodbye_and_leave(&mut moot);
+    say_goodbye_and_leave(&mut moot, false);
     assert_goodbye_is_shown_once_relays_behave(&mut moot, 120);
 }
 
 /// It may be backdated, or only slow.
 #[test]
 fn what_comes_long_after_a_leave_and_is_dated_before_it_is_neither_news_nor_lost() {
-    let mut moot = Moot::on(3, true);
-    let sent_ms = moot.now().unix_ms;
-    moot.command(XAN, Command::Leave);
-    moot.wait(40);
-    moot.post(XAN, "late", sent_ms);
-    moot.wait(1);
-    assert!(moot.shown(YUL).is_empty());
-    let events = &moot.members[YUL].events;
-    let is_history = |event: &Event| {
-        matches!(
-            event,
-            Event::Message(Arrival { live: false, hidden: Some(Hidden::Unverified), .. })
-        )
-    };
-    assert!(events.iter().any(is_history));
-    assert!(events.iter().any(|event| matches!(event, Event::Unannounced { .. })));
+    for rotates in [false, true] {
+        let mut moot = Moot::on(3, true);
+        let sent_ms = moot.now().unix_ms;
+        xan_leaves(&mut moot, rotates, 40);
+        moot.post(XAN, "late", sent_ms);
+        moot.wait(1);
+        assert!(moot.shown(YUL).is_empty());
+        let events = &moot.members[YUL].events;
+        let is_history = |event: &Event| {
+            matches!(
+                event,
+                Event::Message(Arrival { live: false, hidden: Some(Hidden::Unverified), .. })
+            )
+        };
+        assert!(events.iter().any(is_history));
+        assert!(events.iter().any(|event| matches!(event, Event::Unannounced { .. })));
+    }
 }
 
 /// The stall passes for a long round trip, so the ids that the relays replay are fetched only seconds after they come.

@@ -7,10 +7,25 @@ use folkmoot_protocol::message::Body;
 
 use crate::known_bug::known_bug;
 use crate::moot::*;
+use crate::old_decisions::set_steward;
 use crate::precomputed_cohorts::admit;
 use crate::stolen_keys::readable_with;
 
 const VAULT: ChannelId = ChannelId([0x80; 16]);
+
+/// Xan leaves, and `wait_s` pass. Unless it `rotates`, the steward stops once it has answered, so his key stays in use.
+pub fn xan_leaves(moot: &mut Moot, rotates: bool, wait_s: u64) {
+    let (epoch, until_ms) = (moot.epoch(), moot.now().unix_ms + wait_s * 1000);
+    let is_in = |moot: &Moot| moot.fold(OWNER).is_member(Scope::Community, moot.key(XAN));
+    moot.command(XAN, Command::Leave);
+    while moot.now().unix_ms < until_ms {
+        moot.tick();
+        if !rotates && moot.members[OWNER].is_steward && !is_in(moot) {
+            set_steward(moot, OWNER, false);
+        }
+    }
+    assert_eq!((is_in(moot), moot.epoch() != epoch), (false, rotates));
+}
 
 /// The owner, Xan and Yul share a private channel. Both keys are two minutes old, and the community has `crowd` more members.
 fn settled(feeds: bool, crowd: usize) -> Moot {

@@ -1,6 +1,8 @@
 //! Nothing is signed or published on a view too old for it, and an older decision never overrules a newer one.
 
-use folkmoot_client::{Command, Event, RelayList, Setting, StaffCommand, Succession, Theft};
+use folkmoot_client::{
+    Command, Event, RelayList, Saved, Setting, StaffCommand, Succession, Theft, is_work,
+};
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::request::Ask;
@@ -445,4 +447,39 @@ fn a_grant_that_was_set_aside_and_turns_up_lets_nobody_back() {
     moot.wait(90);
     let fold = moot.fold(ANN);
     assert!(fold.is_placed(signed) && !fold.is_member(Scope::Community, xan));
+}
+
+/// Starts another process of `member` on the disk of `app`, as the runtime does.
+fn process_beside(moot: &mut Moot, member: usize, app: usize) -> usize {
+    let (work, records): (Vec<_>, _) =
+        moot.members[app].records.clone().into_iter().partition(|(key, _)| is_work(key));
+    let mut saved = Saved { log: moot.fold(app).clone(), records };
+    saved.leave_out_unsaved(&work);
+    let process = moot.second_device(member);
+    moot.members[process].log = saved.log.events().cloned().collect();
+    moot.members[process].records = saved.records.into_iter().collect();
+    moot.restart_with_records(process);
+    process
+}
+
+/// Ann's app signs a hand-over that no relay gets, and the owner bans its heir. Ann then bans Meg.
+#[test]
+fn a_command_beside_the_app_publishes_no_hand_over_to_an_heir_who_was_since_banned() {
+    let holds = [false, true].map(|is_beside| {
+        let mut moot = Moot::on(3, true);
+        let [xan, meg] = [XAN, MEG].map(|member| moot.key(member));
+        let (owner, unsent) = (moot.fold(YUL).owner(), hand_over(&moot, XAN));
+        let app = laptop_that_signed(&mut moot, ANN, vec![Command::Succeed(unsent.into())]);
+        moot.ban(OWNER, xan);
+        moot.wait(30);
+        let process = if is_beside { process_beside(&mut moot, ANN, app) } else { app };
+        moot.wake(app);
+        moot.wait(30);
+        moot.ban(process, meg);
+        moot.wait(60);
+        let fold = moot.fold(YUL);
+        fold.owner() == owner && fold.is_banned(xan) && fold.is_banned(meg)
+    });
+    assert!(holds[0]);
+    known_bug("command-publishes-a-dropped-hand-over", holds[1]);
 }

@@ -122,15 +122,20 @@ fn but_not_for_good_if_that_past_is_withheld() {
     assert!(shown_despite_a_waiting_ban(false).contains(&"spam".into()));
 }
 
+/// Meg bans Xan. Gives the ban, and its parent, which no relay has.
+fn ban_without_its_past(moot: &mut Moot) -> (EventId, ControlEvent) {
+    let past = moot.draft(MEG, Action::Merge { packed: false });
+    let past = past.sign(&moot.secret_key(MEG)).unwrap();
+    let ban = Action::Ban { targets: vec![moot.key(XAN)], purge: false, reason: None };
+    (moot.forge(MEG, Draft { parents: vec![past.id()], ..moot.draft(MEG, ban) }), past)
+}
+
 /// Meg bans Xan, and `rotator` follows that with a rotation. No relay has the ban's parent, which is returned. Xan posts when
 /// Yul's search for it is long over.
 fn post_below_a_waiting_rotation(rotator: usize) -> (Moot, ControlEvent) {
     let mut moot = Moot::on(8, true);
     (OWNER..=XAN).for_each(|member| moot.members[member].running = false);
-    let past = moot.draft(MEG, Action::Merge { packed: false });
-    let past = past.sign(&moot.secret_key(MEG)).unwrap();
-    let ban = Action::Ban { targets: vec![moot.key(XAN)], purge: false, reason: None };
-    let ban = moot.forge(MEG, Draft { parents: vec![past.id()], ..moot.draft(MEG, ban) });
+    let (ban, past) = ban_without_its_past(&mut moot);
     let rotation = rotation_without_keys(&mut moot, rotator);
     moot.forge(rotator, Draft { parents: vec![ban], ..rotation });
     moot.wait(60);
@@ -151,6 +156,30 @@ fn a_waiting_ban_holds_its_targets_posts_for_as_long_as_a_rotation_holds_sends()
         assert!(moot.fold(YUL).is_banned(moot.key(XAN)));
         assert_eq!(moot.shown(YUL), ["hello"]);
     }
+}
+
+/// Until the past comes, this is [`but_not_for_good_if_that_past_is_withheld`] to the reader.
+#[test]
+fn a_ban_with_no_rotation_holds_its_targets_posts_until_its_past_comes() {
+    let shows_spam = [false, true].map(|is_past_late| {
+        let mut moot = Moot::on(8, true);
+        (OWNER..=XAN).for_each(|member| moot.members[member].running = false);
+        let (_, past) = ban_without_its_past(&mut moot);
+        let publish_past =
+            |moot: &mut Moot| moot.publish(MEG, |publisher, rng| publisher.control(&past, 0, rng));
+        if !is_past_late {
+            publish_past(&mut moot);
+        }
+        moot.wait(60);
+        moot.post(XAN, "spam", moot.now().unix_ms);
+        moot.wait(10);
+        publish_past(&mut moot);
+        moot.wait(10);
+        assert!(moot.fold(YUL).is_banned(moot.key(XAN)));
+        moot.shown(YUL).contains(&"spam")
+    });
+    assert!(!shows_spam[0]);
+    known_bug("ban-without-a-past-holds-nothing", !shows_spam[1]);
 }
 
 #[test]

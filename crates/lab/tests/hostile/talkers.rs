@@ -1,23 +1,25 @@
 //! What members and former members have tried with messages and requests.
 
-use folkmoot_client::{Command, InviteTerms, Membership, Outcome, Setting, StaffCommand};
+use folkmoot_client::{InviteTerms, Membership, Outcome, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Field};
 use folkmoot_protocol::crypto::{self, SecretKey};
 use folkmoot_protocol::ids::{PublicKey, Scope};
 use folkmoot_protocol::request::{Ask, Endorsement};
 
+use crate::leavers::xan_leaves;
 use crate::moot::*;
 
 #[test]
 fn someone_who_left_cannot_talk_on_by_backdating() {
-    let mut moot = Moot::new();
-    let before = moot.now().unix_ms;
-    moot.command(XAN, Command::Leave);
-    moot.wait(60);
-    assert_eq!(moot.members[XAN].client.status().membership, Membership::Left);
-    moot.post(XAN, "still here", before);
-    moot.wait(1);
-    assert_eq!(moot.shown(YUL), [""; 0]);
+    for rotates in [false, true] {
+        let mut moot = Moot::new();
+        let before = moot.now().unix_ms;
+        xan_leaves(&mut moot, rotates, 60);
+        assert_eq!(moot.members[XAN].client.status().membership, Membership::Left);
+        moot.post(XAN, "still here", before);
+        moot.wait(1);
+        assert_eq!(moot.shown(YUL), [""; 0]);
+    }
 }
 
 #[test]

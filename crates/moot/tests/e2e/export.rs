@@ -124,14 +124,21 @@ fn someone_who_has_left_fetches_no_later_posts_of_a_private_channel() {
     let ([ann], olive) = (world.admit(["ann"]), &world.owner);
     olive.ok(["channel", "create", "board", "--private"]);
     olive.ok(["channel", "add", "board", "ann"]);
-    let _steward = olive.steward();
+    let steward = olive.steward();
     let root = ann.field(["send", "board", "minutes"], "id");
     olive.ok(["read", "board"]);
     olive.ok(["reply", &root, "before", "--thread"]);
+    // Keys that have just changed outlast a leave, so she could open all that follows.
+    olive.ok(["rotate"]);
+    olive.ok(["rotate", "--channel", "board"]);
     ann.ok(["leave"]);
+    crate::harness::until("she has left", || olive.roster() == ["olive"]);
+    drop(steward);
     std::thread::sleep(std::time::Duration::from_secs(6));
     olive.ok(["reply", &root, "tide after", "--thread"]);
     let later = olive.field(["send", "board", "tide later"], "id");
+    let log = olive.ok(["log"]);
+    assert!(log.trim_end().ends_with(" left"), "a key has changed since: {log}");
     assert_eq!(ann.list(["thread", &root], "text"), ["minutes", "before"]);
     ann.fails(["thread", &olive.field(["link", &later], "link")], "not yours to read");
     assert!(ann.list(["search", "tide"], "text").is_empty());
