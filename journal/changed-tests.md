@@ -467,5 +467,20 @@ Tests of open bugs that only lost their mark, and those that only gained cases o
 | Under load, `message_kept` owes a last read only the copies that were stored before it was asked | Narrower, accepted | It was changed after seed 14032 failed. Every relay had been wiped, and a member stored the post again 50 s after the read. Self-tests show both sides |
 | `scripts/open-scenarios.txt` lists three latency limits of `tidewater`, and the new `rift-busy` | Accepted | They are the expected failures of `peak-is-late` and `chat-is-late-in-a-rift`. No promise of `tidewater` is excused, and `rift` has no excuse. But those limits can now be missed by any amount |
 | The new `nor_does_one_whose_sending_never_reached_the_disk` stops its sender once she is not busy | Stricter | It had given her 20 s, and so missed that short commands never sent the post |
+
+## Changes after 22b7cd8f
+
+A model that wrote none of these changes judged them from the diffs, and ran the tests that it mended. It also read the tests that a leave's new rotation could have changed.
+Tests that only lost their mark or gained cases are not listed. No checker, scenario or limit changed.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| A leave now changes the key at once, under `someone_who_has_left_fetches_no_later_posts` | **Weaker, so mended** | She could no longer open the later posts, whatever her client fetched. Both keys now change just before her leave, and the test requires that none changes after it |
+| The same under `someone_who_left_cannot_talk_on`, `a_leavers_ordinary_messages`, and two tests of `late_reading` | **Weaker, so mended** | They no longer met a leaver whose key is still in use, as in a large community. Each now plays both cases |
 | `someone_who_has_left_reads_no_later_public_posts` is a plain assertion | Stricter | What is left of `leaver-reads-on` is expected to fail in `hostile::leavers` |
 | The pause of 13 s in `hostile::overtaking` is a plain assertion, with 16 and 20 s | Stricter | The expected failure is now that pause followed by answers that take 3 s |
+| `a_post_is_called_lost_if_the_two_relays` is a plain assertion, and its mark moves to a third relay that came back unrefilled | Stricter | It also requires that the gap covers the lost post and not the kept one, after a wipe too |
+| `former_relays_are_read_while` requires the post and exit code 4 | Stricter | It had accepted any exit code |
+| The relays of `hostile` tell their outages | As strict | Ours do, and those without feeds tell none. The seeded simulator's relays tell none either, so it does not test the new rule |
+| The proxy of `e2e::slow_line` goes on listening when its relay is down | As strict | The old test stops no relay |
+| `an_old_post_that_its_sender_offers_again` dates its envelope as the post | As strict | A sender offers the envelope as it was. It is still expected to fail |

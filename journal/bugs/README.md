@@ -592,8 +592,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [An undo was called done while offline](offline-undo-is-called-done.md)
 - [Forgetting a community dropped a queued leave](forget-drops-a-queued-leave.md)
 - [A key from another community was reported as removed](foreign-key-is-reported-removed.md)
-- [Slow mode hid a saved post of a member with two devices (partly fixed)](slow-mode-hides-a-saved-post.md)
-- [Readers disagree on the date of a post that lost its turn in slow mode (open)](beaten-post-keeps-its-lost-turn.md)
+- [Slow mode hid a saved post of a member with two devices](slow-mode-hides-a-saved-post.md)
+- [Readers disagree on the date of a post that lost its turn in slow mode](beaten-post-keeps-its-lost-turn.md)
 - [A message that waited for slow mode blamed the relays](slow-mode-blames-the-relays.md)
 - [Cancelling by the start of an id said that the work had been carried out](short-id-is-called-carried-out.md)
 - [A member who was not in a channel was reported as taken out of it](outsider-is-reported-taken-out.md)
@@ -646,15 +646,15 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Members adopted a rotation late during a partition](late-adoption-in-a-rift.md)
 - [A follower who stopped soon after many rotations missed posts for good](return-after-quick-rotations.md)
 - [The checker owed a reader a message from beyond a partition](lone-missed-deliveries.md)
-- [A refill leaves a leaver's last posts marked as unverified (open)](refill-marks-a-leavers-post.md)
-- [A steward fetches hostile staff's junk again and again (open)](junk-is-fetched-again.md)
-- [A thousand pardons at once need more than eight cores (open)](pardon-at-once.md)
-- [Chat overtakes its author's ban (open)](chat-overtakes-a-ban.md)
+- [A refill leaves a leaver's last posts marked as unverified](refill-marks-a-leavers-post.md)
+- [A steward fetches hostile staff's junk again and again](junk-is-fetched-again.md)
+- [A thousand pardons at once need more than eight cores](pardon-at-once.md)
+- [Chat overtakes its author's ban](chat-overtakes-a-ban.md)
 - [A waiting ban held its target's posts only during the search](waiting-ban-holds-posts-too-briefly.md)
 - [After a pause, new chat overtook the chat that was held](new-chat-overtakes-held-chat.md)
 - [A saved staff action cited an event that was then discarded](saved-action-cites-a-discarded-one.md)
 - [A mention from before its author's timeout never reached a member who was away](timeout-swallows-earlier-mentions.md)
-- [A nearly full machine does not catch up under load (open)](shortage-without-room.md)
+- [A nearly full machine does not catch up under load](shortage-without-room.md)
 - [Restored relays lost bans that a member still held](restore-loses-two-bans.md)
 - [A take after a restore voided a saved ban](take-after-a-restore-voids-a-saved-ban.md)
 - [A relay that had lied held all sends after a wipe](hold-after-a-wipe.md)

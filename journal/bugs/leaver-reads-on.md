@@ -10,7 +10,7 @@ With a steward online the key changed after 600 s, and her reads stopped. With o
 **Cause.** A leave [waits for the next rotation](../starting-design.md), or for `LEAVE_ROTATION`, which a steward counts from when it sees the leave. Private channels go on meanwhile, so she holds every key in use.
 Her client cut a search of a former private channel at her removal, but not threads, links or the fetch for reactions. 0fc936e held the same keys, and did not ask for the private posts.
 
-**First fix.** Those fetches of a private channel now end at her leave. `e2e::export::someone_who_has_left_fetches_no_later_posts` tests it.
+**First fix.** Those fetches of a private channel now end at her leave. `e2e::export::someone_who_has_left_fetches_no_later_posts` tests it, under keys that outlast the leave.
 
 **Second fix.** In a scope of up to 1,000 members a leave is rotated out at once, but no sooner than 60 s after the scope's last rotation (`steward/schedule.rs`). Each scope goes by its own size, so that covers the small private channels and roles of a large community.
 A member who leaves and returns can force no more than before: returns already take a rotation in 38 s, and leaves wait longer than that, so they ride along. `hostile::churn::members_who_leave_and_rejoin` still holds.

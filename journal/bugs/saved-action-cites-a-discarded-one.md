@@ -1,4 +1,4 @@
-# A saved staff action cited an event that was then discarded
+# A saved staff action cited an event that was then discarded (partly fixed)
 
 **Who found it.** A model that tested the core under load, on real processes.
 
@@ -15,10 +15,17 @@ The app found the topic overtaken and discarded it, so the new action waited for
 | --- | --- |
 | One that anything else cites | It can no longer be discarded |
 | The founding edits, while the genesis is unsaved | Nobody can overtake them |
-| A succession, with its past | Without it the process would delete the founder's key, which the heir still needs. By reading, a command can still cite one that the app then discards for a rival. That was not played |
+| A succession, with its past | Without it the process would delete the founder's key, which the heir still needs |
 
 We did not have both processes answer for the event: each would queue its command again.
 
 **Cost.** A start reads the other processes' work, and folds the log twice if there is such a decision. A command beside the app does not show a decision that is still unsaved.
 
 **Test.** `store::tests::a_process_does_not_load_a_decision_that_another_may_yet_discard`, in `runtime`. Both of the finder's stories hold, the first with a lockdown and with a kick.
+
+## Still open
+
+A model that reviewed the fix played the succession on the virtual clock, not on real processes. An app signs a hand-over that no relay gets, and the owner bans the heir. The app alone drops it.
+But a process that starts beside the app takes it for saved, and publishes it. The banned heir is then the owner. Against a rival hand-over the rival stood in both plays, and the command's ban counted.
+
+No fix was tried. The process would have to leave the succession out and still keep the founder's key. `hostile::old_decisions::a_command_beside_the_app` is expected to fail, as `command-publishes-a-dropped-hand-over`.

@@ -1,4 +1,4 @@
-# A waiting ban held its target's posts only during the search
+# A waiting ban held its target's posts only during the search (partly fixed)
 
 **Who found it.** A model that tested [the hold](chat-overtakes-a-ban.md) from outside.
 
@@ -14,8 +14,11 @@ Nobody can be singled out by that: it lasts only while the reader can send nothi
 | Believe those whom `blamed()` names | That is the rotation's signer, who is usually a steward and did not sign the ban. It also names the signer of a private channel's rotation, who could silence a member while public chat went on |
 | Hold for as long as the ban waits | A moderator could silence a member for good, with nothing in the log to see or undo |
 
-So a ban with no rotation above it, whose past a quorum says it lacks, still holds nothing after the search. A reader cannot tell it from a made-up one.
-
 **Cost.** A look through the waiting events in each turn of `sync/`, only while such a rotation waits.
 
 **Tests.** In `hostile::overtaking`, `a_waiting_ban_holds_its_targets_posts_for_as_long_as_a_rotation_holds_sends` and `what_such_a_ban_held_is_shown` failed before the fix. `a_moderator_cannot_silence_a_member` guards it.
+
+## Still open
+
+A ban with no rotation above it, whose past a quorum says it lacks, holds nothing after the search. A reader cannot tell it from a made-up one, so holding on would let a moderator silence a member.
+`hostile::overtaking::a_ban_with_no_rotation` is expected to fail, as `ban-without-a-past-holds-nothing`. It and `but_not_for_good_if_that_past_is_withheld` cannot both pass while a post is only shown or held.
