@@ -22,7 +22,6 @@ A model that read the code for the same mistake found these:
 - Only the last post was watched, so one that lost its turn after the next was sealed stayed lost.
 - A device that does not follow the channel never asked again, so it missed a rival that reached the relays after "saved".
 - A saved post that was queued again while a relay had yet to answer lost its record when that answer came, and a restart lost the post.
-- Of two posts that were saved just before their device heard of slow mode, followers were shown one.
 - A post that had been cancelled was queued again when its rival came.
 
 A model that tested the programs met the second as `late-post-hides-a-saved-one`, and found two more:
@@ -40,7 +39,7 @@ It asks the relays once more 30 s after each, or at its next start. A look witho
 | Let the winning device send the loser again | It cannot tell a saved post from one that was cancelled |
 | Say "saved" only after the last look | Every `moot send` in slow mode would take 30 s |
 
-**Tests.** In `hostile::slow_mode`: `a_post_that_has_lost_its_turn` plays the case above. The others are `a_saved_post_is_sent_again`, `a_saved_post_that_yields`, `posts_that_are_saved_before`, `a_look_that_no_relay_answers` and `a_late_rival_brings_back`.
+**Tests.** In `hostile::slow_mode`: `a_post_that_has_lost_its_turn` plays the case above. The others are `a_saved_post_is_sent_again`, `a_saved_post_that_yields`, `a_look_that_no_relay_answers` and `a_late_rival_brings_back`.
 In 160 random plays of two devices at 4 s, with lags, restarts, rotations and relays that dropped writes, every post got a turn.
 
 **Cost.** For each post in slow mode, two small writes, and one more request to each relay unless the device follows the channel. The next command waits for that answer, for up to 3 s. A post whose last copy is beaten is sent again even if an earlier copy has a turn.

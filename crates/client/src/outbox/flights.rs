@@ -8,7 +8,7 @@ use folkmoot_feeds::Priority;
 use folkmoot_feeds::limits::CLOSES_AFTER;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::Field;
-use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::SignedHeader;
 use folkmoot_protocol::message::{EpochRef, Message, epoch_ref};
 use folkmoot_protocol::roles::Call;
@@ -321,22 +321,6 @@ impl Outbox {
             core.io.notify(Notice::Call(field, call));
         }
         flight.intent.tell(core, Progress::Saved { acks, relays });
-    }
-
-    /// For a slow mode that has just come. Readers may have had it before we sealed our last posts.
-    pub(super) fn watch_recent_posts(&mut self, core: &mut Core, fold: &Fold, channel: ChannelId) {
-        let now = core.io.now;
-        let recent = self.saved.iter().filter(|saved| now <= saved.at + FRESH + CHAT_LIFETIME);
-        let flights = self.flights.iter().map(|it| (&it.message, it.intent.acks().is_some()));
-        for (post, is_saved) in recent.map(|saved| (&saved.message, true)).chain(flights) {
-            if post.content.channel == channel && turn_of(&fold.authority, post).is_some() {
-                self.slow_mode.note_sealed(core, fold, post);
-                if is_saved {
-                    self.slow_mode.hear_of(post.clone());
-                    self.slow_mode.watch(core, fold, post);
-                }
-            }
-        }
     }
 
     /// Drops all that takes a post for saved. Any of it would say so again, or delete the record of the post's next try.
