@@ -9,23 +9,18 @@ The other way round (`discarded-decision-goes-out`), a later command published a
 **Cause.** All processes of a home share the stored log, but only one knows which of its events are unsaved. The new command loaded the topic as an ordinary event and cited it.
 The app found the topic overtaken and discarded it, so the new action waited for a parent that would never be published.
 
-**Fix.** A process starts without the decisions that another has signed and not saved, and without what that one signed after them (`Saved::leave_out_unsaved`). It is then as if it had started before them, and it gets them from the relays once they are published.
+**Fix.** A process that starts while another has an unsaved decision borrows that one's unsaved events (`Signer::borrow`). It reviews them as if they were its own, and publishes them or goes on without them.
+Their records, and the commands of those that are discarded, stay with the process that signed them, so nothing is queued twice.
+That also mends `command-publishes-a-dropped-hand-over`, which a model that reviewed the first fix found on the virtual clock: the command published a hand-over whose heir had since been banned.
 
-| Stays in the log | Why |
+| Not borrowed | Why |
 | --- | --- |
-| One that anything else cites | It can no longer be discarded |
 | The founding edits, while the genesis is unsaved | Nobody can overtake them |
-| A succession, with its past | Without it the process would delete the founder's key, which the heir still needs |
+| A succession that makes this member the owner | Its review takes it out of the log for a moment, and the process could then delete the founder's key. By reading, a command can still cite one that the app discards for a rival. That was not played |
 
-We did not have both processes answer for the event: each would queue its command again.
+**First fix, undone.** The new process started without those decisions. A model that tried to break this found that a command then no longer followed the one before it.
+`lockdown on` and then `off`, given offline, ended with a lockdown, in 7 of 7 such pairs. A `demote` did not know of the grant before it, and a repeated `channel create` made two channels.
 
-**Cost.** A start reads the other processes' work, and folds the log twice if there is such a decision. A command beside the app does not show a decision that is still unsaved.
+**Cost.** A start reads the other processes' work. A borrowed event may be published twice.
 
-**Test.** `store::tests::a_process_does_not_load_a_decision_that_another_may_yet_discard`, in `runtime`. Both of the finder's stories hold, the first with a lockdown and with a kick.
-
-## Still open
-
-A model that reviewed the fix played the succession on the virtual clock, not on real processes. An app signs a hand-over that no relay gets, and the owner bans the heir. The app alone drops it.
-But a process that starts beside the app takes it for saved, and publishes it. The banned heir is then the owner. Against a rival hand-over the rival stood in both plays, and the command's ban counted.
-
-No fix was tried. The process would have to leave the succession out and still keep the founder's key. `hostile::old_decisions::a_command_beside_the_app` is expected to fail, as `command-publishes-a-dropped-hand-over`.
+**Tests.** `hostile::old_decisions::a_command_beside_the_app_*`. Both of the finder's stories hold on real processes, and so do the pairs above.

@@ -134,7 +134,9 @@ impl Client {
                 self.signer.put_back(&mut self.core, &mut self.fold, event.clone());
                 continue;
             }
-            self.signer.discard(&mut self.core, event.id());
+            if !self.signer.discard(&mut self.core, event.id()) {
+                continue;
+            }
             self.forestall_return(event, &known);
             let command = match event.action() {
                 Action::Succeed { .. }

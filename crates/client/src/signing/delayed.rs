@@ -32,15 +32,6 @@ pub(super) fn is_decision(action: &Action) -> bool {
     )
 }
 
-/// The decisions among `unsaved` that their signer may yet discard, since only events among those follow them.
-pub fn discardable(log: &Authority, unsaved: &BTreeSet<EventId>) -> Vec<EventId> {
-    let events = || unsaved.iter().filter_map(|&id| log.event(id));
-    let cited = events().flat_map(|event| event.parents().iter().copied());
-    let public = BTreeSet::from_iter(log.heads().chain(cited).filter(|id| !unsaved.contains(id)));
-    let decisions = events().filter(|event| is_decision(event.action())).map(|event| event.id());
-    decisions.filter(|&id| !public.iter().any(|&other| log.in_past(id, other))).collect()
-}
-
 /// A rescue, or the undoing of a theft. Both are signed without a quorum, which may never answer.
 fn is_emergency(action: &Action) -> bool {
     matches!(action, Action::Succeed { bans, .. } if !bans.is_empty())
@@ -148,9 +139,14 @@ impl Signer {
         self.unsaved.extract_if(.., |each| each.is_suspended).map(|each| each.event).collect()
     }
 
-    pub fn discard(&mut self, core: &mut Core, id: EventId) {
+    /// Says whether it was this process's own, so that its command may be queued again.
+    pub fn discard(&mut self, core: &mut Core, id: EventId) -> bool {
         self.log.unheard.remove(&id);
-        core.io.outputs.push_back(Output::Store(Write::Discard(id)));
-        core.io.delete(Key::Unsaved(id));
+        let is_own = !self.borrowed.remove(&id);
+        if is_own {
+            core.io.outputs.push_back(Output::Store(Write::Discard(id)));
+            core.io.delete(Key::Unsaved(id));
+        }
+        is_own
     }
 }

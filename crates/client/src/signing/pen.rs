@@ -119,7 +119,9 @@ impl<'a> Pen<'a> {
     ) -> EventId {
         let id = event.id();
         // Before the log has it: an event that we might cite must never be one that only we hold.
-        core.io.put(Key::Unsaved(id), &**event);
+        if !self.signer.borrowed.contains(&id) {
+            core.io.put(Key::Unsaved(id), &**event);
+        }
         let step = log::place_own(fold, event.clone());
         self.signed.push(Signed::Event(event, step));
         id

@@ -37,7 +37,7 @@ impl Store {
         for event in &self.log {
             log.restore(event.clone())?;
         }
-        Ok(Saved { log: Arc::new(log), records: self.memory.records() })
+        Ok(Saved::new(Arc::new(log), self.memory.records()))
     }
 }
 

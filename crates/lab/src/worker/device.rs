@@ -112,7 +112,7 @@ impl Device {
 
     pub fn open(&mut self, witness: &Witness) -> anyhow::Result<(Store, Saved)> {
         if self.folder.is_none() {
-            let saved = Saved { log: self.log.clone(), records: self.memory.records() };
+            let saved = Saved::new(self.log.clone(), self.memory.records());
             return Ok((Store::Memory(std::mem::take(&mut self.memory)), saved));
         }
         let unannounced = Unannounced::default();

@@ -321,14 +321,32 @@ impl Moot {
         self.restart_at(member, self.members[member].client.address());
     }
 
+    /// Starts another process of `member` on the disk of `app`, as the runtime does.
+    pub fn process_beside(&mut self, member: usize, app: usize) -> usize {
+        let (work, shared): (Vec<_>, Vec<_>) = self.members[app]
+            .records
+            .clone()
+            .into_iter()
+            .partition(|(key, _)| folkmoot_client::is_work(key));
+        let process = self.second_device(member);
+        self.members[process].log = self.fold(app).events().cloned().collect();
+        self.members[process].records = shared.into_iter().collect();
+        self.restart_beside(process, self.address.clone(), work);
+        process
+    }
+
     fn restart_at(&mut self, member: usize, address: Address) {
+        self.restart_beside(member, address, Vec::new());
+    }
+
+    fn restart_beside(&mut self, member: usize, address: Address, work: Vec<(Vec<u8>, Vec<u8>)>) {
         let mut log = Authority::new(self.address.community);
         self.members[member].log.iter().for_each(|event| _ = log.restore(event.clone()));
         self.sever(member);
         self.members[member].on_the_way.clear();
         self.dialling.retain(|each| each.member != member);
         let records = self.members[member].records.clone().into_iter().collect();
-        let saved = Saved { log: Arc::new(log), records };
+        let saved = Saved { log: Arc::new(log), records, work_elsewhere: work };
         let Member { is_steward: steward, identity: whose, .. } = self.members[member];
         let setup = Setup { steward, identity: identity(whose), ..setup(member) };
         let client = Client::open(self.now_for(member), setup, address, saved).unwrap();

@@ -1,8 +1,6 @@
 //! Nothing is signed or published on a view too old for it, and an older decision never overrules a newer one.
 
-use folkmoot_client::{
-    Command, Event, RelayList, Saved, Setting, StaffCommand, Succession, Theft, is_work,
-};
+use folkmoot_client::{Command, Event, RelayList, Setting, StaffCommand, Succession, Theft};
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::request::Ask;
@@ -449,19 +447,6 @@ fn a_grant_that_was_set_aside_and_turns_up_lets_nobody_back() {
     assert!(fold.is_placed(signed) && !fold.is_member(Scope::Community, xan));
 }
 
-/// Starts another process of `member` on the disk of `app`, as the runtime does.
-fn process_beside(moot: &mut Moot, member: usize, app: usize) -> usize {
-    let (work, records): (Vec<_>, _) =
-        moot.members[app].records.clone().into_iter().partition(|(key, _)| is_work(key));
-    let mut saved = Saved { log: moot.fold(app).clone(), records };
-    saved.leave_out_unsaved(&work);
-    let process = moot.second_device(member);
-    moot.members[process].log = saved.log.events().cloned().collect();
-    moot.members[process].records = saved.records.into_iter().collect();
-    moot.restart_with_records(process);
-    process
-}
-
 /// Ann's app signs a hand-over that no relay gets, and the owner bans its heir. Ann then bans Meg.
 #[test]
 fn a_command_beside_the_app_publishes_no_hand_over_to_an_heir_who_was_since_banned() {
@@ -472,7 +457,7 @@ fn a_command_beside_the_app_publishes_no_hand_over_to_an_heir_who_was_since_bann
         let app = laptop_that_signed(&mut moot, ANN, vec![Command::Succeed(unsent.into())]);
         moot.ban(OWNER, xan);
         moot.wait(30);
-        let process = if is_beside { process_beside(&mut moot, ANN, app) } else { app };
+        let process = if is_beside { moot.process_beside(ANN, app) } else { app };
         moot.wake(app);
         moot.wait(30);
         moot.ban(process, meg);
@@ -480,6 +465,46 @@ fn a_command_beside_the_app_publishes_no_hand_over_to_an_heir_who_was_since_bann
         let fold = moot.fold(YUL);
         fold.owner() == owner && fold.is_banned(xan) && fold.is_banned(meg)
     });
-    assert!(holds[0]);
-    known_bug("command-publishes-a-dropped-hand-over", holds[1]);
+    assert_eq!(holds, [true, true]);
+}
+
+fn topic(moot: &Moot, text: &str) -> StaffCommand {
+    StaffCommand::Edit(vec![(Field::ChannelTopic(moot.general()), Setting::Text(text.into()))])
+}
+
+fn topic_of(moot: &Moot, member: usize) -> Option<Setting> {
+    view(moot, member).setting(Field::ChannelTopic(moot.general()))
+}
+
+#[test]
+fn a_command_beside_the_app_neither_cites_nor_publishes_its_overtaken_decision() {
+    let mut moot = Moot::on(3, true);
+    let (meg, unsent) = (moot.key(MEG), Command::Staff(topic(&moot, "older")));
+    let app = laptop_that_signed(&mut moot, ANN, vec![unsent]);
+    moot.order(OWNER, topic(&moot, "newer"));
+    moot.wait(30);
+    let process = moot.process_beside(ANN, app);
+    moot.wake(app);
+    moot.ban(process, meg);
+    moot.wait(60);
+    assert!(moot.fold(YUL).is_banned(meg));
+    assert_eq!(topic_of(&moot, YUL), Some(Setting::Text("newer".into())));
+    assert_eq!([app, process].map(|it| moot.members[it].client.status().set_aside), [1, 0]);
+}
+
+#[test]
+fn a_command_beside_the_app_follows_its_unsaved_decision() {
+    let mut moot = Moot::on(3, true);
+    let xan = moot.key(XAN);
+    let app = laptop_that_signed(&mut moot, OWNER, vec![Command::Staff(grant(xan, Rank::ADMIN))]);
+    let process = moot.process_beside(OWNER, app);
+    moot.order(process, StaffCommand::Demote(xan));
+    let has_ended = |moot: &Moot| {
+        moot.fold(YUL).grants(xan).count() == 1 && moot.fold(YUL).terms(xan).is_empty()
+    };
+    moot.wait(5);
+    assert!(has_ended(&moot), "it does not wait for the app");
+    moot.wake(app);
+    moot.wait(60);
+    assert!(has_ended(&moot));
 }
