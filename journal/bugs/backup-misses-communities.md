@@ -13,7 +13,10 @@ Found by a model that tested backups and relays' upkeep from outside. A backup f
 **Cost.** One more connection from each running app after a relay's restart. Every device goes on visiting each relay that any backup has named, and one that hangs makes a round last until its timeout.
 A relay of no present community is given the list again only in the next round.
 
-## Still open
+## A pending join
 
-`backup-misses-a-pending-join`. A community is listed once the app sees that she is a member. If her device is lost before her request is approved, an earlier backup misses it. Opening the invite again brings it back.
-No fix has been tried. Listing it sooner would make her other devices open a community that may decline her. `e2e::devices::backup_misses_a_pending_join` is expected to fail.
+`backup-misses-a-pending-join`. A community was listed only once the app saw that she was a member. If her device was lost before her request was approved, an earlier backup missed it.
+
+**Fix.** The app lists it while the request waits. It does so once, or she could not remove it on another device. Removing it in the app unlists it, also after she was declined. `e2e::devices::backup_misses_a_pending_join` tests that a new device gets it.
+
+**Cost.** Her other devices open the community at once, and say that she is not a member until she is let in. If she is declined, she must remove it on each.

@@ -1,4 +1,4 @@
-# A move onto a damaged store loses a post (partly fixed)
+# A move onto a damaged store loses a post
 
 Found by a model that tested the operator's tools from outside.
 
@@ -12,5 +12,10 @@ A copy needs a majority, so with fewer one sound relay has everything, and a few
 
 Having a damaged relay fail its listings was rejected: it could then not be removed without `--anyway`, which is the best repair.
 
-**Still open.** Damage that the relay has not read since it started goes unnoticed. Either the owner would have to download all history from the relays that stay, or a relay would have to read its whole store when asked. Neither was tried.
-`moot relay backup` of a running relay reads everything. `e2e::moved_history::move_onto_a_damaged_store` tests the fix, and its first half is expected to fail.
+**Damage that nothing had read** still went unnoticed. So the owner now asks with `?check`, and the relay compares each table file with the checksum that it was written with. It says `"checking": true` until it has a result.
+It reads the files itself, since the engine's cache could hide damage. Having the owner download all history was rejected: it costs far more, and finds only what she has the addresses of.
+
+**Cost.** Each relay that stays reads its tables once, and a retirement waits for half of them: 0.25 s or more. After 60 s it fails, and must be given again.
+Anyone may ask, so a result stands for nine times as long as it took, and at least 10 s. Damage within that time is missed. A stock relay checks nothing, and in a cluster only the processes that are asked do.
+
+**Test.** `e2e::moved_history::move_onto_a_damaged_store`.

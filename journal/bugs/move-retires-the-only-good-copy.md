@@ -1,4 +1,4 @@
-# A move retired the only good copy of a file (partly fixed)
+# A move retired the only good copy of a file
 
 Found by a model that tested the operator's tools from outside.
 
@@ -13,7 +13,12 @@ Someone else's server may answer an upload with the damaged copy that it has. So
 
 **Cost.** Such a command downloads every copy that is already in place: usually three times the files' size for `servers copy` or for removing one of many relays, and again if it is repeated. A move to empty servers costs what it did.
 
-## Still open
+## A conversation's files
 
-The owner cannot see a conversation's files. Its two members carry them, and take a server's word for having one. A command has 5 s for that and begins again each time, so reading copies back might never end. It was not tried.
-`moot servers copy` by either member mends the copy. `e2e::moved_files::damaged_copy_of_a_conversations_file` is expected to fail.
+`damaged-copy-of-a-conversations-file`. The owner cannot see these. The two members carry them, and took a server's word for having one.
+
+**Fix.** Once the missing files are copied, a member's device reads back one copy of each file from before the change, and copies it again if none is sound.
+A command has 5 s for that, so the home notes each file that has passed, and the smallest go first. `e2e::moved_files::damaged_copy_of_a_conversations_file` tests it.
+
+**Cost.** Each device downloads its conversations' files once after each change, if the community has ever left a server. So does a new device, for the posts that it fetches from before the last change.
+While a file is too large to read in 5 s, each command takes that long and warns, until the app or `moot servers copy` has run. Files of drafts and queued posts are not read back.

@@ -21,7 +21,7 @@ use crate::limits::SLICE_BYTES;
 use crate::relay::Shared;
 use crate::store::all_positions;
 use crate::transfer::{Export, Imported, import};
-use crate::{files, folder, quota};
+use crate::{files, folder, quota, scrub};
 
 const PIPE: &str = "export.pipe";
 /// Has the Unix second up to which a backup holds what its relay had acknowledged.
@@ -33,11 +33,14 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(30);
 const FULL_PIPE_PAUSE: Duration = Duration::from_millis(1);
 
-/// The relay's side. It ends when `stop` is disconnected.
+/// The relay's side, which also starts the checks of the store. It ends when `stop` is disconnected.
 pub fn serve(shared: &Shared, stop: &Receiver<()>) {
     let path = shared.config.data.join(PIPE);
     std::thread::scope(|scope| {
         while pause(stop, LOOK_EVERY).is_ok() {
+            if shared.scrub.begin() {
+                scope.spawn(|| scrub::run(shared, || pause(stop, Duration::ZERO)));
+            }
             if let Ok(about) = path.symlink_metadata()
                 && about.file_type().is_fifo()
             {

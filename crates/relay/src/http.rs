@@ -1,7 +1,7 @@
 //! The first request on a connection: a WebSocket upgrade, the NIP-11 document, the health, the metrics or a file.
 
 use std::net::{IpAddr, SocketAddr};
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use serde_json::json;
 use tungstenite::handshake::derive_accept_key;
@@ -91,7 +91,10 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
         (Some("GET" | "HEAD"), _)
             if header("accept").is_some_and(|types| types.contains(NOSTR_JSON)) =>
         {
-            respond("200 OK", NOSTR_JSON, &information(shared))
+            let wants_check =
+                request.path.is_some_and(|it| it.split(['?', '&']).any(|it| it == "check"));
+            let is_checking = wants_check && shared.scrub.ask(Instant::now());
+            respond("200 OK", NOSTR_JSON, &information(shared, is_checking))
         }
         _ if path.and_then(Target::of).is_some() => match shared.files.ticket(client) {
             Some(ticket) => Answer::File(ticket),
@@ -144,7 +147,7 @@ fn respond(status: &str, content_type: &str, body: &str) -> Answer {
 }
 
 /// The NIP-11 document.
-fn information(shared: &Shared) -> String {
+fn information(shared: &Shared, is_checking: bool) -> String {
     let (config, limits) = (&shared.config, &shared.config.limits);
     let takes_files = config.files.storage_bytes > 0;
     let extensions = [
@@ -195,6 +198,8 @@ fn information(shared: &Shared) -> String {
     }
     if shared.is_damaged() {
         document["damaged"] = json!(true);
+    } else if is_checking {
+        document["checking"] = json!(true);
     }
     if let Some(retention) = limits.retention {
         document["retention"] = json!([{ "time": retention.as_secs() }]);

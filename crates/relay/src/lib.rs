@@ -45,6 +45,7 @@ mod reader;
 mod relay;
 mod reply;
 mod request;
+mod scrub;
 mod shard;
 mod socket;
 mod store;

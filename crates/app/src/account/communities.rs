@@ -163,7 +163,10 @@ impl Account {
             Err(error) if force => tracing::warn!("{error}"),
             released => released?,
         }
-        let is_out = is_out(seat.community.stored_snapshot().await?.status.membership);
+        let is_out = match seat.community.stored_snapshot().await?.status.membership {
+            Membership::Joining(_) => self.devices()?.has_asked(id),
+            membership => is_out(membership),
+        };
         lock(&self.seats).retain(|other| !Arc::ptr_eq(other, &seat));
         abandon(&seat.community).await;
         let forgotten = home.forget(id).await;

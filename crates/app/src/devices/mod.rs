@@ -183,6 +183,11 @@ impl Devices {
         self.wish(|wishes| wishes.is_changed = true);
     }
 
+    /// Whether this device has listed it while asking to join.
+    pub fn has_asked(&self, id: CommunityId) -> bool {
+        lock(&self.notes).has_asked(id)
+    }
+
     /// Its files were damaged, and are gone. It is opened afresh if it is in the list.
     pub fn fetch_again(&self, id: CommunityId) {
         lock(&self.notes).release(id);

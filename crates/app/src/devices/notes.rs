@@ -48,14 +48,17 @@ pub struct Notes {
     pub marks: BTreeMap<CommunityId, Record>,
     /// The communities that this device has had. One that is gone from it was removed, and is not brought back unasked.
     held: BTreeSet<CommunityId>,
+    /// Those of them that it has listed while it was asking to join.
+    #[serde(default)]
+    asked: BTreeSet<CommunityId>,
     /// For each relay, the communities in the list that it was last seen to hold.
     pub listed: BTreeMap<String, BTreeSet<CommunityId>>,
 }
 
 impl Notes {
     pub fn new(name: String) -> Self {
-        let (folder, originals, account, marks, held, listed) = Default::default();
-        Self { device: new_device(), folder, originals, name, account, marks, held, listed }
+        let (folder, originals, account, marks, held, asked, listed) = Default::default();
+        Self { device: new_device(), folder, originals, name, account, marks, held, asked, listed }
     }
 
     /// A copy of a home is a device of its own, or each would overwrite and ignore the other's marks.
@@ -130,6 +133,15 @@ impl Notes {
         listed.is_none_or(|listed| listed.relays != address.relays)
     }
 
+    /// Lists one that she is asking to join, but only once, so that she can remove it on another device. Returns whether it is news.
+    pub fn list_asked(&mut self, address: Address, now_ms: u64) -> bool {
+        self.asked.insert(address.community) && self.list(address, now_ms)
+    }
+
+    pub fn has_asked(&self, id: CommunityId) -> bool {
+        self.asked.contains(&id)
+    }
+
     /// Returns whether no backup was known to name this relay.
     pub fn note_backup_relay(&mut self, url: &str, now_ms: u64) -> bool {
         self.account.set(format!("{BACKUP}{url}"), json!(true), now_ms)
@@ -163,6 +175,7 @@ impl Notes {
 
     pub fn release(&mut self, id: CommunityId) {
         self.held.remove(&id);
+        self.asked.remove(&id);
     }
 
     /// Returns whether this device has not had it before.

@@ -202,7 +202,13 @@ impl Devices {
             {
                 tracing::warn!("cannot tell other devices what was read before: {error}");
             }
-            if status.membership != Membership::Member {
+            // She may be let in after this device is lost.
+            if matches!(status.membership, Membership::Joining(it) if it.is_waiting())
+                && status.caught_up
+            {
+                is_changed |= lock(&self.notes).list_asked(address, now_ms());
+                continue;
+            } else if status.membership != Membership::Member {
                 continue;
             }
             for url in &address.relays {

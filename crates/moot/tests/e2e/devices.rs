@@ -5,7 +5,6 @@ use folkmoot_runtime::Home;
 use folkmoot_runtime::devices::Record;
 
 use crate::harness::{Kind, Member, Relay, Running, World, until};
-use crate::operating::known_bug::known_bug;
 
 fn app(member: &Member) -> Running {
     member.start(["app", "--no-open", "--port", "0"])
@@ -61,7 +60,16 @@ fn backup_misses_a_pending_join() {
     let (world, other) = (World::on(Kind::Ours, 1), World::on(Kind::Ours, 1));
     let [ana] = world.admit(["ana"]);
     ana.start(["join", &other.owner.invite(["--approval"]), "--timeout", "3s"]).exits(3);
-    let _app = app(&ana);
-    until("the list is on the relay", || listed(&ana, &world.relays[0]) > 0);
-    known_bug("backup-misses-a-pending-join", listed(&ana, &world.relays[0]) == 2);
+    let lost = app(&ana);
+    until("the list has both", || listed(&ana, &world.relays[0]) == 2);
+    drop(lost);
+
+    let laptop = ana.second_device("laptop");
+    laptop.ok(["recover", &world.owner.field(["address"], "address")]);
+    let _app = app(&laptop);
+    until("the new device has both", || laptop.list(["communities"], "id").len() == 2);
+    other.owner.ok(["approve", "ana"]);
+    let id = other.owner.list(["communities"], "id").remove(0);
+    laptop.ok(["--community", &id, "send", "general", "hello"]);
+    assert_eq!(other.owner.read(), ["hello"]);
 }

@@ -462,9 +462,9 @@ fn damaged_copy_of_a_conversations_file() {
     world.owner.ok(["relays", "remove", world.relays[1].url()]);
     ana.ok(["read", "--dm", "bob"]);
     world.only([0]);
-    let is_whole = ana.start(["download", &id, "--to", "-"]).wait().success();
-    crate::operating::known_bug::known_bug("damaged-copy-of-a-conversations-file", is_whole);
+    ana.ok(["download", &id, "--to", "-"]);
 
+    damage_files(&world.relays[0], false);
     world.only([0, 1]);
     ana.ok(["servers", "copy"]);
     world.only([0]);

@@ -358,17 +358,21 @@ fn move_onto_a_damaged_store() {
         let mut large = tables.filter(|it| it.metadata().is_ok_and(|it| it.len() > 10_000_000));
         large.next().map(|table| table.path())
     });
+    // A sound store passes the check.
+    olive.ok(["relays", "remove", &sound]);
+    olive.ok(["relays", "add", &sound]);
     // After a kill it would read the newest posts at its start, and refuse.
     world.relays[0].stop();
     let mut bytes = std::fs::read(&table).unwrap();
     bytes[5_000_000] ^= 1;
     std::fs::write(table, bytes).unwrap();
     world.relays[0].start();
-    let is_refused = !olive.start(["relays", "remove", &sound]).wait().success();
-    known_bug("move-onto-a-damaged-store", is_refused);
+    olive.fails(["relays", "remove", &sound], "damaged");
 
     olive.ok(["relays", "add", &sound]);
-    // This reads all of it, so the relay knows.
+    world.relays[0].stop();
+    world.relays[0].start();
+    // This reads all of it, so the relay knows unasked.
     let mut export = std::process::Command::new(crate::harness::MOOT);
     export.args(["relay", "export", "--data"]).arg(world.relays[0].data());
     assert!(!export.output().unwrap().status.success());

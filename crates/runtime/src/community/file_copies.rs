@@ -75,6 +75,28 @@ impl<'a> Copying<'a> {
         }
     }
 
+    /// Whether servers have only said that they have it.
+    pub fn has_trusted(&self, blob: &Blob) -> bool {
+        self.proof < Proof::Whole && matches!(self.fates.get(&blob.id()), Some(Fate::InPlace))
+    }
+
+    /// Whether one of the servers that should have it gives all of it.
+    pub async fn finds_sound_copy(&self, blob: &Blob) -> bool {
+        for server in &self.to {
+            if self.community.0.blossom.holds(server, blob, Proof::Whole).await == Some(true) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Copies these again, and from now on takes no server's word.
+    pub async fn mend(&mut self, all: &[PostedBlob]) -> Result<()> {
+        self.proof = Proof::Whole;
+        all.iter().for_each(|posted| _ = self.fates.remove(&posted.blob.id()));
+        self.copy_posted(all).await
+    }
+
     /// Remembers whose files it has copied, so as to delete the copies when their posts are.
     pub async fn copy_posted(&mut self, all: &[PostedBlob]) -> Result<()> {
         let mut outcome = Ok(());

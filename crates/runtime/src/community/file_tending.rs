@@ -1,5 +1,6 @@
 //! What each member owes the servers unasked: deleting their own files, and taking along those that the owner cannot find.
 
+use std::collections::BTreeSet;
 use std::sync::Weak;
 use std::time::Duration;
 
@@ -12,8 +13,8 @@ use super::file_servers::names;
 use super::{Community, Duty, Inner};
 use crate::files::{
     DELETIONS_LOOK, DRAFT_LIFETIME_S, FILE_MOVE_DELAY, FILE_MOVE_TURN, MEMBER_SAMPLES_EVERY,
-    OWNERS_HEAD_START, POSTS_PER_TENDING_NOTE, Proof, SHORT_COMMAND, Server, TENDING_INTERVAL,
-    TENDING_RETRY, UNFINISHED_MOVE,
+    MOVE_DATE_SLACK_S, OWNERS_HEAD_START, POSTS_PER_TENDING_NOTE, Proof, SHORT_COMMAND, Server,
+    TENDING_INTERVAL, TENDING_RETRY, UNFINISHED_MOVE,
 };
 use crate::host::{Instant, sleep};
 use crate::store::{PostedBlob, Reader, read_file, write_file};
@@ -21,6 +22,8 @@ use crate::{Error, Result, blocking, lock};
 
 /// The file that lists the servers to which this home has last carried files, and then the serial of the last post that it went through.
 const TENDED_SERVERS: &str = "file-servers";
+/// The file that lists those servers, the date of the change, and then the ids of the files that have been read back from them.
+const READ_BACK: &str = "files-read-back";
 
 impl Community {
     /// Copies the member's own files and those of their conversations, unless this home has since the servers last changed.
@@ -45,7 +48,7 @@ impl Community {
         let note = String::from_utf8(note).unwrap_or_default();
         let done = note.rsplit_once('\n').filter(|(servers, _)| *servers == list);
         let done: Option<u64> = done.and_then(|(_, serial)| serial.parse().ok());
-        if done.is_some() && Server::former(view).is_empty() && Server::earlier(view).is_empty() {
+        if done.is_some() && !has_left_a_server(view) {
             return Ok(());
         }
         let mut unsent = Vec::new();
@@ -63,7 +66,8 @@ impl Community {
             return Ok(());
         }
         let own = unsent.iter().map(|blob| (blob.clone(), self.me())).collect();
-        copying.copy(own).await.and(copying.copy_posted(&posted).await)?;
+        let copied = copying.copy(own).await.and(copying.copy_posted(&posted).await);
+        copied.and(self.read_back_conversations(view, copying, &posted, &list).await)?;
         if !gives_up {
             let now_s = self.signer().await?.now_s;
             // The last change has copied the rest, or found them gone, or given them up.
@@ -79,10 +83,55 @@ impl Community {
         blocking(move || write_file(&path, note.as_bytes(), true).map_err(Error::at(path))).await
     }
 
+    /// Sees that each file has a sound copy, since the owner cannot. A command has little time, so it goes on where the last stopped.
+    async fn read_back_conversations(
+        &self,
+        view: &View,
+        copying: &mut Copying<'_>,
+        posted: &[PostedBlob],
+        list: &str,
+    ) -> Result<()> {
+        let moved_at = view.last_file_move_at().saturating_add(MOVE_DATE_SLACK_S);
+        let mut due = Vec::from_iter(posted.iter().filter(|posted| {
+            view.conversation(posted.channel).is_some()
+                && posted.at_ms / 1000 <= moved_at
+                && copying.has_trusted(&posted.blob)
+        }));
+        if due.is_empty() || !has_left_a_server(view) {
+            return Ok(());
+        }
+        let (path, heading) =
+            (self.0.folder.join(READ_BACK), format!("{list}\n{moved_at}\n").into_bytes());
+        let file = path.clone();
+        let mut note = blocking(move || Ok(read_file(file).unwrap_or_default())).await?;
+        if !note.starts_with(&heading) {
+            note.clone_from(&heading);
+        }
+        let sound = BTreeSet::from_iter(note[heading.len()..].as_chunks().0.iter().copied());
+        due.retain(|posted| !sound.contains(&posted.blob.id()));
+        // One that is too large for a command must not hold up the others.
+        due.sort_by_key(|posted| posted.blob.size);
+        let mut outcome = Ok(());
+        for posted in due {
+            if copying.finds_sound_copy(&posted.blob).await {
+                note.extend(posted.blob.id());
+                let (path, note) = (path.clone(), note.clone());
+                blocking(move || write_file(&path, &note, true).map_err(Error::at(path))).await?;
+            } else {
+                outcome = outcome.and(copying.mend(std::slice::from_ref(posted)).await);
+            }
+        }
+        outcome
+    }
+
     async fn view_if_caught_up(&self) -> Result<Option<View>> {
         let look = self.0.handle.call(|client, _| client.status().caught_up.then(|| client.view()));
         Ok(look.await?)
     }
+}
+
+fn has_left_a_server(view: &View) -> bool {
+    !Server::former(view).is_empty() || !Server::earlier(view).is_empty()
 }
 
 /// A later post's file went to the present servers.

@@ -128,6 +128,13 @@ pub const POSTS_PER_TENDING_NOTE: u64 = 1_000;
 
 /// For a server to say how long it keeps files, or that it is damaged.
 pub const RETENTION_PATIENCE: Duration = Duration::from_secs(5);
+/// For relays to check their stores, before others are retired. They go on, and keep the result for nine times as long as it took.
+pub const STORE_CHECK_PATIENCE: Duration = Duration::from_secs(60);
+/// How often they are asked for the result.
+pub const STORE_CHECK_POLL: Duration = Duration::from_millis(250);
+
+/// A post that is dated this long after a change of servers may have been sent before it, by a clock that is ahead.
+pub const MOVE_DATE_SLACK_S: u64 = 120;
 
 /// The members whose copies an author tries to delete, when a server says that its copy is another's. As many former ones follow.
 pub const COPIERS_TRIED: usize = 32;

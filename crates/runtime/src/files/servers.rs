@@ -13,14 +13,14 @@ use http::Method;
 
 use super::limits::{
     ASK_FIRST_BYTES, COPIES, DISTRUST, DRAFT_LIFETIME_S, HUNG_SERVER_REST, MAX_DESCRIPTOR_BYTES,
-    RELAY_OFFER_LIFETIME, RETENTION_PATIENCE, SERVER_PATIENCE,
+    RELAY_OFFER_LIFETIME, RETENTION_PATIENCE, SERVER_PATIENCE, STORE_CHECK_POLL,
 };
 use super::lists::{Server, in_order};
 use super::platform::{Reply, exchange};
 use super::race::Meter;
 use super::{Fault, Proof, Spool};
 use crate::driver::WebSockets;
-use crate::host::{Instant, timeout};
+use crate::host::{Instant, sleep, timeout};
 use crate::lock;
 
 pub(super) type HttpError = Box<dyn std::error::Error + Send + Sync>;
@@ -212,18 +212,31 @@ impl Blossom {
 
     /// Null if something answers, and gives none.
     async fn document(&self, server: &Server) -> Result<serde_json::Value, Fault> {
+        self.document_at(server.document()).await
+    }
+
+    async fn document_at(&self, url: String) -> Result<serde_json::Value, Fault> {
         let accept = [("accept", "application/nostr+json".into())];
-        match self.ask(Method::GET, server.document(), &accept).await? {
+        match self.ask(Method::GET, url, &accept).await? {
             reply @ Reply { status: 200, .. } => json(reply).await,
             reply @ Reply { status: 429 | 500.., .. } => Err(refusal(&reply)),
             _ => Ok(serde_json::Value::Null),
         }
     }
 
-    /// Whether a relay says soon that it has found its store of events damaged.
+    /// Has a relay check its store of events, and gives whether that is damaged. It waits for as long as one that has begun takes.
     pub async fn says_damaged(&self, relay: &Server) -> bool {
-        let document = timeout(RETENTION_PATIENCE, self.document(relay)).await;
-        matches!(document, Ok(Ok(document)) if document["damaged"] == true)
+        let (mut url, mut has_begun) = (relay.document(), false);
+        url += if url.contains('?') { "&check" } else { "?check" };
+        loop {
+            match timeout(RETENTION_PATIENCE, self.document_at(url.clone())).await {
+                Ok(Ok(document)) if document["checking"] == true => has_begun = true,
+                Ok(Ok(document)) if document.is_object() => return document["damaged"] == true,
+                _ if !has_begun => return false,
+                _ => {}
+            }
+            sleep(STORE_CHECK_POLL).await;
+        }
     }
 
     /// Whether any of them may hold files, or has not said.
