@@ -48,7 +48,7 @@ pub struct Notes {
     pub marks: BTreeMap<CommunityId, Record>,
     /// The communities that this device has had. One that is gone from it was removed, and is not brought back unasked.
     held: BTreeSet<CommunityId>,
-    /// Those of them that it has listed while it was asking to join.
+    /// Those of them that it has listed while asking to join, until she is let in.
     #[serde(default)]
     asked: BTreeSet<CommunityId>,
     /// For each relay, the communities in the list that it was last seen to hold.
@@ -124,18 +124,23 @@ impl Notes {
             && self.account.date_of(&key).is_some_and(|at| at / 1000 > joined_ms / 1000)
     }
 
-    /// Lists a community that the member is in. Returns whether it is new there, or has moved.
+    /// Lists a community that the member is in. Returns whether she is new there, or it has moved.
     pub fn list(&mut self, mut address: Address, now_ms: u64) -> bool {
         let key = format!("{COMMUNITY}{}", address.community);
         let listed = self.account.get::<String>(&key).and_then(|text| text.parse::<Address>().ok());
         address.staff.truncate(STAFF_LISTED);
         self.account.set(key, json!(address.to_string()), now_ms);
-        listed.is_none_or(|listed| listed.relays != address.relays)
+        // While she was asking, its own relays were not given the list.
+        self.asked.remove(&address.community)
+            || listed.is_none_or(|listed| listed.relays != address.relays)
     }
 
     /// Lists one that she is asking to join, but only once, so that she can remove it on another device. Returns whether it is news.
     pub fn list_asked(&mut self, address: Address, now_ms: u64) -> bool {
-        self.asked.insert(address.community) && self.list(address, now_ms)
+        let id = address.community;
+        let is_news = !self.has_asked(id) && self.list(address, now_ms);
+        self.asked.insert(id);
+        is_news
     }
 
     pub fn has_asked(&self, id: CommunityId) -> bool {

@@ -56,6 +56,22 @@ fn backup_misses_what_another_device_joined() {
 }
 
 #[test]
+fn the_list_is_given_to_the_relays_again_once_she_is_let_in() {
+    let world = World::on(Kind::Ours, 1);
+    let [ana] = world.admit(["ana"]);
+    let _app = app(&ana);
+    until("the list is on the relay", || listed(&ana, &world.relays[0]) == 1);
+    let (olive, url) = (&world.owner, world.relays[0].url());
+    olive.ok(["kick", "ana"]);
+    let other = world.home("oscar").init();
+    other.ok(["create", "Allotments", "--relay", url]);
+    ana.start(["join", &other.invite(["--approval"]), "--timeout", "3s"]).exits(3);
+    // Now she is in no community, so no round visits the relay.
+    other.ok(["approve", "ana"]);
+    until("the list has both", || listed(&ana, &world.relays[0]) == 2);
+}
+
+#[test]
 fn backup_misses_a_pending_join() {
     let (world, other) = (World::on(Kind::Ours, 1), World::on(Kind::Ours, 1));
     let [ana] = world.admit(["ana"]);
