@@ -7,11 +7,19 @@ The same happened with one flipped bit on one of two relays, after `servers copy
 
 **Cause.** A server that said that it had a file had to give only its first chunk.
 
-**Fix.** Moves and `servers copy` read each such copy back in full, and upload the file again where that fails. The servers are read in turn, since each must keep 128 KiB a second and they share a line.
+**Fix.** Moves and `servers copy` read each such copy back in full, and upload the file again where that fails.
 Someone else's server may answer an upload with the damaged copy that it has. So if no copy was good, the file is fetched once more afterwards.
 `e2e::moved_files::move_retires_the_only_good_copy` and `files::server_keeps_its_damaged_copy` test it.
 
 **Cost.** Such a command downloads every copy that is already in place: usually three times the files' size for `servers copy` or for removing one of many relays, and again if it is repeated. A move to empty servers costs what it did.
+
+## On a slow line
+
+A model that tested this fix found that at 240 kB/s, removing a relay with four sound 4 MB files took 190 s, and failed if the other was nearly full.
+Each read-back had to keep 128 KiB a second, four shared the line, and one that was late counted as a damaged copy and was uploaded again.
+
+Now they need only the 2 KiB a second that a download needs, until one copy has passed. The rest then get as long again and the old allowance, so a server that trickles holds up a move only if it has the only sound copy there.
+The same removal now takes 76 s, which is the 16 MB that it reads back, and uploads nothing. `files::slow_line_has_sound_copies_uploaded_again` tests it.
 
 ## A conversation's files
 

@@ -34,6 +34,8 @@ enum Mood {
     Silent,
     /// Passes on a byte of its answer now and then.
     Trickles,
+    /// Passes on 10 kB a second, as a slow line does.
+    Crawls,
     /// Flips a bit far into its answer.
     Alters,
     /// Answers with zeros for ever.
@@ -101,6 +103,10 @@ async fn front(
     from_relay.read_to_end(&mut answer).await?;
     if let Some(byte) = answer.get_mut(100_000).filter(|_| mood == Mood::Alters) {
         *byte ^= 1;
+    }
+    while mood == Mood::Crawls && answer.len() > 10_000 {
+        to_client.write_all(&Vec::from_iter(answer.drain(..10_000))).await?;
+        sleep(Duration::from_secs(1)).await;
     }
     let (start, rest) = answer.split_at(if mood == Mood::Trickles {
         answer.len().min(2_000)
@@ -538,6 +544,16 @@ async fn server_only_says_it_has_a_file() {
     world.owner.set_file_servers(urls(&new), false).await.unwrap();
     std::fs::remove_dir_all(new[0].folder(&file.blob)).expect("the change gave it the file");
     until("a refill has given it back", || new[0].has(&file.blob)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_line_has_sound_copies_uploaded_again() {
+    let world = World::new(2).await;
+    let file = world.upload(&[0; 200_000]).await.unwrap();
+    world.post(std::slice::from_ref(&file)).await;
+    world.servers.iter().for_each(|server| server.be(Mood::Crawls));
+    let copied = world.owner.copy_files().await.unwrap();
+    assert_eq!((copied.checked, copied.copied, copied.lost), (1, 0, 0));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -82,12 +82,7 @@ impl<'a> Copying<'a> {
 
     /// Whether one of the servers that should have it gives all of it.
     pub async fn finds_sound_copy(&self, blob: &Blob) -> bool {
-        for server in &self.to {
-            if self.community.0.blossom.holds(server, blob, Proof::Whole).await == Some(true) {
-                return true;
-            }
-        }
-        false
+        self.community.0.blossom.get(blob, &[&self.to], Keep::Ciphertext, |_| ()).await.is_ok()
     }
 
     /// Copies these again, and from now on takes no server's word.
@@ -139,14 +134,9 @@ impl<'a> Copying<'a> {
         let asked = self.to.iter().map(|server| blossom.holds(server, &blob, Proof::Word));
         let answers = join_all(Vec::from_iter(asked)).await;
         let serving = answers.iter().flatten().count();
-        let (mut holders, mut is_claim_false) = (Vec::new(), false);
-        // In turn, since each must keep a pace, and they share our line.
-        for (server, _) in self.to.iter().zip(answers).filter(|(_, holds)| *holds == Some(true)) {
-            match blossom.prove(server, &blob, self.proof).await {
-                Ok(()) => holders.push(server),
-                Err(_) => is_claim_false = true,
-            }
-        }
+        let claims = self.to.iter().zip(answers).filter(|(_, holds)| *holds == Some(true));
+        let claims = Vec::from_iter(claims.map(|(server, _)| server));
+        let holders = blossom.proven(&claims, &blob, self.proof).await;
         if holders.len() >= serving.clamp(1, COPIES)
             && blossom.outlasting(&self.to, &holders).await.is_empty()
         {
@@ -160,7 +150,7 @@ impl<'a> Copying<'a> {
         let signer = self.community.signer().await?.shared_with(author);
         blossom.put(&(blob.clone(), sealed), &signer, &self.to, &holders, |_| ()).await?;
         // A server may answer an upload with the damaged copy that it has, and keep that.
-        if is_claim_false && holders.is_empty() {
+        if !claims.is_empty() && holders.is_empty() {
             blossom.get(&blob, &[&self.to], Keep::Ciphertext, |_| ()).await?;
         }
         Ok(Fate::Copied)

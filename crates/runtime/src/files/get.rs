@@ -6,13 +6,14 @@ use std::mem::take;
 use std::time::Duration;
 
 use folkmoot_protocol::file::{BadFile, Blob, Opener, sealed_size};
+use futures_util::FutureExt;
 
 use super::limits::{BLOCK_BYTES, BRISK_DOWNLOAD, READ_BACK_BYTES_PER_S, SERVER_PATIENCE};
 use super::lists::in_order;
 use super::race::{Meter, Outcome, Race, Runner};
 use super::servers::unreachable;
 use super::{Blossom, Fault, Faults, FileError, Server, Spool, SpoolWriter, Transferred, Watcher};
-use crate::host::timeout;
+use crate::host::{Instant, timeout};
 use crate::{Error, Result, blocking};
 
 /// What to keep of a file. It is checked in full either way.
@@ -30,6 +31,10 @@ pub(crate) enum Proof {
     Whole,
 }
 
+fn read_back_patience(bytes: u64) -> Duration {
+    SERVER_PATIENCE + Duration::from_secs(bytes / READ_BACK_BYTES_PER_S)
+}
+
 impl Blossom {
     /// Checks as much of one server's copy as `proof` asks for, and keeps none of it.
     pub(super) async fn read_back(
@@ -38,24 +43,54 @@ impl Blossom {
         blob: &Blob,
         proof: Proof,
     ) -> Result<(), Fault> {
-        let bytes = match proof {
-            Proof::Word => return Ok(()),
-            Proof::FirstChunk => 0,
-            Proof::Whole => blob.size,
-        };
-        let read = async {
-            let (mut reply, mut opener) = (self.open(server, blob).await?, Opener::new(blob));
-            while let Some(chunk) = reply.chunk().await.map_err(unreachable)? {
-                let mut opened = Vec::new();
-                opener.push(&chunk, &mut opened).map_err(|_| Fault::Altered)?;
-                if proof == Proof::FirstChunk && !opened.is_empty() {
-                    return Ok(());
-                }
+        let read = self.read(server, blob, proof, Meter::default());
+        let bytes = if proof == Proof::Whole { blob.size } else { 0 };
+        timeout(read_back_patience(bytes), read).await.map_err(|_| Fault::Slow)?
+    }
+
+    /// Those of `servers` that give what `proof` asks for. Our own line may be slow, so each has the time that a download has
+    /// until one has passed. The rest then have as long again, and a little more.
+    pub async fn proven<'a>(
+        &self,
+        servers: &[&'a Server],
+        blob: &Blob,
+        proof: Proof,
+    ) -> Vec<&'a Server> {
+        let (mut race, began) = (Race::new(BRISK_DOWNLOAD), Instant::now());
+        for &server in servers {
+            race.start(server, |meter| self.read(server, blob, proof, meter).map(Ok));
+        }
+        let (mut passed, mut allowed) = (Vec::new(), None);
+        while !race.runners.is_empty() && allowed.is_none_or(|most| began.elapsed() < most) {
+            let Some((runner, Ok(outcome))) = race.next().await else { continue };
+            if self.judge_proof(runner.server, outcome).is_ok() {
+                allowed.get_or_insert(2 * began.elapsed() + read_back_patience(blob.size));
+                passed.push(runner.server);
             }
-            opener.finish().map_err(|_| Fault::Altered)
-        };
-        let patience = SERVER_PATIENCE + Duration::from_secs(bytes / READ_BACK_BYTES_PER_S);
-        timeout(patience, read).await.map_err(|_| Fault::Slow)?
+        }
+        servers.iter().copied().filter(|server| passed.contains(server)).collect()
+    }
+
+    async fn read(
+        &self,
+        server: &Server,
+        blob: &Blob,
+        proof: Proof,
+        meter: Meter,
+    ) -> Result<(), Fault> {
+        if proof == Proof::Word {
+            return Ok(());
+        }
+        let (mut reply, mut opener) = (self.open(server, blob).await?, Opener::new(blob));
+        while let Some(chunk) = reply.chunk().await.map_err(unreachable)? {
+            meter.add(chunk.len() as u64);
+            let mut opened = Vec::new();
+            opener.push(&chunk, &mut opened).map_err(|_| Fault::Altered)?;
+            if proof == Proof::FirstChunk && !opened.is_empty() {
+                return Ok(());
+            }
+        }
+        opener.finish().map_err(|_| Fault::Altered)
     }
 
     /// The servers of each group are tried before those of the next.

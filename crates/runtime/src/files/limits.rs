@@ -105,7 +105,7 @@ pub const REFILL_REST: u32 = 4;
 pub const SPOT_CHECK_BYTES: u64 = 256 << 10;
 /// How long a server that has failed that must show each file that it says it has.
 pub const DISTRUST: Duration = Duration::from_secs(3_600);
-/// A server that is slower at giving a file back counts as not having answered.
+/// A server that is slower at giving a file back counts as not having answered. A copying first waits for one to pass.
 pub const READ_BACK_BYTES_PER_S: u64 = 128 << 10;
 
 /// How far an inventory reads back into what it has listed already, for posts that were on their way or are by a slow clock.

@@ -390,8 +390,16 @@ impl Blossom {
     }
 
     /// Holds a server to its word that it has a file.
-    pub async fn prove(&self, server: &Server, blob: &Blob, proof: Proof) -> Result<(), Fault> {
-        match self.read_back(server, blob, proof).await {
+    async fn prove(&self, server: &Server, blob: &Blob, proof: Proof) -> Result<(), Fault> {
+        self.judge_proof(server, self.read_back(server, blob, proof).await)
+    }
+
+    pub(super) fn judge_proof(
+        &self,
+        server: &Server,
+        read: Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        match read {
             // The author may have given a false key, which is no fault of the server's.
             Err(Fault::Altered) => Err(Fault::Missing),
             Err(Fault::Missing) => {
