@@ -471,7 +471,7 @@ Tests of open bugs that only lost their mark, and those that only gained cases o
 ## Changes after 22b7cd8f
 
 A model that wrote none of these changes judged them from the diffs, and ran the tests that it mended. It also read the tests that a leave's new rotation could have changed.
-Tests that only lost their mark or gained cases are not listed. No checker, scenario or limit changed.
+Most tests that only lost their mark or gained cases are not listed. No checker, scenario or limit changed.
 
 | Change | Verdict | Reason |
 | --- | --- | --- |
@@ -484,3 +484,8 @@ Tests that only lost their mark or gained cases are not listed. No checker, scen
 | The relays of `hostile` tell their outages | As strict | Ours do, and those without feeds tell none. The seeded simulator's relays tell none either, so it does not test the new rule |
 | The proxy of `e2e::slow_line` goes on listening when its relay is down | As strict | The old test stops no relay |
 | `an_old_post_that_its_sender_offers_again` dates its envelope as the post | As strict | A sender offers the envelope as it was. It is still expected to fail |
+| `a_process_does_not_load_a_decision` is removed with the fix that it tested | **Weaker, so mended** | The new fix has stricter tests in `hostile::old_decisions`, but they play the runtime's part. `a_process_starts_with_the_work` now requires that the store hands over the other process's work |
+| `posts_that_are_saved_before` is expected to fail | Accepted | Its fix was [undone](bugs/slow-mode-overtakes-two-posts.md), since it caused a worse bug, which a new test guards against. The story and the condition are the same, and the bug has its row |
+| `a_command_beside_the_app_publishes_no_hand_over` is a plain assertion | Stricter | Its second process is set up as the runtime now does it |
+| `backup_misses_a_pending_join` waits for both communities, and `damaged_copy_of_a_conversations_file` is a plain assertion | Stricter | The first also requires that a new device can post there. The second damages the copy again, so `servers copy` must still mend it |
+| `move_onto_a_damaged_store` requires the refusal, and that a sound store passes | Stricter | Its second half no longer shows that a relay tells of damage unasked, since the owner now always asks |

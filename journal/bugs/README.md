@@ -347,6 +347,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A leave, pick or post from a device that was behind was dropped](offline-leave-vanishes.md)
 - [A fast clock revives work that a removal had ended](fast-clock-revives-old-work.md)
 - [A slow clock loses an offline pick or drop](slow-clock-loses-a-drop.md)
+- [A pick under a fast clock blocks its drop](fast-pick-blocks-its-drop.md)
 - [A drop that took back a waiting pick was sent only once](drop-exits-0-unsent.md)
 - [A pick that another device had taken back stayed queued](dropped-pick-comes-back.md)
 - [`leave` exited with 0 though no relay had the request](leave-is-lost-with-the-stewards-absence.md)
@@ -391,6 +392,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A link into a new conversation was refused](their-conversation.md)
 - [A second device's block showed what the first had hidden](two-devices-block-twice.md)
 - [An offline block did nothing](block-is-dropped.md)
+- [A repeated offline block beats a later unblock](repeated-block-beats-a-later-unblock.md)
 - [`moot dms` was incomplete after leaving](dms-after-leaving.md)
 - [A search found a post that a blocked member had deleted](app-finds-a-blocked-members-deleted-words.md)
 - [An unanswered request reads as incomplete after a wipe](unanswered-request-after-a-wipe.md)
@@ -594,6 +596,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A key from another community was reported as removed](foreign-key-is-reported-removed.md)
 - [Slow mode hid a saved post of a member with two devices](slow-mode-hides-a-saved-post.md)
 - [Readers disagree on the date of a post that lost its turn in slow mode](beaten-post-keeps-its-lost-turn.md)
+- [A deleted post is sent again in slow mode](deleted-post-is-sent-again.md)
 - [A new slow mode overtakes two posts](slow-mode-overtakes-two-posts.md)
 - [A message that waited for slow mode blamed the relays](slow-mode-blames-the-relays.md)
 - [Cancelling by the start of an id said that the work had been carried out](short-id-is-called-carried-out.md)

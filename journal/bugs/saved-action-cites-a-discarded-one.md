@@ -1,4 +1,4 @@
-# A saved staff action cited an event that was then discarded (partly fixed)
+# A saved staff action cited an event that was then discarded
 
 **Who found it.** A model that tested the core under load, on real processes.
 
@@ -16,7 +16,7 @@ That also mends `command-publishes-a-dropped-hand-over`, which a model that revi
 | Not borrowed | Why |
 | --- | --- |
 | The founding edits, while the genesis is unsaved | Nobody can overtake them |
-| A succession that makes this member the owner | Its review takes it out of the log for a moment, and the process could then delete the founder's key. By reading, a command can still cite one that the app discards for a rival. That was not played |
+| A succession that makes this member the owner | Its review takes it out of the log for a moment, and the process could then delete the founder's key. So a command can cite one that the app would discard for a rival. In six such pairs on the virtual clock the rival stood, and every ban that was called saved counted |
 
 **First fix, undone.** The new process started without those decisions. A model that tried to break this found that a command then no longer followed the one before it.
 `lockdown on` and then `off`, given offline, ended with a lockdown, in 7 of 7 such pairs. A `demote` did not know of the grant before it, and a repeated `channel create` made two channels.

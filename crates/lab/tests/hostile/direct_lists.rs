@@ -245,6 +245,29 @@ fn block_is_dropped() {
 }
 
 #[test]
+fn repeated_block_beats_a_later_unblock() {
+    let is_blocked = [false, true].map(|is_repeated| {
+        let mut moot = in_conversation();
+        let phone = moot.second_device(YUL);
+        moot.wait(15);
+        decide(&mut moot, YUL, XAN, Stance::Blocked);
+        moot.part(YUL, 0..3);
+        moot.wait(10);
+        if is_repeated {
+            decide(&mut moot, YUL, XAN, Stance::Blocked);
+        }
+        moot.wait(10);
+        decide(&mut moot, phone, XAN, Stance::Open);
+        moot.part(YUL, []);
+        moot.wait(90);
+        let (channel, now_ms) = (conversation(&mut moot, YUL, XAN), moot.now().unix_ms);
+        moot.members[phone].client.view().rules_out(moot.key(XAN), channel, Act::Write, now_ms)
+    });
+    assert!(!is_blocked[0]);
+    known_bug("repeated-block-beats-a-later-unblock", !is_blocked[1]);
+}
+
+#[test]
 fn requests_off() {
     [false, true].into_iter().for_each(post_outruns_the_switch);
 }

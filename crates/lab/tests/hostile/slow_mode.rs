@@ -322,6 +322,27 @@ fn a_late_rival_brings_back_no_post_that_was_cancelled_or_deleted() {
 }
 
 #[test]
+fn nor_one_that_another_device_has_deleted() {
+    let is_sent_again = [false, true].map(|is_elsewhere| {
+        let (mut moot, phone) = in_slow_mode(true);
+        let (tablet, channel) = (moot.second_device(XAN), moot.general());
+        follow_for_an_interval(&mut moot, XAN);
+        let rival = stuck_on_the_line(&mut moot, phone, "phone");
+        say(&mut moot, XAN, "laptop");
+        let of = moot.members[XAN].client.outbox()[0].0.id();
+        moot.wait(1);
+        let delete = Command::Amend { channel, body: Body::Delete { of }, mentioned: Vec::new() };
+        moot.command(if is_elsewhere { tablet } else { XAN }, delete);
+        moot.wait(5);
+        let_through(&mut moot, &rival);
+        moot.wait(2 * INTERVAL_S);
+        with_a_turn(&mut moot).contains("laptop")
+    });
+    assert!(!is_sent_again[0]);
+    known_bug("deleted-post-is-sent-again", !is_sent_again[1]);
+}
+
+#[test]
 fn dating_each_post_before_the_last_gets_only_two_announced() {
     let (mut moot, _) = in_slow_mode(true);
     moot.wait(2);

@@ -909,3 +909,22 @@ fn a_request_under_a_fast_clock_that_no_relay_checked_dates_no_later_wish() {
         assert_eq!(ends_with(&moot, blue), on);
     }
 }
+
+#[test]
+fn fast_pick_blocks_its_drop() {
+    let is_dropped = [0, 200_000].map(|fast_ms| {
+        let (mut moot, blue, _) = offline(true);
+        moot.members[XAN].fast_ms = fast_ms;
+        moot.restart_with_records(XAN);
+        pick(&mut moot, XAN, blue, true);
+        moot.members[XAN].fast_ms = 0;
+        come_back(&mut moot, true);
+        assert!(ends_with(&moot, blue));
+        moot.restart_with_records(XAN);
+        pick(&mut moot, XAN, blue, false);
+        moot.wait(30);
+        !view(&moot, OWNER).holds(moot.key(XAN), blue)
+    });
+    assert!(is_dropped[0]);
+    known_bug("fast-pick-blocks-its-drop", is_dropped[1]);
+}

@@ -1,0 +1,11 @@
+# A repeated offline block beats a later unblock (open)
+
+**Who found it.** A model that tried to break [the fix for dropped blocks](block-is-dropped.md) on real processes. That fix brought it.
+
+**How it shows.** Bob blocks Xan on his laptop, and again while that is offline. He then unblocks Xan on his phone, which exits with 0. Once the laptop is back, Xan is blocked on every device.
+
+**Cause.** The second block is one of its own, and an unblocking lifts no block that it does not know.
+
+**Why the fix stays.** The old bug dropped a block, and this one errs on the safe side. `moot dms` lists the block, and a second `unblock` lifts it. Going by the clocks would let a fast one lift later blocks.
+
+**Test.** `hostile::direct_lists::repeated_block_beats_a_later_unblock` is expected to fail.
