@@ -10,7 +10,8 @@ The other way round (`discarded-decision-goes-out`), a later command published a
 The app found the topic overtaken and discarded it, so the new action waited for a parent that would never be published.
 
 **Fix.** A process that starts while another has an unsaved decision borrows that one's unsaved events (`Signer::borrow`). It reviews them as if they were its own, and publishes them or goes on without them.
-Their records, and the commands of those that are discarded, stay with the process that signed them, so nothing is queued twice.
+Their records, and the commands of those that are discarded, stay with the process that signed them, so nothing is queued twice but a removal.
+A model that tried to break this had a topic overtaken, and a removal from a private channel signed after it. The command discarded both, and sent a post under the old key. It now queues such a removal too, and so holds its posts.
 That also mends `command-publishes-a-dropped-hand-over`, which a model that reviewed the first fix found on the virtual clock: the command published a hand-over whose heir had since been banned.
 
 | Not borrowed | Why |

@@ -10,7 +10,7 @@ use folkmoot_protocol::ids::Scope;
 use tracing::warn;
 
 use crate::limits::FRESH;
-use crate::staff::Known;
+use crate::staff::{Known, StaffQueue};
 use crate::wake::Change;
 use crate::{Client, StaffCommand};
 
@@ -135,6 +135,11 @@ impl Client {
                 continue;
             }
             if !self.signer.discard(&mut self.core, event.id()) {
+                // Its own process queues it again, but our messages must not overtake a removal meanwhile. Twice does no harm.
+                let command = self.view().command_for(event.action());
+                if let Some(command) = command.filter(|it| StaffQueue::shuts_out(&self.fold, it)) {
+                    self.staff.take_back(&mut self.core, (event, place), command, known);
+                }
                 continue;
             }
             self.forestall_return(event, &known);

@@ -3,12 +3,13 @@
 use folkmoot_client::{Command, Event, RelayList, Setting, StaffCommand, Succession, Theft};
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::message::Body;
 use folkmoot_protocol::request::Ask;
 
 use crate::known_bug::known_bug;
 use crate::member_roles::{audited, give, refusal, role, say, take, view};
 use crate::moot::*;
-use crate::moves::{Move, NEW, stop, urls};
+use crate::moves::{Move, NEW, VAULT, stop, urls, with_a_private_channel};
 use crate::successions::{last_entry, outsider, paper, readable_by, try_to_succeed};
 use crate::traffic::{BOTH_KINDS, withhold};
 
@@ -507,4 +508,25 @@ fn a_command_beside_the_app_follows_its_unsaved_decision() {
     moot.wake(app);
     moot.wait(60);
     assert!(has_ended(&moot));
+}
+
+/// The removal follows an overtaken topic, so it is signed again. The app is slow to do that.
+#[test]
+fn a_command_beside_the_app_sends_nothing_past_a_removal_that_is_signed_again() {
+    let mut moot = with_a_private_channel(true);
+    let (targets, reason) = (vec![moot.key(YUL)], String::new());
+    let removal = StaffCommand::Kick { scope: VAULT.scope(), targets, reason };
+    let unsent = [topic(&moot, "older"), removal].map(Command::Staff);
+    let app = laptop_that_signed(&mut moot, ANN, unsent.into());
+    moot.order(OWNER, topic(&moot, "newer"));
+    moot.wait(30);
+    let process = moot.process_beside(ANN, app);
+    moot.command(process, Command::Send { channel: VAULT, body: Body::text("secret") });
+    moot.wait(60);
+    moot.wake(app);
+    moot.wait(60);
+    assert_eq!(moot.members[process].client.outbox(), []);
+    moot.command(YUL, Command::History { channel: VAULT, until: None, count: 10 });
+    moot.wait(30);
+    assert!(!moot.shown(YUL).contains(&"secret"));
 }

@@ -359,10 +359,14 @@ impl StaffQueue {
 
     /// Whether a queued job will change who can read what is sent next. The member's own messages must not overtake it.
     pub fn shuts_anyone_out(&self, fold: &Fold) -> bool {
-        self.jobs.iter().any(|job| match &job.order.command {
+        self.jobs.iter().any(|job| Self::shuts_out(fold, &job.order.command))
+    }
+
+    pub fn shuts_out(fold: &Fold, command: &StaffCommand) -> bool {
+        match command {
             StaffCommand::Rotate(_) | StaffCommand::Kick { scope: Scope::Channel(_), .. } => true,
             command => !ended_terms(fold, command).is_empty(),
-        })
+        }
     }
 
     /// `ready` says that we are caught up with a quorum.
