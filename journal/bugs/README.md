@@ -89,6 +89,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A page left out one or two slow relays](page-leaves-two-slow-relays.md)
 - [A read gave up on relays that were still connecting](read-leaves-relays-that-are-connecting.md)
 - [A former member's reads lacked public posts from her own time](former-member-misses-public-posts.md)
+- [A former member's first read does not wait for a key](former-members-first-read.md)
 - [A stranger's false write proofs were held against honest stock relays](false-write-proofs-shut-out.md)
 - [One liar can make a page run out of time](liar-drips-a-page.md)
 - [Relays that damaged their answers made history very slow](made-up-junk-slows-history.md)
@@ -288,6 +289,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 - [A first search missed a new direct message](first-search-misses-a-request.md)
 - [A private channel's topic was given as blank](private-topic-is-blank.md)
+- [A leaver is given later names and topics as blank](leavers-channels-are-blank.md)
 - [The app's queued commands were not checked again](app-queued-command-is-not-checked.md)
 - [A wrong clock spoiled staff commands](wrong-clock-in-staff-commands.md)
 - [A command hit a namesake](command-hits-a-namesake.md)
@@ -560,6 +562,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Deleting one post took another's file](two-posts-share-a-file.md)
 - [A steward without the early keys refills none of their files](keyless-steward-refills-no-files.md)
 - [A move retired the only good copy of a file](move-retires-the-only-good-copy.md)
+- [After a move, a conversation's large file slows every command](large-file-slows-every-command.md)
 - [A server that was listed again kept a deleted file](relisted-server-keeps-a-deleted-file.md)
 - [A copy by a former member outlived its post](copy-outlives-its-copier.md)
 - [Relays that never took files need receipts](fileless-relays-need-receipts.md)

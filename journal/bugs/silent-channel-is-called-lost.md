@@ -9,4 +9,7 @@ This is the price of [a fix for emptied relays](emptied-relays-answer-is-final.m
 **Why it is open.** If no member was online during the replacements, the relays hold exactly what they would had its posts been lost, so no fix is possible. If one was, her marks might show it.
 That [was built and undone](whole-history-is-called-lost.md), since it let a real loss pass for whole.
 
-**Tests.** `hostile::emptied_pages::a_channel_that_was_silent` and `e2e::relays::a_channel_that_was_silent`, expected to fail.
+**After an outage.** A model that compared two builds from outside found this price of [reporting what was lost while a relay was down](majority-restored-while-the-third-was-down.md). One of three relays restarts for 2 s with no steward online, and only a private post follows.
+The other two are then wiped in turn, and a steward refills each. Reads of a public channel exit with 4 though nothing is missing, since no public post or mark shows that anyone was online after the outage. With a steward online at the restart they are whole.
+
+**Tests.** `hostile::emptied_pages::a_channel_that_was_silent`, `hostile::lost_posts::a_restart_that_only_a_private_post_follows` and `e2e::relays::a_channel_that_was_silent`, expected to fail.

@@ -5,6 +5,8 @@ use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::Body;
 
+use crate::filled_gaps::stored_causes;
+use crate::flooder::read_history;
 use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::old_decisions::set_steward;
@@ -94,4 +96,34 @@ fn a_ban_that_follows_a_leave_waits_for_no_batch() {
     let ban = moot.ban(OWNER, moot.key(YUL));
     moot.wait(2);
     assert!(moot.fold(OWNER).in_past(ban, moot.epoch()));
+}
+
+#[test]
+fn a_former_members_first_page_is_whole_however_many_rotations_she_has_missed() {
+    for missed in [1, 2] {
+        let mut moot = Moot::on(3, true);
+        crate::moves::stop(&mut moot, [YUL]);
+        for rotation in 0..missed {
+            moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+            moot.wait(5);
+            if rotation == 0 {
+                moot.post(XAN, "in her time", moot.now().unix_ms);
+            }
+            moot.wait(60);
+        }
+        moot.ban(OWNER, moot.key(YUL));
+        moot.wait(60);
+        moot.restart_with_records(YUL);
+        moot.wait(10);
+        read_history(&mut moot);
+        let is_whole = moot.shown(YUL) == ["in her time"] && stored_causes(&moot, YUL).is_empty();
+        match missed {
+            1 => assert!(is_whole),
+            _ => known_bug("former-members-first-read", is_whole),
+        }
+        moot.wait(10);
+        read_history(&mut moot);
+        assert!(moot.shown(YUL).contains(&"in her time"), "the second page has it");
+        assert_eq!(stored_causes(&moot, YUL), []);
+    }
 }

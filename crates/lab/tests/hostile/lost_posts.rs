@@ -5,6 +5,7 @@ use std::time::Duration;
 use folkmoot_client::{Cause, Command, Gap, RelayList, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::message::Body;
 use folkmoot_protocol::publish::Publisher;
 
 use crate::filled_gaps::stored_gaps;
@@ -332,4 +333,36 @@ fn an_old_post_that_its_sender_offers_again_shows_no_refill() {
         Publisher { date: sent_ms / 1000, ..publisher }.message(&content, &sealed, &address)
     });
     known_bug("post-at-risk-passes-for-a-refill", loss(&mut moot, general).is_some());
+}
+
+#[test]
+fn a_restart_that_only_a_private_post_follows_is_no_loss_once_the_others_are_refilled() {
+    for is_steward_online in [true, false] {
+        let mut moot = with_a_private_channel(true);
+        post(&mut moot, "on all three");
+        crate::moves::stop(&mut moot, usize::from(is_steward_online)..=YUL);
+        moot.wait(60);
+        let third = stop(&mut moot, [2]);
+        moot.wait(2);
+        start(&mut moot, third);
+        moot.wait(60);
+        moot.restart_with_records(YUL);
+        moot.command(YUL, Command::Send { channel: VAULT, body: Body::text("later") });
+        moot.wait(2);
+        assert_eq!(moot.members[YUL].client.status().unsaved, 0);
+        crate::moves::stop(&mut moot, [YUL]);
+        moot.wait(12);
+        moot.restart_with_records(OWNER);
+        for relay in 0..2 {
+            wipe(&mut moot, [relay]);
+            moot.wait(120);
+        }
+        let general = moot.general();
+        let is_whole = loss(&mut moot, general).is_none();
+        assert!(moot.shown(moot.members.len() - 1).contains(&"on all three"));
+        match is_steward_online {
+            true => assert!(is_whole),
+            false => known_bug("silent-channel-is-called-lost", is_whole),
+        }
+    }
 }

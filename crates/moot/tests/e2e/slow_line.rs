@@ -1,4 +1,4 @@
-//! Commands on a line with a long delay, as through Tor.
+//! Commands on a narrow line, or one with a long delay, as through Tor.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -7,9 +7,12 @@ use std::sync::{Arc, mpsc};
 use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
 
+use crate::files::write;
 use crate::harness::{Kind, Member, Relay, World, until};
+use crate::operating::known_bug::known_bug;
 
-fn pass_on(mut from: TcpStream, mut to: TcpStream, delay_ms: Arc<AtomicU64>) {
+/// It carries at most one byte in `byte_time`.
+fn pass_on(mut from: TcpStream, mut to: TcpStream, delay_ms: Arc<AtomicU64>, byte_time: Duration) {
     let (line, arrivals) = mpsc::channel();
     spawn(move || {
         let mut bytes = vec![0; 1 << 16];
@@ -20,23 +23,25 @@ fn pass_on(mut from: TcpStream, mut to: TcpStream, delay_ms: Arc<AtomicU64>) {
     });
     spawn(move || {
         for (due, bytes) in arrivals {
-            sleep(due.saturating_duration_since(Instant::now()));
+            sleep(due.saturating_duration_since(Instant::now()) + byte_time * bytes.len() as u32);
             _ = to.write_all(&bytes);
         }
         to.shutdown(Shutdown::Both)
     });
 }
 
-/// The URL of a line to `relay` that has this delay each way.
-fn line_to(relay: &Relay, delay_ms: Arc<AtomicU64>) -> String {
+/// The URL of a line to `relay` that has this delay each way. A byte from the relay takes `byte_time`.
+fn line_to(relay: &Relay, delay_ms: Arc<AtomicU64>, byte_time: Duration) -> String {
     let (listener, relay) =
         (TcpListener::bind("127.0.0.1:0").unwrap(), relay.address().to_string());
     let url = format!("ws://{}", listener.local_addr().unwrap());
     spawn(move || {
         for client in listener.incoming().flatten() {
             let Ok(relay) = TcpStream::connect(&relay) else { continue };
-            for (from, to) in [(&client, &relay), (&relay, &client)] {
-                pass_on(from.try_clone().unwrap(), to.try_clone().unwrap(), delay_ms.clone());
+            for (from, to, time) in
+                [(&client, &relay, Duration::ZERO), (&relay, &client, byte_time)]
+            {
+                pass_on(from.try_clone().unwrap(), to.try_clone().unwrap(), delay_ms.clone(), time);
             }
         }
     });
@@ -45,7 +50,8 @@ fn line_to(relay: &Relay, delay_ms: Arc<AtomicU64>) -> String {
 
 fn behind_lines() -> (World, Arc<AtomicU64>) {
     let (world, delay_ms) = (World::empty(Kind::Ours, 3), Arc::new(AtomicU64::new(0)));
-    let urls = Vec::from_iter(world.relays.iter().map(|relay| line_to(relay, delay_ms.clone())));
+    let line = |relay| line_to(relay, delay_ms.clone(), Duration::ZERO);
+    let urls = Vec::from_iter(world.relays.iter().map(line));
     world.owner.ok(["create", "Commons", "--relay"].into_iter().chain(urls.iter().map(|it| &**it)));
     (world, delay_ms)
 }
@@ -117,4 +123,26 @@ fn a_private_topic_is_listed_though_its_key_has_changed() {
     world.owner.ok(["channel", "set", "vault", "--topic", "tides"]);
     delay_ms.store(100, Relaxed);
     assert!(bo.list(["channels", "--timeout", "60s"], "topic").contains(&"tides".into()));
+}
+
+/// At 1 MB/s the file takes at least 6 s, and a command has 5.
+#[test]
+fn a_conversations_large_file_does_not_hold_up_every_command_after_a_move() {
+    let world = World::empty(Kind::Ours, 2);
+    let (staying, leaving) = (&world.relays[0], world.relays[1].url());
+    let staying = line_to(staying, Arc::default(), Duration::from_micros(1));
+    world.owner.ok(["create", "Commons", "--relay", &staying, leaving]);
+    let [ana, _] = world.admit(["ana", "bob"]);
+    ana.ok(["dm", "bob", "--file", &write(&ana, "file", &vec![b'x'; 6_000_000])]);
+    world.owner.ok(["relays", "remove", leaving]);
+    assert_eq!(world.relays[0].files(), 1);
+
+    let warns = || {
+        let errors = ana.start(["send", "general", "hello"]).exits(0).errors();
+        errors.contains("there was no time to see")
+    };
+    // Two commands together have the time for it.
+    known_bug("large-file-slows-every-command", !(0..3).all(|_| warns()));
+    ana.ok(["servers", "copy"]);
+    assert!(!warns());
 }

@@ -1,0 +1,12 @@
+# After a move, a conversation's large file slows every command (open)
+
+Found by a model that compared two builds from outside. It is the price of [reading back a conversation's files](move-retires-the-only-good-copy.md#a-conversations-files), which stays because a move lost a file without it.
+
+**How it shows.** A direct message has a file of 12 MB, and the owner removes a relay. On a line of 1 MB/s, each of the member's later commands takes 5.1 s in place of 0.1 s, downloads over 4 MB, and warns that there was no time to check her files.
+It ends once the app or `moot servers copy` has run. A file that can be read in 5 s slows only one command.
+
+**Cause.** A command has 5 s at its end for `read_back_conversations`. The home notes only whole files that have passed, so each command begins the same file again.
+
+No fix has been tried. One would note how much of a file has been checked, and go on from there.
+
+**Test.** `e2e::slow_line::a_conversations_large_file`, expected to fail.

@@ -1,0 +1,12 @@
+# A leaver is given later names and topics as blank (open)
+
+Found by a model that compared two builds from outside.
+
+**How it shows.** A member leaves, and the key changes. The owner then changes a topic and makes a channel. The leaver's `moot channels` gives that topic as blank and the new channel as nameless, and exits with 0.
+It is right that she cannot read them, but she cannot tell them from ones that are empty. It shows sooner now that [a leave changes the key](leaver-reads-on.md).
+
+**Cause.** `View::words` gives an empty text for one that it cannot open. `View::lacks_a_public_name` and `Session::doubt_topics`, which [make such an answer incomplete](private-topic-is-blank.md), apply only to members.
+
+No fix has been tried. One would give her the channels as they were when she left, or say which fields she cannot read.
+
+**Test.** `e2e::incomplete::a_leaver_is_given_no_blank`, expected to fail.
