@@ -428,6 +428,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A private channel that 0.1.0 queued is set aside](upgrade-mishandles-queued-private-channels.md)
 - [Two devices that wrote together overwrote each other](devices-overwrite-each-other.md)
 - [A backup did not bring back every community](backup-misses-communities.md)
+- [A withdrawn request to join stays in the member's list](withdrawn-request-stays-listed.md)
 - [Commands on a second device kept the old name](renamed-on-one-device.md)
 - [After a `forget`, commands went to another community](forget-redirects.md)
 - [A pipe lost the recovery key](piped-create.md)
@@ -660,6 +661,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A waiting ban held its target's posts only during the search](waiting-ban-holds-posts-too-briefly.md)
 - [After a pause, new chat overtook the chat that was held](new-chat-overtakes-held-chat.md)
 - [A saved staff action cited an event that was then discarded](saved-action-cites-a-discarded-one.md)
+- [A command's post overtakes a removal that the app has queued](command-overtakes-a-queued-removal.md)
+- [A command misses a decision that the app has to sign again](command-misses-a-decision-signed-again.md)
 - [A mention from before its author's timeout never reached a member who was away](timeout-swallows-earlier-mentions.md)
 - [A nearly full machine does not catch up under load](shortage-without-room.md)
 - [Restored relays lost bans that a member still held](restore-loses-two-bans.md)

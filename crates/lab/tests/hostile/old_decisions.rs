@@ -530,3 +530,56 @@ fn a_command_beside_the_app_sends_nothing_past_a_removal_that_is_signed_again() 
     moot.wait(30);
     assert!(!moot.shown(YUL).contains(&"secret"));
 }
+
+/// The app is offline when the removal is queued, and is slower to reconnect than the command.
+#[test]
+fn a_command_beside_the_app_sends_nothing_past_a_removal_that_the_app_has_queued() {
+    for is_beside in [false, true] {
+        let mut moot = with_a_private_channel(true);
+        let (targets, reason) = (vec![moot.key(YUL)], String::new());
+        moot.part(ANN, 0..moot.relays.len());
+        moot.wait(20);
+        let removal = StaffCommand::Kick { scope: VAULT.scope(), targets, reason };
+        moot.command(ANN, Command::Staff(removal));
+        moot.wait(5);
+        let process = if is_beside { moot.process_beside(ANN, ANN) } else { ANN };
+        moot.command(process, Command::Send { channel: VAULT, body: Body::text("secret") });
+        moot.wait(10);
+        moot.part(ANN, []);
+        moot.wait(120);
+        assert!(!moot.fold(OWNER).is_member(VAULT.scope(), moot.key(YUL)));
+        assert_eq!(moot.members[process].client.outbox(), []);
+        moot.command(YUL, Command::History { channel: VAULT, until: None, count: 10 });
+        moot.wait(30);
+        let is_kept_from_her = !moot.shown(YUL).contains(&"secret");
+        match is_beside {
+            false => assert!(is_kept_from_her),
+            true => known_bug("command-overtakes-a-queued-removal", is_kept_from_her),
+        }
+    }
+}
+
+/// The grant follows an overtaken topic, so the app signs it again.
+#[test]
+fn a_command_beside_the_app_follows_a_grant_that_is_signed_again() {
+    for is_overtaken in [false, true] {
+        let mut moot = Moot::on(3, true);
+        let xan = moot.key(XAN);
+        let unsent = [topic(&moot, "older"), grant(xan, Rank::ADMIN)].map(Command::Staff);
+        let app = laptop_that_signed(&mut moot, OWNER, unsent.into());
+        if is_overtaken {
+            moot.order(ANN, topic(&moot, "newer"));
+        }
+        moot.wait(30);
+        let process = moot.process_beside(OWNER, app);
+        moot.command(process, Command::Staff(StaffCommand::Demote(xan)));
+        moot.wait(10);
+        moot.wake(app);
+        moot.wait(60);
+        let has_ended = moot.fold(YUL).terms(xan).is_empty();
+        match is_overtaken {
+            false => assert!(has_ended && moot.fold(YUL).grants(xan).count() == 1),
+            true => known_bug("command-misses-a-decision-signed-again", has_ended),
+        }
+    }
+}

@@ -4,7 +4,8 @@ use folkmoot_protocol::invite::Address;
 use folkmoot_runtime::Home;
 use folkmoot_runtime::devices::Record;
 
-use crate::harness::{Kind, Member, Relay, Running, World, until};
+use crate::harness::{Kind, Member, Relay, Running, World, eventually, until};
+use crate::operating::known_bug::known_bug;
 
 fn app(member: &Member) -> Running {
     member.start(["app", "--no-open", "--port", "0"])
@@ -12,10 +13,15 @@ fn app(member: &Member) -> Running {
 
 /// How many communities are in the member's list on this relay.
 fn listed(member: &Member, relay: &Relay) -> usize {
+    listed_ids(member, relay).len()
+}
+
+fn listed_ids(member: &Member, relay: &Relay) -> Vec<String> {
     let home = Home::open(&member.home, None).unwrap();
     let shelf = tokio::runtime::Runtime::new().unwrap().block_on(home.open_shelf(relay.url(), 0));
     let account = shelf.ok().and_then(|shelf| shelf.get::<Record>("account"));
-    account.map_or(0, |account| account.under::<String>("community/").count())
+    let entries = account.iter().flat_map(|account| account.under::<String>("community/"));
+    entries.map(|(id, _)| id.to_owned()).collect()
 }
 
 #[test]
@@ -88,4 +94,28 @@ fn backup_misses_a_pending_join() {
     let id = other.owner.list(["communities"], "id").remove(0);
     laptop.ok(["--community", &id, "send", "general", "hello"]);
     assert_eq!(other.owner.read(), ["hello"]);
+}
+
+#[test]
+fn a_request_that_is_withdrawn_leaves_the_list() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ana], relay) = (world.admit(["ana"]), &world.relays[0]);
+    let other = world.home("oscar").init();
+    other.ok(["create", "Allotments", "--relay", relay.url()]);
+    let asked = other.list(["communities"], "id").remove(0);
+    ana.start(["join", &other.invite(["--approval"]), "--timeout", "3s"]).exits(3);
+    let first = app(&ana);
+    until("the list has the request", || listed_ids(&ana, relay).contains(&asked));
+    drop(first);
+
+    ana.ok(["--community", &asked, "leave"]);
+    // This one shows that a list is from after the withdrawal.
+    ana.ok(["create", "Later", "--relay", relay.url()]);
+    let (ids, names) = (ana.list(["communities"], "id"), ana.list(["communities"], "name"));
+    let later = &ids[names.iter().position(|name| name == "Later").unwrap()];
+    let _app = app(&ana);
+    let list = eventually("the list has the later community", || {
+        Some(listed_ids(&ana, relay)).filter(|list| list.contains(later))
+    });
+    known_bug("withdrawn-request-stays-listed", !list.contains(&asked));
 }
