@@ -564,6 +564,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A steward without the early keys refills none of their files](keyless-steward-refills-no-files.md)
 - [A move retired the only good copy of a file](move-retires-the-only-good-copy.md)
 - [After a move, a conversation's large file slows every command](large-file-slows-every-command.md)
+- [A slow server is given its files again](slow-server-is-given-its-files-again.md)
 - [A server that was listed again kept a deleted file](relisted-server-keeps-a-deleted-file.md)
 - [A copy by a former member outlived its post](copy-outlives-its-copier.md)
 - [Relays that never took files need receipts](fileless-relays-need-receipts.md)

@@ -23,6 +23,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
+use crate::known_bug::known_bug;
+
 /// Well under the 30 s after which a silent server is given up, so a transfer that waited for one fails the test.
 const UNHINDERED: Duration = Duration::from_secs(25);
 
@@ -554,6 +556,20 @@ async fn slow_line_has_sound_copies_uploaded_again() {
     world.servers.iter().for_each(|server| server.be(Mood::Crawls));
     let copied = world.owner.copy_files().await.unwrap();
     assert_eq!((copied.checked, copied.copied, copied.lost), (1, 0, 0));
+}
+
+/// The slow server needs 100 s, and has about 22.
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_server_is_given_its_files_again() {
+    let world = World::new(2).await;
+    let file = world.upload(&vec![0; 1_000_000]).await.unwrap();
+    world.post(std::slice::from_ref(&file)).await;
+    until("both have it", || world.servers.iter().all(|server| server.has(&file.blob))).await;
+    assert_eq!(world.owner.copy_files().await.unwrap().copied, 0);
+    world.servers[0].be(Mood::Crawls);
+    let copied = world.owner.copy_files().await.unwrap();
+    assert_eq!((copied.checked, copied.lost), (1, 0));
+    known_bug("slow-server-is-given-its-files-again", copied.copied == 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
