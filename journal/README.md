@@ -99,6 +99,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 - [Speed](runs/speed.md) on both transports, [the two in turns](runs/against-the-first-transport.md), and [our relay beside stock ones](runs/relay.md)
 - Fault scenarios [on the first transport](runs/first-transport.md), and [at 0.1.0](runs/final-runs.md) with the black box and the simulator, and [since](runs/faults.md)
+- [All checks after the bug fixes](runs/after-the-bug-fixes.md)
 - [Overload scenarios](runs/overload.md)
 - [The check of the promises under load](runs/under-load.md)
 

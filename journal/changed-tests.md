@@ -489,3 +489,5 @@ Most tests that only lost their mark or gained cases are not listed. No checker,
 | `a_command_beside_the_app_publishes_no_hand_over` is a plain assertion | Stricter | Its second process is set up as the runtime now does it |
 | `backup_misses_a_pending_join` waits for both communities, and `damaged_copy_of_a_conversations_file` is a plain assertion | Stricter | The first also requires that a new device can post there. The second damages the copy again, so `servers copy` must still mend it |
 | `move_onto_a_damaged_store` requires the refusal, and that a sound store passes | Stricter | Its second half no longer shows that a relay tells of damage unasked, since the owner now always asks |
+
+`mentions.spec.ts` chose the option that was not Anabel, and failed once while the list for `@A` still showed Ada too. It now chooses Ana by name. No assertion changed. Nobody else has checked this change.

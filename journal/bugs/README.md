@@ -626,6 +626,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## Promises that broke in random or large runs
 
+- [A follower misses posts that only liars had saved](follower-misses-what-liars-saved.md)
 - [An app that takes itself for removed gave a page with holes as whole](removed-device-page-is-not-partial.md)
 - [A post that was slow to arrive was lost to a lockdown](lockdown-hides-a-slow-post.md)
 - [A banned moderator's events slowed every command while three relays were silent](former-staff-slow-every-start.md)

@@ -371,3 +371,24 @@ One of ccd3d219, with the single record of gaps and most later fixes, did too, w
 So did one of 3fe35494, with 117 ms and a wait of 6 s.
 One of e4124918 kept every promise and **missed three limits**, with 1,098 ms. It waited 93 s for the host.
 On one quiet host, 68ba752d then had 108 ms with a wait of 6 s, and 5dd0925d 75 ms with a wait of 2 s. Both kept every promise and limit.
+
+## What all the fixes after 0fc936e cost
+
+In turns, on a machine of 32 cores. A run that waited over 100 s for the host is spoiled, and is in brackets. 31a6ec72 lacks the last fixes, and 1f35256b has them all.
+
+| Turn | 0fc936e: p99 of `audience-5000`, ms | Cores of workers | Seconds waited | 31a6ec72: p99 | Cores of workers | Seconds waited |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 104 | 12.0 | 76 | 104 | 11.8 | 10 |
+| 2 | 89 | 11.2 | 12 | (127) | (12.1) | 105 |
+| 3 | 104 | 11.6 | 11 | 160 | 12.4 | 73 |
+
+All six kept every promise and limit. Where both waited about 10 s, they are alike.
+
+| Turn | 0fc936e: p99 of `steady` and of `audience-5000`, ms | Seconds waited | 1f35256b: the same | Seconds waited |
+| --- | --- | --- | --- | --- |
+| 1 | (504, 4,260) | 2,038 | (37, 283) | 296 |
+| 2 | 28, 47 | 7 | (87, 1,229) | 826 |
+| 3 | 28, 77 | 33 | (No result) | 1,220 |
+
+**Every run of 1f35256b is spoiled, so this does not rule out a slowdown.** Its two results kept every promise, and missed the limit of 250 ms. The spoiled run of 0fc936e broke `delivery`.
+The third turn also played the whole of `tidewater`, and was stopped at 900 s, before it had printed anything.
