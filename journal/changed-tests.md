@@ -491,3 +491,5 @@ Most tests that only lost their mark or gained cases are not listed. No checker,
 | `move_onto_a_damaged_store` requires the refusal, and that a sound store passes | Stricter | Its second half no longer shows that a relay tells of damage unasked, since the owner now always asks |
 
 `mentions.spec.ts` chose the option that was not Anabel, and failed once while the list for `@A` still showed Ada too. It now chooses Ana by name. No assertion changed. Nobody else has checked this change.
+
+`simulate::followers_are_shown_what_only_liars_had_saved` played one seed, which any change to the client could turn. `hostile::silent_losses::a_follower_is_shown_what_only_liars_had_saved` replaces it with that seed's cause, on both kinds of relay, and is still expected to fail. Nobody else has checked this change.

@@ -1,6 +1,3 @@
-#[path = "hostile/known_bug.rs"]
-mod known_bug;
-
 use folkmoot_check::{Promise, SECOND};
 use folkmoot_client::Event;
 use folkmoot_protocol::control::{Permissions, Rank};
@@ -170,13 +167,4 @@ fn void_admission_drops_the_request() {
     let (tape, played) = play(1, plot).unwrap();
     played.unwrap();
     assert!(tape.entries.iter().any(shows_the_applicant_a_message));
-}
-
-/// A storm leaves the members only the three liars, which take posts and show them to nobody.
-#[test]
-fn followers_are_shown_what_only_liars_had_saved() {
-    let failures = simulate(82_003_032..82_003_033, Plot::compound, None).failures;
-    let is_missed = format!("{failures:?}").contains("had not shown message");
-    assert!(is_missed || failures.is_empty(), "{failures:#?}");
-    known_bug::known_bug("follower-misses-what-liars-saved", !is_missed);
 }
