@@ -707,3 +707,4 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Four seeds of the simulator](four-simulator-seeds.md)
 - [Five limits that the threat model only described](limits-on-staff-keys-and-invites.md)
 - [A relay's limit held sends with no explanation](stock-limits-are-not-read.md)
+- [A stall between two readings of the clock hung a build with overflow checks](stall-between-clock-readings.md)
