@@ -493,3 +493,5 @@ Most tests that only lost their mark or gained cases are not listed. No checker,
 `mentions.spec.ts` chose the option that was not Anabel, and failed once while the list for `@A` still showed Ada too. It now chooses Ana by name. No assertion changed. Nobody else has checked this change.
 
 `simulate::followers_are_shown_what_only_liars_had_saved` played one seed, which any change to the client could turn. `hostile::silent_losses::a_follower_is_shown_what_only_liars_had_saved` replaces it with that seed's cause, on both kinds of relay, and is still expected to fail. Nobody else has checked this change.
+
+`an_old_post_that_its_sender_offers_again` published the envelope by hand, which no fix in the sender can stop. It now has a real sender with a post at risk, and is a plain assertion. `a_loss_outlasts_the_relay` signs the one more list that a removal now does, and is a plain assertion with a refilled control. Nobody else has checked these changes.

@@ -38,9 +38,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A former relay that came back empty counted as copied](emptied-former-relay-counts-as-copied.md)
 - [A loss was forgotten while a relisted relay was down](relisted-relay-forgets-the-loss.md)
 - [A loss is not reported if the other relays were down](majority-restored-while-the-third-was-down.md)
-- [Dropping one relay forgets a loss](dropping-one-relay-forgets-a-loss.md)
+- [Dropping one relay forgot a loss](dropping-one-relay-forgets-a-loss.md)
 - [A post that was on its way passed for a refill](post-in-flight-passes-for-a-refill.md)
-- [A post that is offered again passes for a refill](post-at-risk-passes-for-a-refill.md)
+- [A post that is offered again passed for a refill](post-at-risk-passes-for-a-refill.md)
 - [`relays set` with one more relay passed for a finished move](set-with-one-more-relay-exits-0.md)
 - [After a wipe, a new device denied a channel](no-such-channel-after-a-wipe.md)
 - [An added relay cleared a private channel's loss](added-relay-clears-a-private-channels-loss.md)

@@ -1,11 +1,20 @@
-# A post that is offered again passes for a refill (open)
+# A post that was offered again passed for a refill
 
 Found by a model that tested the core under load.
 
-**How it shows.** Every relay is wiped, and reads exit with 4. A member's app comes back with a post that was saved on only three relays, before a newcomer joined without history. A new device then reads that post alone, and exits with 0.
+**How it showed.** Every relay was wiped, and reads exited with 4. A member's app came back with a post that had been saved on only three relays, before a newcomer joined without history. A new device then read that post alone, and exited with 0.
 
-**Cause.** `history/unrefilled.rs` takes any envelope from the lost time for a sign of a refill. A sender who may not seal a post afresh offers its old envelope as it was.
+**Cause.** `history/unrefilled.rs` takes any envelope from the lost time for a sign of a refill. A sender who may not seal a post afresh offered its old envelope as it was.
 
-**Why it is open.** No reader can tell that envelope from a copy. Asking for several would only move the limit, and call quiet communities lost. A refill needs a sign of its own that names its source's store, since [marks without that hid a true loss](whole-history-is-called-lost.md). That was not tried.
+**Fix.** No reader can tell that envelope from a copy, but its sender can. She makes the readers' check first, and keeps the post at risk while its time is lost. If the relays were refilled, it goes out as before.
 
-**Test.** `hostile::lost_posts::an_old_post_that_its_sender_offers_again`, expected to fail.
+| Considered | Why not |
+| --- | --- |
+| Readers ask for several envelopes | It only moves the limit, and calls quiet communities lost |
+| A refill leaves a sign of its own | Refills that are already done have none, and [marks hid a true loss](whole-history-is-called-lost.md) |
+
+**Cost.** That post does not come back with the relays. It stays on its sender's disk, where `moot outbox` lists it with its text. Once every relay has been replaced, offering an old envelope takes one or two more searches.
+
+**What is left.** A post that was [on its way](post-in-flight-passes-for-a-refill.md) in a young channel. And where the other relays were [only down](majority-restored-while-the-third-was-down.md) the post is still offered, since that is what it is kept for.
+
+**Tests.** `hostile::lost_posts::an_old_post_that_its_sender_offers_again`. `it_is_offered_to_relays_that_were_all_refilled` guards it.

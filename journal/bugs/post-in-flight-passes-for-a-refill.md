@@ -1,4 +1,4 @@
-# A post that was on its way passed for a refill
+# A post that was on its way passed for a refill (partly fixed)
 
 Found by a model that tested the core under load.
 
@@ -12,4 +12,4 @@ Found by a model that tested the core under load.
 
 **What is left.** After a wipe, a channel that is under ten minutes old keeps the old rule, since [relays that were wiped in turn just after a first post](restored-public-channel-passes-for-whole.md) would call it lost.
 
-**Test.** `hostile::lost_posts::a_post_that_was_on_its_way`.
+**Tests.** `hostile::lost_posts::a_post_that_was_on_its_way_to_the_first`. `a_post_that_was_on_its_way_in_a_young_channel` is expected to fail.

@@ -19,7 +19,7 @@ use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::net::{Purpose, RelayId, RelaySet, Search, SearchId};
 use crate::replication::comparison::mark_addresses;
-use crate::{Cause, Gap};
+use crate::{Cause, Gap, RelayList, StoreDates};
 
 const CLOCK_TOLERANCE_S: u64 = CLOCK_TOLERANCE_MS / 1000;
 
@@ -35,10 +35,8 @@ pub struct Unrefilled {
 /// The time that some relays' stores all began without, in Unix seconds.
 pub struct Lack {
     relays: RelaySet,
-    /// Or the start of an outage, if that is later. Unset if they all began empty.
-    last_backup: Option<u64>,
-    oldest_store: u64,
-    youngest_store: u64,
+    /// The start of an outage counts as a backup.
+    stores: StoreDates,
     /// The relays that kept their stores and were down instead, and when the first of them was back.
     down: Option<(RelaySet, u64)>,
 }
@@ -50,21 +48,38 @@ fn surely_lost_before(core: &Core, relay: RelayId) -> Option<u64> {
 }
 
 impl Lack {
-    /// Both kinds of time that `relays` may all lack. The `silent` ones cannot show that they have caught up.
+    /// Each kind of time that `relays` may all lack. The `silent` ones cannot show that they have caught up.
     pub fn all(
         core: &Core,
         fold: &Fold,
         channel: ChannelId,
         relays: RelaySet,
         silent: RelaySet,
-    ) -> [Option<Self>; 2] {
+    ) -> [Option<Self>; 3] {
         let missed = Self::beside_outages(core, relays).filter(|_| (relays & silent).is_empty());
-        [Self::of(core, fold, channel, relays), missed]
+        let present = Self::of(core, fold, channel.is_private(), relays);
+        let earlier = present.as_ref().and_then(|present| present.with_dropped_relays(fold));
+        [present, earlier, missed]
     }
 
-    fn of(core: &Core, fold: &Fold, channel: ChannelId, relays: RelaySet) -> Option<Self> {
+    /// The time that the relays in reach all began without, if an envelope from this Unix second would pass for a copy.
+    pub fn hidden_by(core: &Core, fold: &Fold, channel: ChannelId, date: u64) -> Option<Self> {
+        let lack = Self::of(core, fold, channel.is_private(), core.net.all() & core.net.open())?;
+        lack.dates_of_copies(0).contains(&date).then_some(lack)
+    }
+
+    /// The time that these relays began without together with some that have gone since. What those gave them is no sign of
+    /// a refill of that time.
+    fn with_dropped_relays(&self, fold: &Fold) -> Option<Self> {
+        let noted = RelayList::history(&fold.authority).filter_map(|(_, list)| list.stores);
+        let shared = noted.filter(|then| self.stores.oldest <= then.youngest);
+        let stores = shared.max_by_key(|then| (then.last_backup, Reverse(then.oldest)))?;
+        (stores != self.stores).then_some(Self { stores, ..*self })
+    }
+
+    fn of(core: &Core, fold: &Fold, is_private: bool, relays: RelaySet) -> Option<Self> {
         // One that is merely seen to be empty may be new, and a copy of a folder may be whole.
-        let date = |relay| match channel.is_private() {
+        let date = |relay| match is_private {
             true => core.net.lost_before(relay),
             false => surely_lost_before(core, relay),
         };
@@ -79,9 +94,10 @@ impl Lack {
             let mut events = fold.authority.events();
             events.any(|it| it.at() <= oldest_store && matches!(it.action(), Action::Admit { .. }))
         };
-        let is_real = last_backup
-            .map_or_else(|| channel.is_private() || was_in_use(), |at| at < oldest_store);
-        is_real.then_some(Self { relays, last_backup, oldest_store, youngest_store, down: None })
+        let is_real =
+            last_backup.map_or_else(|| is_private || was_in_use(), |at| at < oldest_store);
+        let stores = StoreDates { last_backup, oldest: oldest_store, youngest: youngest_store };
+        is_real.then_some(Self { relays, stores, down: None })
     }
 
     /// The last time that as many stores as save a message began without, and in which the other relays were down.
@@ -110,29 +126,39 @@ impl Lack {
             };
         }
         let is_real = !down.is_empty() && (relays - down).len() >= core.saved_acks();
-        let (last_backup, down) = (Some(from), Some((down, until)));
-        is_real.then_some(Self { relays, last_backup, oldest_store, youngest_store, down })
+        let stores =
+            StoreDates { last_backup: Some(from), oldest: oldest_store, youngest: youngest_store };
+        is_real.then_some(Self { relays, stores, down: Some((down, until)) })
     }
 
     fn until(&self) -> u64 {
-        self.down.map_or(self.oldest_store, |(_, until)| until)
+        self.down.map_or(self.stores.oldest, |(_, until)| until)
     }
 
     /// The dates of envelopes that neither a backup nor a sender who was still offering them has brought. After an outage,
     /// later ones do too: they show a member who was online while the relays could still be compared.
     fn dates_of_copies(&self, from: u64) -> RangeInclusive<u64> {
-        let offered_to = match self.oldest_store.saturating_sub(from) {
+        let offered_to = match self.stores.oldest.saturating_sub(from) {
             // The first relay to be back takes what senders still offer, and a refill spreads that.
-            _ if self.last_backup.is_some() => self.oldest_store,
-            LONG_LOSS_S.. => self.oldest_store,
+            _ if self.stores.last_backup.is_some() => self.stores.oldest,
+            LONG_LOSS_S.. => self.stores.oldest,
             // All that there was to copy is as new as that.
-            ..MARK_SLACK_S if self.oldest_store < self.youngest_store => u64::MAX,
-            _ => self.youngest_store,
+            ..MARK_SLACK_S if self.stores.oldest < self.stores.youngest => u64::MAX,
+            _ => self.stores.youngest,
         };
         let last = offered_to.saturating_sub(CHAT_LIFETIME.as_secs() + CLOCK_TOLERANCE_S);
-        let first = self.last_backup.map_or(0, |at| at.saturating_add(CLOCK_TOLERANCE_S + 1));
-        self.down.map_or(first, |(_, back)| first.min(back))..=last.min(self.oldest_store)
+        let first =
+            self.stores.last_backup.map_or(0, |at| at.saturating_add(CLOCK_TOLERANCE_S + 1));
+        self.down.map_or(first, |(_, back)| first.min(back))..=last.min(self.stores.oldest)
     }
+}
+
+/// See [`crate::Client::store_dates_to_keep`].
+pub fn dates_to_keep(core: &Core, fold: &Fold, staying: &[String]) -> Option<StoreDates> {
+    let all = core.net.all() & core.net.open();
+    let dates = |relays| Lack::of(core, fold, false, relays).map(|lack| lack.stores);
+    let (before, after) = (dates(all)?, dates(all & core.net.named(staying))?);
+    ((before.last_backup, before.oldest) != (after.last_backup, after.oldest)).then_some(before)
 }
 
 impl Unrefilled {
@@ -147,7 +173,7 @@ impl Unrefilled {
     ) -> Option<Self> {
         let (authority, scope) = (&fold.authority, channel.scope());
         let (made, until) = (authority.first_edit(Field::ChannelName(channel))?.at(), lack.until());
-        let from = lack.last_backup.map_or(0, |at| at.saturating_sub(MARK_SLACK_S));
+        let from = lack.stores.last_backup.map_or(0, |at| at.saturating_sub(MARK_SLACK_S));
         let gap = Gap { from, until, cause: Cause::Lost { relays: core.net.urls_of(lack.relays) } };
         gap.within(seconds).filter(|_| made < until)?;
         // It would have expired by now, as has any sign of a refill.
@@ -163,7 +189,7 @@ impl Unrefilled {
         secrets_until(scope, until).first()?;
         // A private channel is too often silent to show by itself that an outage was over in time.
         let scope = if lack.down.is_some() { Scope::Community } else { scope };
-        let secrets = secrets_until(scope, lack.oldest_store);
+        let secrets = secrets_until(scope, lack.stores.oldest);
 
         let dates = lack.dates_of_copies(from.max(made));
         let search = |tags: Vec<Tag>| {
@@ -198,6 +224,10 @@ impl Unrefilled {
             }
         }
         Some(self.gap.clone())
+    }
+
+    pub fn is_asking(&self, core: &Core) -> bool {
+        self.search.is_some_and(|search| core.net.is_running(search))
     }
 
     pub fn cancel(&mut self, core: &mut Core) {

@@ -25,6 +25,30 @@ const LEAVING: &str = "leaving ";
 const ABANDONED: &str = "abandoned ";
 const UNCOPIED: &str = "uncopied ";
 const COMMUNITY: &str = "community";
+/// The same for [`StoreDates`].
+const STORES: &str = "stores ";
+
+/// When the listed relays' stores began, if all of them began without something. In Unix seconds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct StoreDates {
+    /// Unset if they all began empty.
+    pub last_backup: Option<u64>,
+    pub oldest: u64,
+    pub youngest: u64,
+}
+
+impl StoreDates {
+    fn parse(text: &str) -> Option<Self> {
+        let mut dates = text.split(' ').map(|date| date.parse().ok());
+        let (oldest, youngest) = (dates.next()??, dates.next()??);
+        Some(Self { oldest, youngest, last_backup: dates.next().flatten() })
+    }
+
+    fn to_line(self) -> String {
+        let backup = self.last_backup.map(|at| format!(" {at}")).unwrap_or_default();
+        format!("{STORES}{} {}{backup}", self.oldest, self.youngest)
+    }
+}
 
 /// The value of the owner's relays field.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -38,6 +62,8 @@ pub struct RelayList {
     pub uncopied: Vec<Scope>,
     /// The listed relays that were lost or given up, and that the owner has found without their data. One list says so for good.
     pub emptied: Vec<String>,
+    /// What readers could no longer tell from the relays, once the owner has dropped some. One list says so for good.
+    pub stores: Option<StoreDates>,
 }
 
 impl RelayList {
@@ -72,7 +98,7 @@ impl RelayList {
             Vec::<String>::from_iter(text.lines().filter_map(rest))
         };
         let is_listed = |line: &&str| {
-            ![LOST, LEAVING, ABANDONED, UNCOPIED].iter().any(|it| line.starts_with(it))
+            ![LOST, LEAVING, ABANDONED, UNCOPIED, STORES].iter().any(|it| line.starts_with(it))
         };
         let listed = text.lines().filter(is_listed).map(str::to_owned);
         let list = Self::new(listed.collect(), after(&[LOST, LEAVING, ABANDONED]));
@@ -83,7 +109,8 @@ impl RelayList {
         let scope = |name: String| name.parse().map_or(Scope::Community, Scope::Channel);
         let scopes = after(&[UNCOPIED]).into_iter().map(scope).collect();
         let emptied = after(&[LOST]).into_iter().filter(|url| list.listed.contains(url));
-        let list = Self { emptied: emptied.collect(), ..list };
+        let stores = after(&[STORES]).first().and_then(|dates| StoreDates::parse(dates));
+        let list = Self { emptied: emptied.collect(), stores, ..list };
         Ok(list.with_lost(&after(&[LOST])).abandoning(&after(&[ABANDONED]), scopes))
     }
 
@@ -98,7 +125,8 @@ impl RelayList {
             Scope::Community => format!("{UNCOPIED}{COMMUNITY}"),
             Scope::Channel(channel) => format!("{UNCOPIED}{channel}"),
         });
-        Vec::from_iter(self.listed.iter().cloned().chain(former).chain(uncopied)).join("\n") + "\n"
+        let notes = uncopied.chain(self.stores.map(StoreDates::to_line));
+        Vec::from_iter(self.listed.iter().cloned().chain(former).chain(notes)).join("\n") + "\n"
     }
 
     /// The list that the owner has signed, if it is a sound one.

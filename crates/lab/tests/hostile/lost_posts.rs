@@ -6,7 +6,6 @@ use folkmoot_client::{Cause, Command, Gap, RelayList, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::message::Body;
-use folkmoot_protocol::publish::Publisher;
 
 use crate::filled_gaps::stored_gaps;
 use crate::known_bug::known_bug;
@@ -301,38 +300,128 @@ fn a_post_that_was_on_its_way_to_the_first_restored_relay_shows_no_refill() {
     assert!(loss(&mut moot, general).is_some());
 }
 
+/// Restores two relays from backups of different times, in turn if they are to be `refilled`. The second has the newer.
+fn on_different_backups(refilled: bool) -> Moot {
+    let mut moot = with_a_quiet_channel(2);
+    let (older_s, mut older) = back_up(&mut moot);
+    post(&mut moot, "between the backups");
+    let (newer_s, mut newer) = back_up(&mut moot);
+    post(&mut moot, "after both");
+    restore(&mut moot, older_s, vec![older.remove(0)]);
+    moot.wait(if refilled { 120 } else { 0 });
+    restore(&mut moot, newer_s, vec![newer.remove(1)]);
+    moot.wait(120);
+    moot
+}
+
+/// The lists that `Community::set_relays` signs.
+fn drop_the_second_relay(moot: &mut Moot) {
+    let stores = moot.members[OWNER].client.store_dates_to_keep(&urls(0..1));
+    let dated = RelayList { stores, ..RelayList::new(urls(0..2), None) };
+    moot.set(OWNER, Field::Relays, Setting::Text(dated.to_text()));
+    let mut change = Move::new(moot);
+    change.list(0..1, 1..2);
+    change.list(0..1, 0..0);
+}
+
 #[test]
 fn a_loss_outlasts_the_relay_that_had_the_newer_backup() {
-    let mut moot = with_a_quiet_channel(2);
+    for refilled in [false, true] {
+        let mut moot = on_different_backups(refilled);
+        let general = moot.general();
+        assert_eq!(loss(&mut moot, general).is_none(), refilled);
+        drop_the_second_relay(&mut moot);
+        assert_eq!(loss(&mut moot, general).is_none(), refilled);
+    }
+}
+
+#[test]
+fn nor_is_it_forgotten_while_that_relay_is_down() {
+    let mut moot = with_a_quiet_channel(3);
     let (general, (older_s, mut older)) = (moot.general(), back_up(&mut moot));
     post(&mut moot, "between the backups");
     let (newer_s, mut newer) = back_up(&mut moot);
     post(&mut moot, "lost");
-    restore(&mut moot, older_s, vec![older.remove(0)]);
-    restore(&mut moot, newer_s, vec![newer.remove(1)]);
+    older.truncate(2);
+    restore(&mut moot, older_s, older);
+    restore(&mut moot, newer_s, vec![newer.remove(2)]);
     moot.wait(120);
     assert!(loss(&mut moot, general).is_some());
-    let mut change = Move::new(&mut moot);
-    change.list(0..1, 1..2);
-    change.list(0..1, 0..0);
-    drop(change);
-    known_bug("dropping-one-relay-forgets-a-loss", loss(&mut moot, general).is_some());
+    stop(&mut moot, [2]);
+    known_bug("newest-backup-is-down", loss(&mut moot, general).is_some());
+}
+
+/// Three liars save a post of Meg's, who then stops. A newcomer without history joins, so it may not be sealed afresh.
+fn with_a_post_at_risk() -> Moot {
+    let mut moot = with_a_quiet_channel(8);
+    (moot.discarding, moot.swallowing) = ((0..3).collect(), (3..8).collect());
+    moot.command(MEG, Command::Send { channel: moot.general(), body: Body::text("at risk") });
+    moot.wait(60);
+    assert_eq!(moot.members[MEG].client.status().at_risk, 1);
+    crate::moves::stop(&mut moot, [MEG]);
+    (moot.discarding, moot.swallowing) = Default::default();
+    moot.set(OWNER, Field::WithholdHistory, Setting::Flag(true));
+    let invite = moot.invite();
+    moot.arrive(&invite);
+    moot.wait(60);
+    moot.post(XAN, "dates the stores", moot.now().unix_ms);
+    moot
 }
 
 #[test]
 fn an_old_post_that_its_sender_offers_again_shows_no_refill() {
-    let mut moot = with_a_quiet_channel(3);
-    let (general, sent_ms) = (moot.general(), moot.now().unix_ms);
-    moot.wait(60);
-    moot.post(XAN, "dates the stores", moot.now().unix_ms);
-    wipe(&mut moot, 0..3);
+    let mut moot = with_a_post_at_risk();
+    let general = moot.general();
+    wipe(&mut moot, 0..8);
     moot.wait(120);
     assert!(loss(&mut moot, general).is_some());
-    let (content, sealed, address) = moot.seal(XAN, "was at risk", sent_ms);
-    moot.publish(XAN, |publisher, _| {
-        Publisher { date: sent_ms / 1000, ..publisher }.message(&content, &sealed, &address)
-    });
-    known_bug("post-at-risk-passes-for-a-refill", loss(&mut moot, general).is_some());
+    moot.restart_with_records(MEG);
+    moot.wait(60);
+    assert!(loss(&mut moot, general).is_some());
+    assert_eq!(moot.members[MEG].client.at_risk().len(), 1);
+
+    (moot.discarding, moot.swallowing) = ((0..3).collect(), (3..8).collect());
+    moot.command(MEG, Command::Send { channel: general, body: Body::text("a later one") });
+    moot.wait(60);
+    assert_eq!(moot.members[MEG].client.at_risk().len(), 2);
+    (moot.discarding, moot.swallowing) = Default::default();
+    moot.restart_with_records(MEG);
+    moot.wait(60);
+    assert!(moot.shown(YUL).contains(&"a later one"));
+    assert!(loss(&mut moot, general).is_some());
+}
+
+#[test]
+fn it_is_offered_to_relays_that_were_all_refilled() {
+    let mut moot = with_a_post_at_risk();
+    for relays in [0..3, 3..6, 6..8] {
+        wipe(&mut moot, relays);
+        moot.wait(120);
+    }
+    moot.restart_with_records(MEG);
+    moot.wait(60);
+    assert_eq!(moot.members[MEG].client.status().at_risk, 0);
+    let general = moot.general();
+    assert_eq!(loss(&mut moot, general), None);
+    assert!(moot.shown(moot.members.len() - 1).contains(&"at risk"));
+}
+
+#[test]
+fn a_post_that_was_on_its_way_in_a_young_channel_shows_no_refill() {
+    let mut moot = with_a_quiet_channel(3);
+    let (general, sent_ms) = (moot.general(), moot.now().unix_ms);
+    moot.post(XAN, "dates the stores", sent_ms);
+    let late = stop(&mut moot, [2]);
+    wipe(&mut moot, 0..2);
+    moot.post(XAN, "was on its way", sent_ms);
+    moot.wait(12);
+    start(&mut moot, late);
+    moot.post(XAN, "dates the last store", moot.now().unix_ms);
+    wipe(&mut moot, [2]);
+    moot.wait(120);
+    let is_told = loss(&mut moot, general).is_some();
+    assert!(!moot.shown(moot.members.len() - 1).contains(&"first"));
+    known_bug("post-in-flight-passes-for-a-refill", is_told);
 }
 
 #[test]

@@ -252,6 +252,27 @@ fn what_was_said_since_the_only_relays_backup_reads_as_lost() {
 }
 
 #[test]
+fn a_loss_outlasts_the_relay_that_had_the_newer_backup() {
+    let mut world = World::on(Kind::Ours, 2);
+    let olive = world.owner.clone();
+    let backups = [(0, "between the backups"), (1, "lost")].map(|(relay, text)| {
+        let backup = world.relays[relay].data().with_extension("backup");
+        let [data, to] = [world.relays[relay].data(), &backup].map(|it| it.to_str().unwrap());
+        olive.ok(["relay", "backup", "--data", data, "--to", to]);
+        // Dates that are closer to a backup say nothing.
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        olive.say(text);
+        backup
+    });
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    world.relays.iter_mut().zip(backups).for_each(|(relay, backup)| relay.roll_back(backup));
+    olive.say("later");
+    olive.ok(["relays", "remove", world.relays[1].url()]);
+    let read = new_device(&world, &olive, "phone").start(["read", "general"]).exits(4);
+    assert!(read.output().contains("between the backups") && read.errors().contains("gone"));
+}
+
+#[test]
 fn what_only_two_restored_relays_had_saved_reads_as_lost() {
     for was_down in [false, true] {
         let mut world = World::on(Kind::Ours, 3);
