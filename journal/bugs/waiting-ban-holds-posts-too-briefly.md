@@ -22,3 +22,6 @@ Nobody can be singled out by that: it lasts only while the reader can send nothi
 
 A ban with no rotation above it, whose past a quorum says it lacks, holds nothing after the search. A reader cannot tell it from a made-up one, so holding on would let a moderator silence a member.
 `hostile::overtaking::a_ban_with_no_rotation` is expected to fail, as `ban-without-a-past-holds-nothing`. It and `but_not_for_good_if_that_past_is_withheld` cannot both pass while a post is only shown or held.
+
+**An attempt that failed.** Readers held the target's posts for as long as any sitting staff's ban of it waited. The expected failure then passed, and three tests showed a moderator silencing a member for good with a ban that never counts.
+Until the past comes, a reader gets the same answers in both cases, so any rule shows both posts or holds both. Once it has come, the store [hides what is dated after the ban](post-after-ban-stays.md).
