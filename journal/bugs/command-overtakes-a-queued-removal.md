@@ -1,13 +1,18 @@
-# A command's post overtakes a removal that the app has queued (open)
+# A command's post overtook a removal that the app had queued
 
-Found by a model that compared two builds from outside. Both had it.
+**Who found it.** A model that compared two builds from outside. Both had it.
 
-**How it shows.** The owner's line is down. Her `moot channel remove` exits with 3, and her running app takes the unsigned removal over. The line returns, and she gives `moot send` in that channel before the app has reconnected.
-It exits with 0, the post is under the old key, and the removed member reads it.
+**How it showed.** The owner's line was down. Her `moot channel remove` exited with 3, and her running app took the unsigned removal over. The line returned, and she gave `moot send` in that channel before the app had reconnected.
+It exited with 0, the post was under the old key, and the removed member read it. A queued rotation, and a demotion, ban or kick of staff, were overtaken too, and so was a command's by a running app.
 
-**Cause.** A member's messages wait for a queued removal (`StaffQueue::shuts_anyone_out`), but each process asks only its own queue. From the others it [borrows signed events](saved-action-cites-a-discarded-one.md), and no queued commands.
-By reading, a queued ban, kick, demotion or rotation is overtaken in the same way.
+**Cause.** A member's messages wait for a queued removal (`StaffQueue::shuts_anyone_out`), but each process asked only its own queue. From the others it [borrowed signed events](saved-action-cites-a-discarded-one.md), and no queued commands.
 
-No fix has been tried. One would hold a command's posts while another process's work has such a removal.
+**Fix.** A process reads the others' staff work at its start and once a second (`staff/elsewhere.rs`). Its messages wait while that has such a removal, either queued, or signed and not in its own fold.
+When the record goes, they wait for a fresh reading of a quorum, since a saved removal may still be on its way. If the other process ends, this one inherits the work as before.
+A second is soon enough, since a command that is that young overlaps the post (`STAFF_WATCHED`).
 
-**Test.** `hostile::old_decisions::a_command_beside_the_app_sends_nothing_past_a_removal_that_the_app_has_queued`, expected to fail.
+**Cost.** A command's post waits for an app that is stopped or cannot reconnect, and the command exits with 3. After the removal a post waits for up to a second and a round trip more.
+Each process decrypts the others' unsent work once a second, where it used to stop at the first message.
+
+**Tests.** In `hostile::old_decisions`: `a_command_beside_the_app_sends_nothing_past_a_removal_that_the_app_has_queued`, `a_running_process_sends_only`, `a_post_waits_no_longer` and `a_post_does_not_wait`.
+The runtime's `queued_work::posts_wait_for_a_rotation` has two processes on one disk.

@@ -24,6 +24,6 @@ That also mends `command-publishes-a-dropped-hand-over`, which a model that revi
 
 **Cost.** A start reads the other processes' work. A borrowed event may be published twice.
 
-**What is left.** A command [misses other decisions that the app has to sign again](command-misses-a-decision-signed-again.md), and [removals that it has yet to sign](command-overtakes-a-queued-removal.md).
+**What is left.** A command [misses other decisions that the app has to sign again](command-misses-a-decision-signed-again.md). It also missed [removals that the app had yet to sign](command-overtakes-a-queued-removal.md).
 
 **Tests.** `hostile::old_decisions::a_command_beside_the_app_*`. Both of the finder's stories hold on real processes, and so do the pairs above.

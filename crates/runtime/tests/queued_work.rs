@@ -6,11 +6,12 @@ mod known_bug;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use folkmoot_relay::{Config, Relay};
 use folkmoot_runtime::client::{Command, InviteTerms, Membership, StaffCommand, Status};
 use folkmoot_runtime::protocol::control::{Action, Permissions, Rank};
-use folkmoot_runtime::protocol::ids::{ChannelId, MemberKey, RoleId};
+use folkmoot_runtime::protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
 use folkmoot_runtime::protocol::message::Body;
 use folkmoot_runtime::session::names;
 use folkmoot_runtime::session::staff::MemberRoleFields;
@@ -20,6 +21,7 @@ use futures_util::{StreamExt, stream};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
 
 #[derive(Debug, Clone, Copy)]
 enum Deed {
@@ -63,7 +65,7 @@ async fn gate(relay: &Relay) -> (String, Arc<AtomicBool>) {
 
 fn set_writes_left(folder: &Path, left: u32) {
     let database = rusqlite::Connection::open(folder.join("state.db")).unwrap();
-    database.busy_timeout(std::time::Duration::from_secs(60)).unwrap();
+    database.busy_timeout(Duration::from_secs(60)).unwrap();
     let trigger = |on| {
         format!(
             "CREATE TRIGGER IF NOT EXISTS fail_{on} BEFORE {on} ON records BEGIN
@@ -238,4 +240,34 @@ async fn what_failed_never_happens_what_is_queued_happens_once_and_a_copy_does_n
         assert!(matches!(played, Ok(Ok(()))), "{deed:?}, {fate:?}: {played:?}");
     };
     stream::iter(cases).for_each_concurrent(5, in_time).await;
+}
+
+/// The first process keeps its connection, and the second gets none.
+#[tokio::test]
+async fn posts_wait_for_a_rotation_that_another_process_has_queued_until_that_ends() {
+    let story = async {
+        let folder = tempfile::tempdir().unwrap();
+        let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
+        let (url, is_open) = gate(&relay).await;
+        let home = Home::create(folder.path().join("owner"), "owner", Identity::generate(), None)?;
+        let app = home.found("Commons", vec![url], Duty::Steward).await?;
+        let general = names::channel(&app.view().await?, "general")?.id;
+        let first_epoch = app.until(is_idle).await?.epoch;
+        is_open.store(false, Ordering::SeqCst);
+        let command = home.connect(app.id(), Duty::StandIn).await?;
+        command.command(Command::Staff(StaffCommand::Rotate(Scope::Community))).await?;
+        let mut held = loop {
+            let mut sent = app.send_tracked(general, Body::text("secret")).await?;
+            if timeout(Duration::from_secs(3), sent.saved()).await.is_err() {
+                break sent;
+            }
+            sleep(Duration::from_millis(200)).await;
+        };
+        command.close().await?;
+        is_open.store(true, Ordering::SeqCst);
+        held.saved().await?;
+        app.until(|status| status.epoch != first_epoch).await?;
+        app.close().await
+    };
+    timeout(Duration::from_secs(120), story).await.unwrap().unwrap();
 }

@@ -1,5 +1,6 @@
 //! What staff ask for: checking it, queueing it, and reporting how it ended.
 
+mod elsewhere;
 mod overruled;
 mod overtaken;
 mod queue;

@@ -59,6 +59,8 @@ pub struct Member {
     identity: usize,
     /// Whether it does a steward's work once it has been restarted.
     pub is_steward: bool,
+    /// Another process on its disk, whose work it looks at once a second, as the runtime does.
+    pub beside: Option<usize>,
     pub received_bytes: usize,
     pub cost: Cost,
     /// How long frames take to reach it.
@@ -270,6 +272,7 @@ impl Moot {
             running: true,
             identity: self.members.len(),
             is_steward: self.members.len() == OWNER,
+            beside: None,
             received_bytes: 0,
             cost: Cost::default(),
             lag: Duration::ZERO,
@@ -332,6 +335,7 @@ impl Moot {
         self.members[process].log = self.fold(app).events().cloned().collect();
         self.members[process].records = shared.into_iter().collect();
         self.restart_beside(process, self.address.clone(), work);
+        (self.members[process].beside, self.members[app].beside) = (Some(app), Some(process));
         process
     }
 
@@ -823,6 +827,12 @@ impl Moot {
 
     fn run(&mut self, member: usize) {
         let now = self.now_for(member);
+        if let Some(other) = self.members[member].beside.filter(|_| now.elapsed.subsec_nanos() == 0)
+        {
+            let mut work = Vec::from_iter(self.members[other].records.clone());
+            work.retain(|(key, _)| folkmoot_client::is_staff_work(key));
+            self.members[member].client.set_staff_work_elsewhere(now, &work);
+        }
         let is_due = |each: &mut Dialling| each.member == member && each.due <= now.elapsed;
         for Dialling { connection, relay, .. } in
             Vec::from_iter(self.dialling.extract_if(.., is_due))

@@ -1,9 +1,11 @@
 //! Nothing is signed or published on a view too old for it, and an older decision never overrules a newer one.
 
+use std::time::Duration;
+
 use folkmoot_client::{Command, Event, RelayList, Setting, StaffCommand, Succession, Theft};
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::ids::{MemberKey, Scope};
-use folkmoot_protocol::message::Body;
+use folkmoot_protocol::message::{Body, KeyRef, epoch_ref};
 use folkmoot_protocol::request::Ask;
 
 use crate::known_bug::known_bug;
@@ -551,12 +553,90 @@ fn a_command_beside_the_app_sends_nothing_past_a_removal_that_the_app_has_queued
         assert_eq!(moot.members[process].client.outbox(), []);
         moot.command(YUL, Command::History { channel: VAULT, until: None, count: 10 });
         moot.wait(30);
-        let is_kept_from_her = !moot.shown(YUL).contains(&"secret");
-        match is_beside {
-            false => assert!(is_kept_from_her),
-            true => known_bug("command-overtakes-a-queued-removal", is_kept_from_her),
-        }
+        assert!(!moot.shown(YUL).contains(&"secret"), "beside: {is_beside}");
     }
+}
+
+/// Ann's first process is offline and queues `command`. Her second has been running, and is then given a post.
+fn post_beside(moot: &mut Moot, command: StaffCommand) -> usize {
+    let process = moot.process_beside(ANN, ANN);
+    moot.part(ANN, 0..moot.relays.len());
+    moot.wait(20);
+    moot.command(ANN, Command::Staff(command));
+    moot.wait(5);
+    moot.command(process, Command::Send { channel: VAULT, body: Body::text("secret") });
+    moot.wait(10);
+    process
+}
+
+#[test]
+fn a_running_process_sends_only_under_the_key_that_follows_anothers_removal() {
+    for (feeds, case) in BOTH_KINDS.into_iter().flat_map(|feeds| (0..5).map(move |it| (feeds, it)))
+    {
+        let mut moot = with_a_private_channel(feeds);
+        let (meg, yul, reason) = (moot.key(MEG), moot.key(YUL), String::new());
+        let command = match case {
+            0 => ban(meg),
+            1 => StaffCommand::Kick { scope: Scope::Community, targets: vec![meg], reason },
+            2 => StaffCommand::Demote(meg),
+            3 => StaffCommand::Rotate(Scope::Community),
+            _ => StaffCommand::Kick { scope: VAULT.scope(), targets: vec![yul], reason },
+        };
+        let keys = |moot: &Moot| {
+            let epoch = |scope| epoch_ref(moot.fold(OWNER).epoch(scope).unwrap());
+            KeyRef { community: epoch(Scope::Community), channel: Some(epoch(VAULT.scope())) }
+        };
+        let (before, process) = (keys(&moot), post_beside(&mut moot, command));
+        // It is signed, and for a while reaches no relay. Then its record goes before the other process has heard of it.
+        moot.swallowing = (0..moot.relays.len()).collect();
+        moot.part(ANN, []);
+        moot.wake(ANN);
+        moot.wait(3);
+        moot.swallowing.clear();
+        moot.members[process].lag = Duration::from_millis(1500);
+        moot.wait(90);
+        let sent_under = moot.members[process].events.iter().find_map(|event| match event {
+            Event::Message(post) if post.message.content.body == Body::text("secret") => {
+                Some(post.message.key)
+            }
+            _ => None,
+        });
+        assert!(sent_under.is_some_and(|key| key != before), "case {case}, feeds: {feeds}");
+    }
+}
+
+#[test]
+fn a_post_waits_no_longer_once_the_other_process_has_cancelled_its_removal_or_ended() {
+    for has_ended in [false, true] {
+        let mut moot = with_a_private_channel(true);
+        let (targets, reason) = (vec![moot.key(YUL)], String::new());
+        let removal = StaffCommand::Kick { scope: VAULT.scope(), targets, reason };
+        let process = post_beside(&mut moot, removal);
+        assert_eq!(moot.members[process].client.outbox().len(), 1);
+        if has_ended {
+            stop(&mut moot, [ANN]);
+            let mut work = Vec::from_iter(std::mem::take(&mut moot.members[ANN].records));
+            work.retain(|(key, _)| folkmoot_client::is_work(key));
+            let now = moot.now();
+            moot.members[process].client.resume(now, &work).unwrap();
+        } else {
+            let id = moot.members[ANN].client.queued_work()[0].id;
+            moot.command(ANN, Command::CancelWork(id));
+        }
+        moot.wait(if has_ended { 30 } else { 2 });
+        assert_eq!(moot.members[process].client.outbox(), []);
+        moot.command(YUL, Command::History { channel: VAULT, until: None, count: 10 });
+        moot.wait(30);
+        assert_eq!(moot.shown(YUL).contains(&"secret"), !has_ended);
+    }
+}
+
+#[test]
+fn a_post_does_not_wait_for_another_process_to_set_a_topic() {
+    let mut moot = with_a_private_channel(true);
+    let command = topic(&moot, "queued");
+    let process = post_beside(&mut moot, command);
+    assert_eq!(moot.members[process].client.outbox(), []);
 }
 
 /// The grant follows an overtaken topic, so the app signs it again.

@@ -12,6 +12,7 @@ use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::{codec_enum, codec_struct};
 
+use super::elsewhere::RemovalElsewhere;
 use super::overruled::Overruled;
 use super::overtaken::{Division, Known, overtakes, reconsidered};
 use crate::core::Core;
@@ -195,6 +196,7 @@ pub struct StaffQueue {
     /// Counted apart, so that no ban waits because of a pardon.
     pardons: Batches,
     pub overruled: Overruled,
+    pub elsewhere: RemovalElsewhere,
 }
 
 type Done = Result<(Vec<EventId>, Option<Box<Invite>>), Refusal>;
@@ -360,6 +362,11 @@ impl StaffQueue {
     /// Whether a queued job will change who can read what is sent next. The member's own messages must not overtake it.
     pub fn shuts_anyone_out(&self, fold: &Fold) -> bool {
         self.jobs.iter().any(|job| Self::shuts_out(fold, &job.order.command))
+    }
+
+    /// The same for the record of another process's job.
+    pub(super) fn record_shuts_out(fold: &Fold, record: &[u8]) -> bool {
+        Order::read(record).is_ok_and(|order| Self::shuts_out(fold, &order.command))
     }
 
     pub fn shuts_out(fold: &Fold, command: &StaffCommand) -> bool {
