@@ -601,7 +601,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A key from another community was reported as removed](foreign-key-is-reported-removed.md)
 - [Slow mode hid a saved post of a member with two devices](slow-mode-hides-a-saved-post.md)
 - [Readers disagree on the date of a post that lost its turn in slow mode](beaten-post-keeps-its-lost-turn.md)
-- [A deleted post is sent again in slow mode](deleted-post-is-sent-again.md)
+- [A deleted post was sent again in slow mode](deleted-post-is-sent-again.md)
 - [A new slow mode overtakes two posts](slow-mode-overtakes-two-posts.md)
 - [A message that waited for slow mode blamed the relays](slow-mode-blames-the-relays.md)
 - [Cancelling by the start of an id said that the work had been carried out](short-id-is-called-carried-out.md)

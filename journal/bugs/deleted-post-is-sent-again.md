@@ -1,12 +1,15 @@
-# A deleted post is sent again in slow mode (open)
+# A deleted post was sent again in slow mode
 
 **Who found it.** A model that tried to break [the fix for hidden posts](slow-mode-hides-a-saved-post.md) on real processes.
 
-**How it shows.** A saved post is deleted on another of its author's devices, or by a command beside her app. It also loses its turn, so the device that saved it sends it again.
-A follower who joined after the deletion was given its text, in 4 of 15 plays. Whole reads were right. Those plays lost the turn through [a change that was then undone](slow-mode-overtakes-two-posts.md), but a late rival does the same.
+**How it showed.** A saved post was deleted on another of its author's devices, or by a command beside her app. It also lost its turn, so the device that saved it sent it again.
+A follower who joined after the deletion was given its text, in 4 of 15 plays. Whole reads were right. Those plays lost the turn through [a change that was then undone](slow-mode-overtakes-two-posts.md), but a late rival did the same.
 
-**Cause.** Only a deletion that goes through the same process's outbox ends the watch on a saved post.
+**Cause.** Only a deletion that went through the same process's outbox ended the watch on a saved post.
 
-**Not tried.** Dropping a beaten post whose deletion is known, and asking the relays for one before sealing it again.
+**Fix.** The member's deletions that come from the relays end it too, and drop a post that already waits for its next turn. A device may not follow the channel, or may have been off.
+So the look that precedes a sealing goes back to when the post was written, if it may have been out before. That holds though slow mode has ended meanwhile.
 
-**Test.** `hostile::slow_mode::nor_one_that_another_device_has_deleted` is expected to fail.
+**Cost.** Such a look names every epoch since then, not the newest 16, and fetches the member's own messages of that time. It is also made for a post that was queued before a restart. A post's first sealing in the run that wrote it costs nothing more.
+
+**Tests.** `hostile::slow_mode::nor_one_that_another_device_has_deleted` and `nor_one_whose_deletion_it_has_to_ask_for`.

@@ -331,7 +331,7 @@ impl Client {
 
     fn drive_outbox(&mut self, pass: &mut Pass) {
         let (core, slow_mode) = (&mut self.core, &mut self.outbox.slow_mode);
-        self.reader.own_slow_posts.drain(..).for_each(|post| slow_mode.hear_of(post));
+        self.reader.own_slow_posts.drain(..).for_each(|post| slow_mode.hear_of(core, post));
         let beaten = slow_mode.drive(
             core,
             &self.fold,

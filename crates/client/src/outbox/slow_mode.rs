@@ -4,6 +4,7 @@
 //! seals one, and again before it calls that saved. Of two that are sent at once, the later then waits for the next turn.
 //!
 //! An earlier post can reach the relays later still. So saved posts are watched, and the relays are asked once more.
+//! Before a post is sealed again, the look goes back to its first copy, since another device may have deleted it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,9 +12,9 @@ use std::time::Duration;
 
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::ids::{ChannelId, MessageId, Scope};
-use folkmoot_protocol::message::Message;
+use folkmoot_protocol::message::{Body, Message};
 
-use super::intent::Intent;
+use super::intent::{Exposure, Intent};
 use super::own_posts::{first_in_use, in_use, search};
 use crate::Hold;
 use crate::chat::Following;
@@ -79,7 +80,11 @@ struct Channel {
     /// The newest of the member's envelopes that have come from the relays, by date. Each copy of a post can take a turn.
     heard: BTreeSet<(u64, MessageId)>,
     watched: BTreeMap<MessageId, Watched>,
+    /// The member's posts that she is known to have deleted.
+    deleted: BTreeSet<MessageId>,
     look: Look,
+    /// If that is also for deletions, the Unix second from which it finds them.
+    deletions_from: Option<u64>,
     /// The search for the late rivals of a watched post, with that post's date.
     recheck: Option<(SearchId, u64)>,
     next_recheck: Duration,
@@ -163,7 +168,22 @@ impl Channel {
         }
     }
 
-    fn look_again(&mut self, core: &mut Core, seconds: u64) {
+    /// The Unix second from which an unsaved post may have been out, so that another device could delete it.
+    fn out_since(&self, intent: &Intent) -> Option<u64> {
+        // It may have been written offline, by a fast clock.
+        let sealed_ms = self.last.filter(|&(id, _)| id == intent.id).map_or(u64::MAX, |(_, ms)| ms);
+        let from = (intent.content.written_ms.min(sealed_ms) / 1000).saturating_sub(RESUME_SLACK_S);
+        (intent.exposure != Exposure::NeverSealed && intent.acks().is_none()).then_some(from)
+    }
+
+    /// Whether this device may have sealed the post in slow mode, and has no envelope of it any more.
+    fn may_have_yielded(&self, intent: &Intent) -> bool {
+        self.last.is_some_and(|(id, ms)| id == intent.id || intent.content.written_ms <= ms)
+            && intent.sealed.is_none()
+            && self.out_since(intent).is_some()
+    }
+
+    fn look_again(&mut self, core: &mut Core, seconds: u64, deletions_from: Option<u64>) {
         let is_due = match self.look {
             Look::None | Look::Done { .. } => true,
             Look::Failed { ended } => core.io.due(ended + SLOW_SAVE),
@@ -171,7 +191,9 @@ impl Channel {
         };
         if is_due {
             let from = core.io.unix_s().saturating_sub(seconds.saturating_add(RESUME_SLACK_S));
+            let from = from.min(deletions_from.unwrap_or(from));
             self.look = Look::Wanted { began: core.io.now, from };
+            self.deletions_from = deletions_from;
             core.io.raise(Change::Progress(Part::Outbox));
         }
     }
@@ -195,8 +217,20 @@ impl SlowMode {
 
     /// Why a message may not be sealed yet.
     pub fn hold(&mut self, core: &mut Core, fold: &Fold, intent: &Intent) -> Option<Hold> {
-        let seconds = rules::slow_mode(&fold.authority, &intent.content, core.io.unix_s())?.seconds;
-        let channel = self.channels.entry(intent.content.channel).or_default();
+        let id = intent.content.channel;
+        let (channel, seconds) =
+            match rules::slow_mode(&fold.authority, &intent.content, core.io.unix_s()) {
+                Some(slow_mode) => (self.channels.entry(id).or_default(), slow_mode.seconds),
+                None => (
+                    self.channels.get_mut(&id).filter(|it| {
+                        intent.content.body.is_post() && it.may_have_yielded(intent)
+                    })?,
+                    0,
+                ),
+            };
+        let out_since = channel.out_since(intent);
+        let covers_it =
+            out_since.is_none_or(|since| channel.deletions_from.is_some_and(|from| from <= since));
         let own_ms = channel.last.filter(|&(id, _)| id != intent.id).map(|(_, ms)| ms);
         let is_another = |&&(ms, id): &&(u64, MessageId)| {
             id != intent.id && dates::is_plausible(ms, core.io.unix_ms())
@@ -207,10 +241,12 @@ impl SlowMode {
             (Some(wait), _) => {
                 core.io.wake_at(core.io.now + Duration::from_millis(wait + 1).min(ATTENTIVE))
             }
-            (None, Look::Done { ended, .. }) if core.io.now <= ended + OWN_POSTS_FRESH => {
+            (None, Look::Done { ended, .. })
+                if covers_it && core.io.now <= ended + OWN_POSTS_FRESH =>
+            {
                 return None;
             }
-            (None, _) => channel.look_again(core, seconds),
+            (None, _) => channel.look_again(core, seconds, out_since),
         }
         Some(Hold::SlowMode)
     }
@@ -225,7 +261,10 @@ impl SlowMode {
 
     /// For the newest envelope of a post that is called saved.
     pub fn watch(&mut self, core: &mut Core, fold: &Fold, post: &Arc<Message>) {
-        let Some(turn) = turn_of(&fold.authority, post) else { return };
+        let turn = turn_of(&fold.authority, post);
+        let Some(turn) = turn.filter(|_| !self.is_deleted(post.content.channel, post.id)) else {
+            return;
+        };
         let (id, saved) =
             (post.content.channel, SavedPost { sent_ms: post.sent_ms, turn, is_rechecked: false });
         core.io.put(Key::SavedPost(id, post.id), &saved);
@@ -252,6 +291,16 @@ impl SlowMode {
         }
     }
 
+    /// The member has deleted a post, so it is never sent again.
+    pub fn note_deleted(&mut self, core: &mut Core, channel: ChannelId, id: MessageId) {
+        self.channels.get_mut(&channel).into_iter().for_each(|it| _ = it.deleted.insert(id));
+        self.forget(core, channel, id);
+    }
+
+    pub fn is_deleted(&self, channel: ChannelId, id: MessageId) -> bool {
+        self.channels.get(&channel).is_some_and(|it| it.deleted.contains(&id))
+    }
+
     /// Whether another of the member's posts is known to have the turn of this envelope.
     pub fn is_beaten(&self, fold: &Fold, post: &Message) -> bool {
         self.channels.get(&post.content.channel).is_some_and(|channel| {
@@ -275,14 +324,17 @@ impl SlowMode {
         let channel = self.channels.entry(content.channel).or_default();
         let has_looked = matches!(channel.look, Look::Done { began, .. } if began >= acknowledged);
         if !has_looked {
-            channel.look_again(core, slow_mode.seconds);
+            channel.look_again(core, slow_mode.seconds, None);
         }
         has_looked
     }
 
-    /// Takes in one of the member's posts that has come from the relays, whichever device sent it.
-    pub fn hear_of(&mut self, post: Arc<Message>) {
+    /// Takes in one of the member's posts or deletions that has come from the relays, whichever device sent it.
+    pub fn hear_of(&mut self, core: &mut Core, post: Arc<Message>) {
         let channel = self.channels.entry(post.content.channel).or_default();
+        if let Body::Delete { of } = post.content.body {
+            return self.note_deleted(core, post.content.channel, of);
+        }
         channel.heard.insert((post.sent_ms, post.id));
         channel.find_beaten();
         if channel.heard.len() > OWN_SLOW_POSTS {
@@ -313,7 +365,8 @@ impl SlowMode {
                     Look::Done { began, ended }
                 }
                 Look::Wanted { began, from } => {
-                    let newest = |scope| in_use(fold, scope, from).take(OWN_POSTS_EPOCHS).collect();
+                    let most = channel.deletions_from.map_or(OWN_POSTS_EPOCHS, |_| usize::MAX);
+                    let newest = |scope| in_use(fold, scope, from).take(most).collect();
                     let under = [Scope::Community, id.scope()].map(newest);
                     match search(core, fold, (keys, epochs), id, under, (from, None), began) {
                         Some(search) => Look::Running { began, search },

@@ -338,8 +338,61 @@ fn nor_one_that_another_device_has_deleted() {
         moot.wait(2 * INTERVAL_S);
         with_a_turn(&mut moot).contains("laptop")
     });
-    assert!(!is_sent_again[0]);
-    known_bug("deleted-post-is-sent-again", !is_sent_again[1]);
+    assert_eq!(is_sent_again, [false, false]);
+}
+
+/// The laptop does not follow the channel, so only a look can find the deletion.
+#[test]
+fn nor_one_whose_deletion_it_has_to_ask_for() {
+    #[derive(Debug, Clone, Copy)]
+    enum Case {
+        Running,
+        DeletedAsItWaits,
+        BackAfterRotations,
+        BackAfterSlowMode,
+    }
+    use Case::*;
+    let play = |feeds, case, is_deleted: bool| {
+        let (mut moot, phone) = in_slow_mode(feeds);
+        let (tablet, channel) = (moot.second_device(XAN), moot.general());
+        moot.wait(5);
+        let rival = stuck_on_the_line(&mut moot, phone, "phone");
+        say(&mut moot, XAN, "laptop");
+        let of = moot.members[XAN].client.outbox()[0].0.id();
+        moot.wait(2);
+        assert_eq!(outbox(&moot, XAN), []);
+        let_through(&mut moot, &rival);
+        if let DeletedAsItWaits | BackAfterSlowMode = case {
+            moot.wait(35);
+            assert_eq!(outbox(&moot, XAN), [Progress::Queued(Hold::SlowMode)]);
+        }
+        moot.members[XAN].running = matches!(case, Running | DeletedAsItWaits);
+        if is_deleted {
+            let body = Body::Delete { of };
+            moot.command(tablet, Command::Amend { channel, body, mentioned: Vec::new() });
+        }
+        moot.wait(2 * INTERVAL_S);
+        match case {
+            Running | DeletedAsItWaits => {}
+            BackAfterRotations => {
+                (0..20).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
+                moot.restart_with_records(XAN);
+            }
+            BackAfterSlowMode => {
+                moot.set(OWNER, Field::ChannelSlowMode(channel), Setting::Number(0));
+                moot.restart_with_records(XAN);
+            }
+        }
+        moot.wait(30);
+        assert_eq!(outbox(&moot, XAN), [], "{case:?}, feeds: {feeds}");
+        with_a_turn(&mut moot).contains("laptop")
+    };
+    for feeds in BOTH_KINDS {
+        for case in [Running, DeletedAsItWaits, BackAfterRotations, BackAfterSlowMode] {
+            let is_sent_again = [false, true].map(|is_deleted| play(feeds, case, is_deleted));
+            assert_eq!(is_sent_again, [true, false], "{case:?}, feeds: {feeds}");
+        }
+    }
 }
 
 #[test]
