@@ -289,7 +289,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 - [A first search missed a new direct message](first-search-misses-a-request.md)
 - [A private channel's topic was given as blank](private-topic-is-blank.md)
-- [A leaver is given later names and topics as blank](leavers-channels-are-blank.md)
+- [A leaver was given later names and topics as blank](leavers-channels-are-blank.md)
 - [The app's queued commands were not checked again](app-queued-command-is-not-checked.md)
 - [A wrong clock spoiled staff commands](wrong-clock-in-staff-commands.md)
 - [A command hit a namesake](command-hits-a-namesake.md)
@@ -428,7 +428,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A private channel that 0.1.0 queued is set aside](upgrade-mishandles-queued-private-channels.md)
 - [Two devices that wrote together overwrote each other](devices-overwrite-each-other.md)
 - [A backup did not bring back every community](backup-misses-communities.md)
-- [A withdrawn request to join stays in the member's list](withdrawn-request-stays-listed.md)
+- [A withdrawn request to join stayed in the member's list](withdrawn-request-stays-listed.md)
 - [Commands on a second device kept the old name](renamed-on-one-device.md)
 - [After a `forget`, commands went to another community](forget-redirects.md)
 - [A pipe lost the recovery key](piped-create.md)
@@ -563,7 +563,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Deleting one post took another's file](two-posts-share-a-file.md)
 - [A steward without the early keys refills none of their files](keyless-steward-refills-no-files.md)
 - [A move retired the only good copy of a file](move-retires-the-only-good-copy.md)
-- [After a move, a conversation's large file slows every command](large-file-slows-every-command.md)
+- [After a move, a conversation's large file slowed every command](large-file-slows-every-command.md)
 - [A slow server is given its files again](slow-server-is-given-its-files-again.md)
 - [A server that was listed again kept a deleted file](relisted-server-keeps-a-deleted-file.md)
 - [A copy by a former member outlived its post](copy-outlives-its-copier.md)

@@ -1,4 +1,4 @@
-# A leaver is given later names and topics as blank (open)
+# A leaver was given later names and topics as blank
 
 Found by a model that compared two builds from outside.
 
@@ -7,6 +7,8 @@ It is right that she cannot read them, but she cannot tell them from ones that a
 
 **Cause.** `View::words` gives an empty text for one that it cannot open. `View::lacks_a_public_name` and `Session::doubt_topics`, which [make such an answer incomplete](private-topic-is-blank.md), apply only to members.
 
-No fix has been tried. One would give her the channels as they were when she left, or say which fields she cannot read.
+**Fix.** For anyone who is not a member, `moot channels` exits with 4 if a name, topic or category is under a key that she lacks, and says why. Giving the values from when she left would have passed old ones off as current.
 
-**Test.** `e2e::incomplete::a_leaver_is_given_no_blank`, expected to fail.
+**Cost.** It stays so until she joins again. Her export still exits with 0, since it has all of her posts, and [its index](../../docs/reference/export.md) has such names and topics as empty.
+
+**Test.** `e2e::incomplete::a_leaver_is_given_no_blank`.

@@ -29,4 +29,4 @@ The same removal now takes 76 s, which is the 16 MB that it reads back, and uplo
 A command has 5 s for that, so the home notes each file that has passed, and the smallest go first. `e2e::moved_files::damaged_copy_of_a_conversations_file` tests it.
 
 **Cost.** Each device downloads its conversations' files once after each change, if the community has ever left a server. So does a new device, for the posts that it fetches from before the last change.
-While a file is too large to read in 5 s, [each command takes that long and warns](large-file-slows-every-command.md), until the app or `moot servers copy` has run. Files of drafts and queued posts are not read back.
+A file that is too large to read in 5 s [takes several commands](large-file-slows-every-command.md). Files of drafts and queued posts are not read back.

@@ -8,4 +8,6 @@
 
 **Why the fix stays.** The old bug dropped a block, and this one errs on the safe side. `moot dms` lists the block, and a second `unblock` lifts it. Going by the clocks would let a fast one lift later blocks.
 
+**Why no fix was built.** Let the phone unblock at 10:05. The laptop may have blocked at 10:00, or at 10:10 by a clock that was ten minutes slow and was set right before it came back. Both leave the same bytes on every device, so one of the two must be answered wrongly.
+
 **Test.** `hostile::direct_lists::repeated_block_beats_a_later_unblock` is expected to fail.

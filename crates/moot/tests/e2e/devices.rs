@@ -117,5 +117,28 @@ fn a_request_that_is_withdrawn_leaves_the_list() {
     let list = eventually("the list has the later community", || {
         Some(listed_ids(&ana, relay)).filter(|list| list.contains(later))
     });
-    known_bug("withdrawn-request-stays-listed", !list.contains(&asked));
+    assert!(!list.contains(&asked));
+}
+
+#[test]
+fn a_request_that_is_declined_leaves_the_list_until_she_asks_again() {
+    let (world, other) = (World::on(Kind::Ours, 1), World::on(Kind::Ours, 1));
+    let ([ana], relay) = (world.admit(["ana"]), &world.relays[0]);
+    let invite = other.owner.invite(["--approval"]);
+    ana.start(["join", &invite, "--timeout", "3s"]).exits(3);
+    let first = app(&ana);
+    until("the list has the request", || listed(&ana, relay) == 2);
+    let laptop = ana.second_device("laptop");
+    laptop.ok(["recover", &world.owner.field(["address"], "address")]);
+    let _app = app(&laptop);
+    until("the laptop has both", || laptop.list(["communities"], "id").len() == 2);
+
+    other.owner.ok(["decline", "ana"]);
+    until("the list is without it", || listed(&ana, relay) == 1);
+    known_bug("withdrawn-request-stays-listed", laptop.list(["communities"], "id").len() == 1);
+
+    drop(first);
+    ana.start(["join", &invite, "--timeout", "3s"]).exits(3);
+    let _app = app(&ana);
+    until("the list has the new request", || listed(&ana, relay) == 2);
 }

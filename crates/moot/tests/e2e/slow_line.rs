@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use crate::files::write;
 use crate::harness::{Kind, Member, Relay, World, until};
-use crate::operating::known_bug::known_bug;
 
 /// It carries at most one byte in `byte_time`.
 fn pass_on(mut from: TcpStream, mut to: TcpStream, delay_ms: Arc<AtomicU64>, byte_time: Duration) {
@@ -141,8 +140,7 @@ fn a_conversations_large_file_does_not_hold_up_every_command_after_a_move() {
         let errors = ana.start(["send", "general", "hello"]).exits(0).errors();
         errors.contains("there was no time to see")
     };
-    // Two commands together have the time for it.
-    known_bug("large-file-slows-every-command", !(0..3).all(|_| warns()));
-    ana.ok(["servers", "copy"]);
+    // No command has the time for all of it, and how many it takes depends on the machine.
+    until("the commands together have read it", || !warns());
     assert!(!warns());
 }

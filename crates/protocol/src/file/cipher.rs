@@ -113,7 +113,8 @@ pub enum BadFile {
 /// Decrypts one file. Show nothing of it before [`Self::finish`] succeeds: its author has the key, and could otherwise give
 /// different readers different files.
 pub struct Opener {
-    hash: FileHash,
+    /// None if it has skipped some chunks.
+    hash: Option<FileHash>,
     plaintext_left: u64,
     /// Counts the chunk that is being filled.
     ciphertext_left: u64,
@@ -123,11 +124,29 @@ pub struct Opener {
 impl Opener {
     pub fn new(blob: &Blob) -> Self {
         Self {
-            hash: blob.hash,
+            hash: Some(blob.hash),
             plaintext_left: blob.size,
             ciphertext_left: sealed_size(blob.size),
             chunks: Chunks::new(&blob.key),
         }
+    }
+
+    /// Begins after so many chunks, but never after the last, and gives the offset of the ciphertext that it takes.
+    ///
+    /// It is for finding damage, and not for showing a file, since the hash is unchecked once any is skipped.
+    pub fn skipping(blob: &Blob, chunks: u32) -> (Self, u64) {
+        let (mut opener, length) = (Self::new(blob), (CHUNK_BYTES + TAG_BYTES) as u64);
+        let chunks = u64::from(chunks).min((opener.ciphertext_left - 1) / length);
+        opener.hash.take_if(|_| chunks > 0);
+        opener.chunks.number = chunks as u32;
+        opener.ciphertext_left -= chunks * length;
+        opener.plaintext_left = blob.size.saturating_sub(chunks * CHUNK_BYTES as u64);
+        (opener, chunks * length)
+    }
+
+    /// How many chunks it has opened or skipped.
+    pub fn chunks(&self) -> u32 {
+        self.chunks.number
     }
 
     /// Appends to `out` the plaintext of any chunks that `input` completes.
@@ -153,8 +172,9 @@ impl Opener {
     }
 
     pub fn finish(self) -> Result<(), BadFile> {
+        let found = FileHash(self.chunks.ciphertext.finalize().into());
         match self.ciphertext_left {
-            0 if self.chunks.ciphertext.finalize()[..] == self.hash.0 => Ok(()),
+            0 if self.hash.is_none_or(|hash| hash == found) => Ok(()),
             0 => Err(BadFile::Altered),
             _ => Err(BadFile::Short),
         }

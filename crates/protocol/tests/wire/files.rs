@@ -42,6 +42,25 @@ fn a_file_of_any_size_opens_however_it_is_cut_up() {
 }
 
 #[test]
+fn a_check_can_go_on_after_any_chunk_and_finds_later_damage() {
+    for size in [1, 3 * CHUNK_BYTES, 3 * CHUNK_BYTES + 1] {
+        let (blob, sealed) = seal_file(&plaintext(size), 1_000);
+        let mut flipped = sealed.clone();
+        *flipped.last_mut().unwrap() ^= 1;
+        for chunks in [0, 1, 2, 3, 4, u32::MAX] {
+            let check = |sealed: &[u8]| {
+                let (mut opener, from) = Opener::skipping(&blob, chunks);
+                opener.push(&sealed[from as usize..], &mut Vec::new())?;
+                opener.finish()
+            };
+            assert_eq!(check(&sealed), Ok(()));
+            assert_eq!(check(&flipped), Err(BadFile::Altered));
+            assert_eq!(check(&sealed[..sealed.len() - 1]), Err(BadFile::Short));
+        }
+    }
+}
+
+#[test]
 fn padding_hides_the_low_bits_of_a_size_and_costs_little() {
     assert_eq!(sealed_size(0), sealed_size(1_024));
     assert_eq!(sealed_size(3_000_000), sealed_size(3_014_656));

@@ -1,6 +1,8 @@
 //! Giving files to the servers that should have them, from whichever server has them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use folkmoot_client::View;
 use folkmoot_protocol::file::Blob;
@@ -10,10 +12,15 @@ use futures_util::{StreamExt, stream};
 
 use super::Community;
 use crate::files::{
-    COPIES, COPIES_AT_ONCE, COPIES_PER_NOTE, Copied, Fault, Faults, FileError, Keep, Proof, Server,
+    COPIES, COPIES_AT_ONCE, COPIES_PER_NOTE, Copied, Fault, Faults, FileError, Keep, Proof,
+    READ_BACK_NOTE_EVERY, Server,
 };
-use crate::store::{Job, PostedBlob};
-use crate::{Error, Result};
+use crate::host::timeout;
+use crate::store::{Job, PostedBlob, read_file, write_file};
+use crate::{Error, Result, blocking};
+
+/// The file that names a change of servers and the file that is being read back, and then each server's count of sound chunks.
+const READ_SO_FAR: &str = "file-read-so-far";
 
 enum Fate {
     InPlace,
@@ -80,9 +87,28 @@ impl<'a> Copying<'a> {
         self.proof < Proof::Whole && matches!(self.fates.get(&blob.id()), Some(Fate::InPlace))
     }
 
-    /// Whether one of the servers that should have it gives all of it.
-    pub async fn finds_sound_copy(&self, blob: &Blob) -> bool {
-        self.community.0.blossom.get(blob, &[&self.to], Keep::Ciphertext, |_| ()).await.is_ok()
+    /// Whether one of the servers that should have it gives all of it. `heading` names those servers and the change.
+    ///
+    /// A command may end first, so this notes how far each server has got, and goes on from there.
+    pub async fn finds_sound_copy(&self, blob: &Blob, heading: &[u8]) -> Result<bool> {
+        let path = self.community.0.folder.join(READ_SO_FAR);
+        let (file, heading) = (path.clone(), [heading, &blob.id()].concat());
+        let mut noted = blocking(move || Ok(read_file(file).unwrap_or_default())).await?;
+        let counts = noted.strip_prefix(&heading[..]).unwrap_or_default().as_chunks().0;
+        let count = |at| counts.get(at).copied().map_or(0, u32::from_le_bytes);
+        let sound = Vec::from_iter((0..self.to.len()).map(count).map(AtomicU32::new));
+        let mut reading = pin!(self.community.0.blossom.has_sound_copy(blob, &self.to, &sound));
+        loop {
+            if let Ok(is_sound) = timeout(READ_BACK_NOTE_EVERY, &mut reading).await {
+                return Ok(is_sound);
+            }
+            let mut note = heading.clone();
+            note.extend(sound.iter().flat_map(|it| it.load(Ordering::Relaxed).to_le_bytes()));
+            if std::mem::replace(&mut noted, note.clone()) != note {
+                let path = path.clone();
+                blocking(move || write_file(&path, &note, true).map_err(Error::at(path))).await?;
+            }
+        }
     }
 
     /// Copies these again, and from now on takes no server's word.

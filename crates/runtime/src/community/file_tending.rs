@@ -113,7 +113,7 @@ impl Community {
         due.sort_by_key(|posted| posted.blob.size);
         let mut outcome = Ok(());
         for posted in due {
-            if copying.finds_sound_copy(&posted.blob).await {
+            if copying.finds_sound_copy(&posted.blob, &heading).await? {
                 note.extend(posted.blob.id());
                 let (path, note) = (path.clone(), note.clone());
                 blocking(move || write_file(&path, &note, true).map_err(Error::at(path))).await?;

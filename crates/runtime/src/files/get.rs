@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::mem::take;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use folkmoot_protocol::file::{BadFile, Blob, Opener, sealed_size};
@@ -11,7 +12,7 @@ use futures_util::FutureExt;
 use super::limits::{BLOCK_BYTES, BRISK_DOWNLOAD, READ_BACK_BYTES_PER_S, SERVER_PATIENCE};
 use super::lists::in_order;
 use super::race::{Meter, Outcome, Race, Runner};
-use super::servers::unreachable;
+use super::servers::{PART, unreachable};
 use super::{Blossom, Fault, Faults, FileError, Server, Spool, SpoolWriter, Transferred, Watcher};
 use crate::host::{Instant, timeout};
 use crate::{Error, Result, blocking};
@@ -81,16 +82,45 @@ impl Blossom {
         if proof == Proof::Word {
             return Ok(());
         }
-        let (mut reply, mut opener) = (self.open(server, blob).await?, Opener::new(blob));
+        self.read_on(server, blob, proof, meter, &AtomicU32::new(0)).await
+    }
+
+    /// Goes on after the `sound` chunks, unless the server gives only whole files, and keeps that count.
+    async fn read_on(
+        &self,
+        server: &Server,
+        blob: &Blob,
+        proof: Proof,
+        meter: Meter,
+        sound: &AtomicU32,
+    ) -> Result<(), Fault> {
+        let (rest, from) = Opener::skipping(blob, sound.load(Ordering::Relaxed));
+        let mut reply = self.open(server, blob, from).await?;
+        let mut opener = if reply.status == PART { rest } else { Opener::new(blob) };
         while let Some(chunk) = reply.chunk().await.map_err(unreachable)? {
             meter.add(chunk.len() as u64);
             let mut opened = Vec::new();
             opener.push(&chunk, &mut opened).map_err(|_| Fault::Altered)?;
+            sound.store(opener.chunks(), Ordering::Relaxed);
             if proof == Proof::FirstChunk && !opened.is_empty() {
                 return Ok(());
             }
         }
         opener.finish().map_err(|_| Fault::Altered)
+    }
+
+    /// Whether one of `servers` gives all of a file. `sound` counts for each the chunks that it has given, also earlier.
+    pub async fn has_sound_copy(
+        &self,
+        blob: &Blob,
+        servers: &[Server],
+        sound: &[AtomicU32],
+    ) -> bool {
+        let read = |server, meter| {
+            let at = servers.iter().position(|it| it == server).expect("it is one of them");
+            self.read_on(server, blob, Proof::Whole, meter, &sound[at]).map(Ok)
+        };
+        first_to_give(blob, &[servers], read, |_| ()).await.is_ok()
     }
 
     /// The servers of each group are tried before those of the next.
@@ -101,32 +131,8 @@ impl Blossom {
         keep: Keep,
         watch: impl Watcher,
     ) -> Result<Spool> {
-        let servers = Vec::from_iter(groups.iter().flat_map(|group| in_order(blob, group)));
-        let (mut untried, mut set_aside) = (servers.into_iter(), VecDeque::new());
-        let (mut race, mut faults) = (Race::new(BRISK_DOWNLOAD), Faults::default());
-        loop {
-            if race.runners.iter().all(Runner::lags) {
-                // They may all be sharing one slow link. Those that have sent nothing take none of it.
-                race.runners.sort_by_key(|runner| Reverse(runner.bytes));
-                let rivals = 1.min(race.runners.len())..;
-                let rivals = race.runners.extract_if(rivals, |runner| runner.bytes > 0);
-                set_aside.extend(rivals.map(|runner| runner.server));
-                let again = || race.runners.is_empty().then(|| set_aside.pop_front())?;
-                if let Some(server) = untried.next().or_else(again) {
-                    race.start(server, |meter| self.download_from(server, blob, keep, meter));
-                }
-            }
-            let Some(done) = race.runners.iter().map(|runner| runner.bytes).max() else {
-                return Err(FileError::Unavailable(faults).into());
-            };
-            let total = sealed_size(blob.size);
-            watch(Transferred { done: done.min(total), total });
-            let Some((runner, outcome)) = race.next().await else { continue };
-            match outcome? {
-                Ok(spool) => return Ok(spool),
-                Err(fault) => faults.0.push((runner.server.name().into(), fault)),
-            }
-        }
+        let download = |server, meter| self.download_from(server, blob, keep, meter);
+        first_to_give(blob, groups, download, watch).await
     }
 
     /// For ciphertext that is on this device.
@@ -149,7 +155,7 @@ impl Blossom {
         keep: Keep,
         meter: Meter,
     ) -> Outcome<Spool> {
-        let mut reply = match self.open(server, blob).await {
+        let mut reply = match self.open(server, blob, 0).await {
             Ok(reply) => reply,
             Err(fault) => return Ok(Err(fault)),
         };
@@ -178,6 +184,41 @@ impl Blossom {
         match sink.opener.finish() {
             Ok(()) => Ok(Ok(sink.spool.finish().await?)),
             Err(_) => Ok(Err(Fault::Altered)),
+        }
+    }
+}
+
+/// Reads from one server at a time, and from a further one while that lags.
+async fn first_to_give<'a, T, F: Future<Output = Outcome<T>> + Send + 'a>(
+    blob: &Blob,
+    groups: &[&'a [Server]],
+    read: impl Fn(&'a Server, Meter) -> F,
+    watch: impl Watcher,
+) -> Result<T> {
+    let servers = Vec::from_iter(groups.iter().flat_map(|group| in_order(blob, group)));
+    let (mut untried, mut set_aside) = (servers.into_iter(), VecDeque::new());
+    let (mut race, mut faults) = (Race::new(BRISK_DOWNLOAD), Faults::default());
+    loop {
+        if race.runners.iter().all(Runner::lags) {
+            // They may all be sharing one slow link. Those that have sent nothing take none of it.
+            race.runners.sort_by_key(|runner| Reverse(runner.bytes));
+            let rivals = 1.min(race.runners.len())..;
+            let rivals = race.runners.extract_if(rivals, |runner| runner.bytes > 0);
+            set_aside.extend(rivals.map(|runner| runner.server));
+            let again = || race.runners.is_empty().then(|| set_aside.pop_front())?;
+            if let Some(server) = untried.next().or_else(again) {
+                race.start(server, |meter| read(server, meter));
+            }
+        }
+        let Some(done) = race.runners.iter().map(|runner| runner.bytes).max() else {
+            return Err(FileError::Unavailable(faults).into());
+        };
+        let total = sealed_size(blob.size);
+        watch(Transferred { done: done.min(total), total });
+        let Some((runner, outcome)) = race.next().await else { continue };
+        match outcome? {
+            Ok(given) => return Ok(given),
+            Err(fault) => faults.0.push((runner.server.name().into(), fault)),
         }
     }
 }

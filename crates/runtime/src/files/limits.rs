@@ -107,6 +107,8 @@ pub const SPOT_CHECK_BYTES: u64 = 256 << 10;
 pub const DISTRUST: Duration = Duration::from_secs(3_600);
 /// A server that is slower at giving a file back counts as not having answered. A copying first waits for one to pass.
 pub const READ_BACK_BYTES_PER_S: u64 = 128 << 10;
+/// How often a read-back notes how far it has got. The next command repeats what came after that.
+pub const READ_BACK_NOTE_EVERY: Duration = Duration::from_millis(500);
 
 /// How far an inventory reads back into what it has listed already, for posts that were on their way or are by a slow clock.
 pub const INVENTORY_OVERLAP_S: u64 = 3_600;

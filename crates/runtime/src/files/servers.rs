@@ -25,6 +25,7 @@ use crate::lock;
 
 pub(super) type HttpError = Box<dyn std::error::Error + Send + Sync>;
 
+pub(super) const PART: u16 = 206;
 const TAKEN_DOWN: u16 = 451;
 const OPAQUE: &str = "application/octet-stream";
 
@@ -350,9 +351,18 @@ impl Blossom {
         }
     }
 
-    pub(super) async fn open(&self, server: &Server, blob: &Blob) -> Result<Reply, Fault> {
-        let fault = match self.ask(Method::GET, server.at(blob.hash), &[]).await {
-            Ok(reply) if reply.status == 200 => return Ok(reply),
+    /// The reply begins at the byte `from` if its status is [`PART`], and otherwise at the first.
+    pub(super) async fn open(
+        &self,
+        server: &Server,
+        blob: &Blob,
+        from: u64,
+    ) -> Result<Reply, Fault> {
+        let range = (from > 0).then(|| ("range", format!("bytes={from}-")));
+        let fault = match self.ask(Method::GET, server.at(blob.hash), range.as_slice()).await {
+            Ok(reply) if reply.status == 200 || reply.status == PART && from > 0 => {
+                return Ok(reply);
+            }
             Ok(reply) if matches!(reply.status, 404 | 410 | TAKEN_DOWN) => {
                 return Err(Fault::Missing);
             }
