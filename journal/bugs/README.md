@@ -89,7 +89,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A page left out one or two slow relays](page-leaves-two-slow-relays.md)
 - [A read gave up on relays that were still connecting](read-leaves-relays-that-are-connecting.md)
 - [A former member's reads lacked public posts from her own time](former-member-misses-public-posts.md)
-- [A former member's first read does not wait for a key](former-members-first-read.md)
+- [A former member's first read did not wait for a key](former-members-first-read.md)
 - [A stranger's false write proofs were held against honest stock relays](false-write-proofs-shut-out.md)
 - [One liar can make a page run out of time](liar-drips-a-page.md)
 - [Relays that damaged their answers made history very slow](made-up-junk-slows-history.md)
@@ -349,7 +349,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A leave, pick or post from a device that was behind was dropped](offline-leave-vanishes.md)
 - [A fast clock revives work that a removal had ended](fast-clock-revives-old-work.md)
 - [A slow clock loses an offline pick or drop](slow-clock-loses-a-drop.md)
-- [A pick under a fast clock blocks its drop](fast-pick-blocks-its-drop.md)
+- [A pick under a fast clock blocked its drop](fast-pick-blocks-its-drop.md)
 - [A drop that took back a waiting pick was sent only once](drop-exits-0-unsent.md)
 - [A pick that another device had taken back stayed queued](dropped-pick-comes-back.md)
 - [`leave` exited with 0 though no relay had the request](leave-is-lost-with-the-stewards-absence.md)

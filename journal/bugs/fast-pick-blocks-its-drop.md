@@ -1,4 +1,4 @@
-# A pick under a fast clock blocks its drop (open)
+# A pick under a fast clock blocked its drop
 
 **Who found it.** A model that tested roles under wrong clocks, on real processes.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The pick goes out with its fast date. A steward goes by a member's latest request about a role, and so discards a drop that is dated before it. Only the process that sent the pick dates a drop after it.
 
-**Not tried.** Dating a drop after the pick that its admission [names](queued-drop-is-never-answered.md#the-log-now-says-what-an-admission-answers).
+**Fix.** The admission [names the pick's date](queued-drop-is-never-answered.md#the-log-now-says-what-an-admission-answers). Every device dates a drop after that.
 
-**Test.** `hostile::wishes::fast_pick_blocks_its_drop` is expected to fail.
+**Failed attempt.** Dating a repeated pick after it too gave that pick and the next drop one date, and a pick wins a tie.
+
+**Cost.** Until the fast date has come, the drop is itself dated ahead. If she picks the role again on another device before a steward has answered, the drop wins. An admission by staff on 0fc936e names no date.
+
+**Tests.** `hostile::wishes::fast_pick_blocks_its_drop` and `after_a_fast_pick_the_last_wish_still_counts`.

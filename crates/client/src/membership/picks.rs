@@ -267,12 +267,17 @@ impl Picks {
                 "that role is not open, so only staff can give it".into(),
             ));
         }
-        let given = authority.admissions(role.scope(), me).last().map_or(0, |last| last.at());
+        let admission = authority.admissions(role.scope(), me).last().copied();
+        let given = admission.map_or(0, |it| it.at());
+        // The pick that it answers may have had a fast clock. A gift has the greatest date.
+        let picked = admission.and_then(|it| roles::picked_at(it, me)).filter(|&it| it < u64::MAX);
         let after = self.dated.get(&role).map_or(0, |(earlier, _)| earlier.saturating_add(1));
         // Another process may have picked it in this second, and a pick wins a tie.
         let gives_up = !on && roles::holds(authority, me, role);
-        let at =
-            after.max(if gives_up { date_after(core, given) + 1 } else { date_after(core, 0) });
+        let at = after.max(match gives_up {
+            true => date_after(core, given).max(picked.unwrap_or(0)) + 1,
+            false => date_after(core, 0),
+        });
         let at = at.max(roles::pickable_since(authority, role, me));
         let follows_a_pick =
             !gives_up && self.asking.get(&role).is_some_and(|it| it.may_be_picking(core));

@@ -100,7 +100,7 @@ fn a_ban_that_follows_a_leave_waits_for_no_batch() {
 
 #[test]
 fn a_former_members_first_page_is_whole_however_many_rotations_she_has_missed() {
-    for missed in [1, 2] {
+    for missed in [1, 2, 5] {
         let mut moot = Moot::on(3, true);
         crate::moves::stop(&mut moot, [YUL]);
         for rotation in 0..missed {
@@ -116,11 +116,8 @@ fn a_former_members_first_page_is_whole_however_many_rotations_she_has_missed() 
         moot.restart_with_records(YUL);
         moot.wait(10);
         read_history(&mut moot);
-        let is_whole = moot.shown(YUL) == ["in her time"] && stored_causes(&moot, YUL).is_empty();
-        match missed {
-            1 => assert!(is_whole),
-            _ => known_bug("former-members-first-read", is_whole),
-        }
+        assert_eq!(moot.shown(YUL), ["in her time"], "{missed}");
+        assert_eq!(stored_causes(&moot, YUL), [], "{missed}");
         moot.wait(10);
         read_history(&mut moot);
         assert!(moot.shown(YUL).contains(&"in her time"), "the second page has it");

@@ -925,6 +925,22 @@ fn fast_pick_blocks_its_drop() {
         moot.wait(30);
         !view(&moot, OWNER).holds(moot.key(XAN), blue)
     });
-    assert!(is_dropped[0]);
-    known_bug("fast-pick-blocks-its-drop", is_dropped[1]);
+    assert_eq!(is_dropped, [true; 2]);
+}
+
+#[test]
+fn after_a_fast_pick_the_last_wish_still_counts() {
+    let (mut moot, blue, phone) = offline(true);
+    moot.members[XAN].fast_ms = 200_000;
+    moot.restart_with_records(XAN);
+    pick(&mut moot, XAN, blue, true);
+    moot.members[XAN].fast_ms = 0;
+    come_back(&mut moot, true);
+    for (device, on) in [(phone, true), (XAN, false), (phone, true), (phone, false), (XAN, true)] {
+        moot.restart_with_records(device);
+        moot.wait(5);
+        pick(&mut moot, device, blue, on);
+        moot.wait(30);
+        assert_eq!(view(&moot, OWNER).holds(moot.key(XAN), blue), on, "{device}");
+    }
 }
