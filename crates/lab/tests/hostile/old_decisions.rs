@@ -595,13 +595,18 @@ fn a_running_process_sends_only_under_the_key_that_follows_anothers_removal() {
         moot.swallowing.clear();
         moot.members[process].lag = Duration::from_millis(1500);
         moot.wait(90);
-        let sent_under = moot.members[process].events.iter().find_map(|event| match event {
+        let reader = moot.second_device(ANN);
+        moot.wait(10);
+        moot.command(reader, Command::History { channel: VAULT, until: None, count: 10 });
+        moot.wait(10);
+        let copies = moot.members[reader].events.iter().filter_map(|event| match event {
             Event::Message(post) if post.message.content.body == Body::text("secret") => {
                 Some(post.message.key)
             }
             _ => None,
         });
-        assert!(sent_under.is_some_and(|key| key != before), "case {case}, feeds: {feeds}");
+        let keys = Vec::from_iter(copies);
+        assert!(!keys.is_empty() && !keys.contains(&before), "case {case}, feeds: {feeds}");
     }
 }
 
