@@ -288,6 +288,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 ## Wrong answers
 
 - [A first search missed a new direct message](first-search-misses-a-request.md)
+- [`outbox --cancel` said that a queued pick had been carried out](cancel-of-a-pick-says-it-is-done.md)
+- [A member who returned under a new name kept the old one](returner-keeps-her-old-name.md)
 - [A private channel's topic was given as blank](private-topic-is-blank.md)
 - [A leaver was given later names and topics as blank](leavers-channels-are-blank.md)
 - [The app's queued commands were not checked again](app-queued-command-is-not-checked.md)
@@ -335,6 +337,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 ## Joining and leaving
 
 - [Joining again within the second of an admission failed](rejoining-within-a-second.md)
+- [Giving up a role overtook accepted posts to its channel](role-drop-overtakes-posts.md)
 - [Someone added to a private channel could never read what followed](added-member-misses-later-posts.md)
 - [A newcomer without history could never read what followed her approval](approved-newcomer-misses-later-posts.md)
 - [An heir was told that nobody was waiting](heir-never-sees-earlier-requests.md)
@@ -375,6 +378,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 ## Direct messages
 
 - [Added relays lack a member's blocks and requests](added-relays-lack-blocks-and-requests.md)
+- [A block that was made after leaving never reached the relays](block-after-leaving-stays-on-one-device.md)
 - [A new device knew of no block after a move](block-is-left-behind-by-a-move.md)
 - [A blocked member went on writing by edits, and search went by a text that was not shown](blocked-member-edits.md)
 - [Closing a conversation ended its block](closing-lifts-a-block.md)
@@ -402,6 +406,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 ## Homes and devices
 
 - [`forget` in the app dropped queued work and the recovery key](api-forget-drops-queue-and-recovery-key.md)
+- [The app's `forget` dropped a queued leave, role drop or block](app-forget-drops-a-queued-wish.md)
 - [The app ignored the passphrase for a new home](app-ignores-the-passphrase-of-a-new-home.md)
 - [A site whose data was cleared called a message kept](cleared-site-calls-a-message-kept.md)
 - [Two copies of a home share no read marks](copied-home-shares-no-read-marks.md)
@@ -465,6 +470,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 ## Mentions and unread marks
 
 - [A closed tab lost its read marks for other devices](closed-tab-loses-read-marks.md)
+- [An edit of a post from a member's absence counts as a mention that cannot be shown](mention-of-an-unreadable-post.md)
+- [Slow mode swallowed a mention from the second in which it was set](slow-mode-swallows-earlier-mentions.md)
+- ["Mark all as read" left mentions in threads unread on other devices](mark-all-read-misses-threads.md)
 - [A deleted mention's notification keeps its words](deleted-mention-stays-notified.md)
 - [A mention that an edit added was counted but not announced, and a rebuilt store lost its mentions](edit-mention-has-no-event.md)
 - [Names and edits: a renamed member was not mentioned, a request could mention, and a name taken back did not count](edit-misses-a-renamed-member.md)
@@ -542,6 +550,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 ## Files
 
 - [A deleted file outlasted a move, a closed store and a restored backup](deleted-file-comes-back.md)
+- [`download` gave the file of a deleted post](download-misses-a-deletion.md)
+- [`send` saved a post whose file no server had](send-saves-a-post-without-its-file.md)
 - [A deleted file stayed on a server, and nobody was told](deleted-file-stays.md)
 - [A download replaced a pipe with a plain file](download-replaces-a-pipe.md)
 - [Four small faults](small-untraced-faults.md)

@@ -172,7 +172,7 @@ class Api:
     def __init__(self, socket):
         self.socket, self.replies, self.account, self.state, self.channels = socket, [], None, {}, {}
         self.heard, self.mentions, self.directs, self.unread = [], [], [], set()
-        self.changed = []
+        self.changed, self.unread_mentions = [], 0
 
     async def listen(self):
         try:
@@ -194,6 +194,7 @@ class Api:
                         self.directs.append(frame["post"]["text"])
                     case "unread":
                         self.unread = {each["channel"] for each in frame["channels"]}
+                        self.unread_mentions = sum(each["mentions"] for each in frame["channels"])
                     case "layout":
                         self.channels = {each["name"]: each["id"] for each in frame["layout"]["channels"]}
         except ws.GONE:

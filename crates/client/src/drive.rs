@@ -6,6 +6,7 @@ use crate::chat::marks::{self, Unshown};
 use crate::history::page::LogSearches;
 use crate::io::Notice;
 use crate::keys::unplaced::Unplaced;
+use crate::log::roles;
 use crate::steward::Tools;
 use crate::sync::Readiness;
 use crate::sync::floods::Floods;
@@ -172,6 +173,7 @@ impl Client {
             Part::Withdrawals => self.drive_withdrawals(),
             Part::Outbox => self.drive_outbox(pass),
             Part::Membership => {
+                self.hold_role_drops();
                 let (readiness, hold) = self.readiness(pass);
                 let awaits_rotation = *hold == Some(Hold::AwaitingRotation);
                 let in_doubt = self.withdrawals.is_in_doubt() || self.leave_awaits_messages();
@@ -369,9 +371,24 @@ impl Client {
         if self.outbox.queued_scopes(&self.fold).any(|scope| scope != Scope::Community) {
             self.core.io.raise(Change::Progress(Part::Dealer));
         }
-        if held_a_leave && !self.leave_awaits_messages() {
+        if self.hold_role_drops() || held_a_leave && !self.leave_awaits_messages() {
             self.core.io.raise(Change::Progress(Part::Membership));
         }
+    }
+
+    /// Giving up a role waits for the messages that need it, and returns whether that is news. Another process hears of the wish,
+    /// and knows what its own messages need.
+    fn hold_role_drops(&mut self) -> bool {
+        let Self { core, fold, outbox, standing, picks, .. } = self;
+        picks.await_messages(|role| {
+            let needs_it = |channel| {
+                fold.scope_of(channel) == role.scope()
+                    || roles::posters(&fold.authority, channel).contains(&role)
+            };
+            roles::holds(&fold.authority, core.key(), role)
+                && (standing.has_messages_elsewhere
+                    || outbox.unsaved().any(|(content, _)| needs_it(content.channel)))
+        })
     }
 
     /// Nothing can be sent once the member has left.

@@ -600,6 +600,20 @@ async fn deleting_one_post_takes_anothers_file_and_a_repost_is_saved_without_it(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_record_from_elsewhere_is_sent_only_with_its_file() {
+    let (world, other) = (World::new(2).await, World::new(0).await);
+    assert!(world.owner.attach(other.upload(b"minutes").await.unwrap()).await.is_err());
+
+    let file = world.upload(b"minutes").await.unwrap();
+    std::fs::remove_dir_all(world.servers[0].folder(&file.blob)).unwrap();
+    let home = Home::open(world.folder.path().join("home"), None).unwrap();
+    let restarted = home.connect(world.owner.id(), Duty::Member).await.unwrap();
+    let fresh = restarted.attach(file).await.unwrap();
+    restarted.place(&fresh, |_| ()).await.unwrap();
+    assert!(world.servers.iter().all(|server| server.has(&fresh.blob)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn file_placed_only_on_expiring_relays() {
     let (world, week) = (World::new(1).await, Some(Duration::from_secs(7 * 86_400)));
     let brief = futures_util::future::join_all((0..5).map(|_| Server::keeping(week))).await;

@@ -192,8 +192,10 @@ fn is_out(membership: Membership) -> bool {
 async fn release(community: &Community) -> Result<()> {
     community.stop_joining().await?;
     let status = community.stored_snapshot().await?.status;
+    let has_work =
+        status.unsaved > 0 || !status.picks.is_empty() || status.membership == Membership::Leaving;
     ensure!(
-        status.unsaved == 0 || is_out(status.membership),
+        (!has_work || is_out(status.membership)) && status.untold_choices == 0,
         "some of what you wrote or did there is still queued, and would be lost"
     );
     ensure!(

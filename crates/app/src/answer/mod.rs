@@ -73,8 +73,7 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
         ChatCall::CancelWork { work } => return command(Command::CancelWork(work.parse()?)).await,
         ChatCall::Leave => return command(Command::Leave).await,
         ChatCall::PickRole { role, on } => {
-            let view = seat.community.latest_view().await?;
-            return command(plan::pick_role(&view, role.0, on)).await;
+            return command(seat.community.plan_pick(role.0, on).await?).await;
         }
         ChatCall::Send { channel, text, reply_to, mentions, thread, files, unplaced } => {
             for record in unplaced.iter().flatten() {

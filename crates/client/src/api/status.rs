@@ -59,6 +59,8 @@ pub struct Status {
     pub set_aside: usize,
     /// The member roles that the member has asked to have, or to be rid of, and for which no steward has answered.
     pub picks: Vec<(folkmoot_protocol::ids::RoleId, bool)>,
+    /// Blocks and other decisions about conversations that no majority of the relays has yet. No event tells of a change in this alone.
+    pub untold_choices: usize,
     /// The relays hold a request to leave for the next steward. No event tells of a change in this alone.
     pub leave_saved: bool,
     /// Something is still on its way to a connected relay, or this steward has work in hand.

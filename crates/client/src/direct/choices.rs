@@ -123,6 +123,11 @@ impl Choices {
         self.untold.is_empty()
     }
 
+    /// Leaves out the note that choices were carried, which is no decision of the member's.
+    pub fn untold_count(&self) -> usize {
+        self.untold.len() - usize::from(self.untold.contains_key(&Choice::CARRIED))
+    }
+
     /// Whether another device may have lifted the block of `peer` unheard. One that is untold must not be replaced.
     pub fn may_be_lifted(&self, core: &Core, peer: MemberKey) -> bool {
         !self.untold.contains_key(&peer)
@@ -205,12 +210,13 @@ impl Choices {
     }
 
     pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
-        if fold.is_settled() && fold.is_member() {
-            self.read(core, fold);
-            self.tell(core, fold, keys);
-        } else if fold.is_settled() && matches!(self.reading, Reading::Searching(_)) {
+        if !fold.is_settled() {
+            return;
+        }
+        if fold.is_member() || matches!(self.reading, Reading::Searching(_)) {
             self.read(core, fold);
         }
+        self.tell(core, fold, keys);
     }
 
     /// For someone who has no stream.
@@ -286,22 +292,25 @@ impl Choices {
                 None => {}
             }
             let expires = core.io.now + CONTROL_LIFETIME;
-            *telling = chosen(core, fold, peer).zip(keys.newest_write_key(fold)).map(
-                |(choice, write_key)| {
-                    let [lasting, prompt] = seal(core, [None, Some(&write_key)], choice);
-                    if let Some(short) = seal_short(core, choice, &lasting) {
-                        core.net.post(Priority::Admission, short, core.net.all(), expires);
-                    }
-                    // An unblocking may have been overruled before it went out, and it says where this block begins.
-                    if let Some(lifting) = fold.conversations.with(peer).and_then(Entry::lifting) {
-                        let [lifting] = seal(core, [None], lifting);
-                        core.net.post(Priority::Admission, lifting, core.net.all(), expires);
-                    }
-                    // It goes first, so a relay that has acknowledged the other has been offered this.
+            // Whoever is out has only old keys, and her choice must be there when she returns on any device.
+            let write_key =
+                if fold.is_member() { keys.newest_write_key(fold).map(Some) } else { Some(None) };
+            *telling = chosen(core, fold, peer).zip(write_key).map(|(choice, write_key)| {
+                let [lasting, prompt] = seal(core, [None, write_key.as_ref()], choice);
+                if let Some(short) = seal_short(core, choice, &lasting) {
+                    core.net.post(Priority::Admission, short, core.net.all(), expires);
+                }
+                // An unblocking may have been overruled before it went out, and it says where this block begins.
+                if let Some(lifting) = fold.conversations.with(peer).and_then(Entry::lifting) {
+                    let [lifting] = seal(core, [None], lifting);
+                    core.net.post(Priority::Admission, lifting, core.net.all(), expires);
+                }
+                // It goes first, so a relay that has acknowledged the other has been offered this. Without a write key they are one.
+                if lasting.id != prompt.id {
                     core.net.post(Priority::Admission, lasting, core.net.all(), expires);
-                    (core.net.publish(Priority::Admission, prompt), expires)
-                },
-            );
+                }
+                (core.net.publish(Priority::Admission, prompt), expires)
+            });
             core.io.wake_at(expires);
             let watched_until =
                 self.sealed.get(&peer).map_or(now + CHOICE_AGAIN, |it| it.watched_until);

@@ -268,10 +268,13 @@ impl Direct {
         matches!(self.parting, Parting::Listing | Parting::Fetching)
     }
 
+    pub fn untold_choices(&self) -> usize {
+        self.choices.untold_count()
+    }
+
     pub fn is_busy(&self, core: &Core, fold: &Fold) -> bool {
-        let has_untold = !self.choices.are_told() || self.vouching.is_busy();
-        let is_telling = has_untold && fold.is_settled() && fold.is_member();
-        is_telling
+        let is_telling = !self.choices.are_told() || self.vouching.is_busy() && fold.is_member();
+        is_telling && fold.is_settled()
             || self.is_parting()
             || self.keeping.is_fetching()
             || self.restoring.is_busy(core)

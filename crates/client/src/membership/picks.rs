@@ -105,6 +105,8 @@ struct Asking {
     later_pick: LaterRequest,
     /// Another process has deleted its record.
     is_off_the_disk: bool,
+    /// It gives up a role that an unsaved message may need.
+    awaits_messages: bool,
     asks: u32,
     next: Duration,
 }
@@ -117,6 +119,7 @@ impl Asking {
             recheck,
             later_pick: LaterRequest::UNASKED,
             is_off_the_disk: false,
+            awaits_messages: false,
             asks: 0,
             next: Duration::ZERO,
         }
@@ -154,7 +157,7 @@ impl Asking {
         if let Some(wish) = corrected {
             self.stop(core);
             core.io.put(Key::Pick(role), &wish);
-            *self = Self::new(wish, self.recheck);
+            *self = Self { awaits_messages: self.awaits_messages, ..Self::new(wish, self.recheck) };
         }
         let Wish { on, at, is_saved: was_saved, .. } = self.wish;
         let is_met = roles::holds(&fold.authority, core.key(), role) == on;
@@ -183,7 +186,10 @@ impl Asking {
         if self.wish.is_saved != was_saved {
             core.io.put(Key::Pick(role), &self.wish);
         }
-        if core.io.due(self.next)
+        if self.awaits_messages {
+            // Another device may take it back meanwhile.
+            self.recheck = Some(Recheck::Needed);
+        } else if core.io.due(self.next)
             && !self
                 .recheck
                 .as_mut()
@@ -315,6 +321,14 @@ impl Picks {
     pub fn is_about_to_ask(&self, fold: &Fold) -> bool {
         fold.is_settled()
             && self.asking.values().any(|it| it.recheck.is_none() || it.later_pick.is_asking())
+    }
+
+    /// Holds back the drop of each role that `is_needed` for unsaved messages. Returns whether that has changed for any.
+    pub fn await_messages(&mut self, is_needed: impl Fn(RoleId) -> bool) -> bool {
+        self.asking.iter_mut().fold(false, |any, (&role, asking)| {
+            let waits = !asking.wish.on && is_needed(role);
+            any | (std::mem::replace(&mut asking.awaits_messages, waits) != waits)
+        })
     }
 
     /// See [`Recheck::begins`].

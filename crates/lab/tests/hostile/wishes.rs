@@ -1,13 +1,15 @@
 //! What a member asks for is done, though her device is behind, offline or soon closed, unless she has decided otherwise since.
 
-use folkmoot_client::{Command, Membership, Setting, StaffCommand};
+use folkmoot_client::{Command, ConversationState, Membership, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Admission, Field};
+use folkmoot_protocol::direct::Stance;
 use folkmoot_protocol::ids::{RoleId, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::request::Ask;
 
+use crate::direct::{decide, dm, state};
 use crate::known_bug::known_bug;
-use crate::member_roles::{audited, give, role, take, view};
+use crate::member_roles::{audited, channel, give, role, take, view};
 use crate::moot::*;
 use crate::moves::stop;
 use crate::traffic::BOTH_KINDS;
@@ -168,6 +170,61 @@ fn offline_post_of_a_returner_is_given_up() {
     come_back(&mut moot, true);
     assert_eq!(moot.shown(YUL), ["back"]);
     assert_eq!(moot.members[XAN].client.status().given_up, 2);
+}
+
+#[test]
+fn a_block_by_one_who_is_out_holds_when_he_returns_on_another_device() {
+    for blocks_first in [true, false] {
+        each_way(|mut moot, _, phone, restarts| {
+            dm(&mut moot, YUL, XAN, "abuse");
+            if blocks_first {
+                decide(&mut moot, XAN, YUL, Stance::Blocked);
+            }
+            ask(&mut moot, phone, Command::Leave);
+            come_back(&mut moot, restarts);
+            if !blocks_first {
+                decide(&mut moot, XAN, YUL, Stance::Blocked);
+            }
+            assert_eq!(moot.members[XAN].client.status().untold_choices, 0);
+            stop(&mut moot, [XAN]);
+            if restarts {
+                moot.restart_with_records(phone);
+                moot.wait(600);
+            }
+            rejoin(&mut moot, phone);
+            dm(&mut moot, YUL, XAN, "more");
+            assert_eq!(state(&moot, phone, YUL), Some(ConversationState::Blocked));
+            assert!(!moot.shown(phone).contains(&"more"));
+        });
+    }
+}
+
+#[test]
+fn a_drop_waits_for_the_messages_that_need_the_role() {
+    for way in ["waits", "restarts", "cancels", "elsewhere"] {
+        let mut moot = audited(3, true);
+        let blue = role(&mut moot, "Blue", true);
+        let crew = channel(&mut moot, "crew", blue);
+        give(&mut moot, ANN, blue, &[XAN, YUL]);
+        moot.command(YUL, Command::Follow { channel: crew, since_ms: None });
+        let channel = if way == "elsewhere" { moot.general() } else { crew };
+        moot.set(ANN, Field::ChannelSlowMode(channel), Setting::Number(120));
+        moot.wait(240 - moot.unix_s() % 120);
+        for text in ["one", "goodbye"] {
+            moot.command(XAN, Command::Send { channel, body: Body::text(text) });
+        }
+        pick(&mut moot, XAN, blue, false);
+        assert_eq!(view(&moot, OWNER).holds(moot.key(XAN), blue), way != "elsewhere", "{way}");
+        if way == "restarts" {
+            moot.restart_with_records(XAN);
+        } else if way == "cancels" {
+            let id = moot.members[XAN].client.outbox()[0].0.id();
+            moot.command(XAN, Command::Cancel(id));
+        }
+        moot.wait(if way == "cancels" { 15 } else { 130 });
+        assert_eq!(moot.shown(YUL).contains(&"goodbye"), way != "cancels", "{way}");
+        assert!(!ends_with(&moot, blue), "{way}");
+    }
 }
 
 #[test]

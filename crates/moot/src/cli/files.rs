@@ -12,11 +12,12 @@ use folkmoot_protocol::limits::MAX_ATTACHMENTS;
 use folkmoot_runtime::Error;
 use folkmoot_runtime::files::{Copied, FileError, NewFile, Spool, Transferred, Watcher};
 use folkmoot_session::files::fit;
+use folkmoot_session::link::MessageLink;
 use folkmoot_session::status::FILES_GIVEN_UP;
 use futures_util::TryStreamExt;
 use futures_util::future::{join_all, join3};
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::output::{count, note};
 use super::session::EXPLAIN;
@@ -127,7 +128,15 @@ async fn download(
     to: &Path,
     number: Option<usize>,
 ) -> Result<()> {
-    let post = chat::find(session, message).await?;
+    let mut post = chat::find(session, message).await?;
+    if !message.trim().starts_with(MessageLink::PREFIX) {
+        // It is from the disk, and a server that missed its deletion still has its files.
+        let (wanted, patience) = (vec![(post.id, post.cursor().second())], session.patience());
+        match session.community.fetch_posts(post.channel, wanted, || sleep(patience)).await {
+            Ok((mut checked, _)) => post = checked.pop().unwrap_or(post),
+            Err(error) => note(format_args!("warning: it may have been deleted since: {error}")),
+        }
+    }
     ensure!(!post.deleted, "that message has been deleted");
     ensure!(!post.files.is_empty(), "that message has no files");
     let has = format!("that message has {}", count(post.files.len(), "file"));

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use folkmoot_client::{Command as Order, Progress, Refusal, WorkId};
-use folkmoot_protocol::ids::MessageId;
+use folkmoot_protocol::ids::{MessageId, RoleId};
 use folkmoot_protocol::message::Body;
 use folkmoot_runtime::Community;
 use folkmoot_session::status::obstacle;
@@ -126,6 +126,11 @@ async fn whole_id(community: &Community, start: &str) -> Result<String> {
 
 /// `text` is an id, or the start of one.
 async fn cancel(community: &Community, text: &str) -> Result<()> {
+    let is_meant = |role: RoleId| text.to_lowercase() == role.to_string();
+    ensure!(
+        !community.status().await?.picks.iter().any(|&(role, _)| is_meant(role)),
+        "that request may be on the relays: take it back with `moot role drop` or `moot role pick`"
+    );
     let id = if is_whole_id(text) { text.to_owned() } else { whole_id(community, text).await? };
     let Ok(message) = id.parse::<MessageId>() else {
         community.command(Order::CancelWork(id.parse()?)).await?;

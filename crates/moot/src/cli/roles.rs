@@ -218,8 +218,11 @@ pub async fn give(session: &Session<'_>, role: &str, who: &[String]) -> Result<(
 async fn pick(session: &Session<'_>, role: MemberRole, on: bool) -> Result<()> {
     let answer = session.wait(session.patience(), session.community.pick_role(role.id, on)).await?;
     if answer.transpose()?.is_none() {
-        let reason =
+        let mut reason =
             format!("no steward who may do that for the role {} has answered yet", role.name);
+        if !on && session.community.unsaved_messages().await? > 0 {
+            reason += ", or a queued message needs the role";
+        }
         return Err(match session.community.status().await?.caught_up {
             true => Queued { id: None, reason }.into(),
             false => session.queued().await?.into(),

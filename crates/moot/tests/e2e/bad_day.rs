@@ -54,6 +54,19 @@ fn a_queued_leave_is_not_forgotten_unasked() {
 }
 
 #[test]
+fn nor_is_a_block_by_one_who_is_out() {
+    let mut world = World::on(Kind::Ours, 1);
+    let [ana, bo] = world.admit(["ana", "bo"]);
+    bo.ok(["dm", "ana", "hello"]);
+    world.owner.ok(["kick", "ana"]);
+    ana.status();
+    let bo = bo.key();
+    world.only([]);
+    ana.ok(["dms", "block", &bo, "--timeout", "1"]);
+    ana.fails(["forget", "Commons"], "a block");
+}
+
+#[test]
 fn nothing_is_concluded_from_relays_that_were_not_read() {
     let mut world = World::on(Kind::Ours, 1);
     let (olive, [mo, _]) = (world.owner.clone(), world.admit(["mo", "ana"]));

@@ -182,3 +182,17 @@ fn the_author_of_a_removed_post_can_delete_its_files() {
         world.relays[0].files() == 0,
     );
 }
+
+#[test]
+fn a_stored_post_that_was_deleted_is_not_downloaded_from_a_server_that_missed_that() {
+    let mut world = World::on(Kind::Ours, 3);
+    let ([ann], olive) = (world.admit(["ann"]), world.owner.clone());
+    let file = ann.home.with_file_name("minutes");
+    fs::write(&file, "minutes").unwrap();
+    let id = ann.field(["send", "general", "--file", file.to_str().unwrap()], "id");
+    olive.read();
+    world.only([0, 1]);
+    ann.start(["delete", &id, "--timeout", "3s"]).wait();
+    world.only([0, 1, 2]);
+    olive.fails(["download", &id, "--to", file.to_str().unwrap()], "has been deleted");
+}

@@ -34,3 +34,18 @@ fn a_name_that_cannot_be_checked_is_refused_with_a_label_that_works() {
     assert_eq!(olive.status()["queued"], 0);
     olive.ok(["ban", &label]);
 }
+
+#[test]
+fn one_who_returns_under_a_new_name_goes_by_it_though_her_old_post_is_stored() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, [ana]) = (&world.owner, world.admit(["ana"]));
+    ana.say("as ana");
+    olive.read();
+    // Admissions are dated in whole seconds.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let (link, _steward) = (olive.invite([]), olive.steward());
+    ana.ok(["leave"]);
+    ana.ok(["name", "anna"]);
+    ana.ok(["join", &link]);
+    assert!(olive.roster().contains(&"anna".into()));
+}

@@ -56,6 +56,7 @@ fn members_pick_roles_that_let_them_post_and_be_mentioned() {
     assert_eq!(olive.json(["channels"])[0]["posters"].as_array().unwrap().len(), 3);
     ann.start(["--timeout", "3s", "role", "pick", "Birders"]).exits(3);
     assert_eq!(ann.list(["outbox"], "text"), ["pick the role Birders"]);
+    ann.fails(["outbox", "--cancel", &ann.list(["outbox"], "id")[0]], "moot role drop");
     let _steward = olive.steward();
     ann.ok(["role", "pick", "Birders"]);
     ann.ok(["role", "pick", "Heralds"]);

@@ -74,6 +74,22 @@ fn a_mention_from_before_its_authors_timeout_counts_once_that_is_over() {
     }
 }
 
+#[test]
+fn a_mention_from_the_second_in_which_slow_mode_began_counts() {
+    let mut world = World::on(Kind::Ours, 1);
+    let (olive, [bo, cy]) = (world.owner.clone(), world.admit(["bo", "cy"]));
+    let begun_ms = std::time::UNIX_EPOCH.elapsed().unwrap().subsec_millis();
+    std::thread::sleep(Duration::from_millis((1_000 - begun_ms).into()));
+    cy.say("@bo please call");
+    olive.ok(["channel", "set", "general", "--slow-mode", "30s"]);
+    world.only([]);
+    world.only([0]);
+    until("the mention counts", || {
+        bo.ok(["dms"]);
+        bo.json(["search", "please"])[0]["mentions_me"] == true
+    });
+}
+
 fn mention_before_a_lockdown(in_its_second: bool, meanwhile: fn(&Member)) {
     let mut world = World::on(Kind::Ours, 1);
     let (olive, [bo, cy]) = (world.owner.clone(), world.admit(["bo", "cy"]));

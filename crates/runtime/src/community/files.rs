@@ -110,7 +110,7 @@ impl Community {
     }
 
     /// What to put in a new post for `file`. If another post has it, it is [packed](Self::pack) afresh, since any of the member's
-    /// devices deletes a post's files with it. It fails for one that has been deleted.
+    /// devices deletes a post's files with it. So is one that too few servers show. It fails for one that has been deleted or that none gives.
     pub async fn attach(&self, file: Attachment) -> Result<Attachment> {
         let hash = file.blob.hash;
         if self.note_attached(hash) && lock(&self.0.blossom.uploaded).contains(&file.blob) {
@@ -122,10 +122,14 @@ impl Community {
             || self.read_stored(move |reader| reader.has_file(hash)).await?;
         let is_deleted = self.has_deleted(hash).await?;
         if !is_taken && !is_deleted {
-            if self.check_packed(&file).is_err() {
-                self.note_foreign(hash).await?;
+            if self.check_packed(&file).is_ok() {
+                return Ok(file);
             }
-            return Ok(file);
+            let servers = Server::listed(&self.latest_view().await?);
+            if self.0.blossom.is_placed(&file.blob, &servers).await {
+                self.note_foreign(hash).await?;
+                return Ok(file);
+            }
         }
         let contents = match self.ciphertext_at_hand(&file).await? {
             Some(sealed) => self.0.blossom.decrypt(&file.blob, sealed).await?,

@@ -8,10 +8,18 @@ use super::Community;
 use crate::Result;
 
 impl Community {
+    /// The command for [`Self::pick_role`]. While messages are unsaved, staff too give a role up by a request, which waits for them.
+    pub async fn plan_pick(&self, role: RoleId, on: bool) -> Result<Command> {
+        if !on && self.unsaved_messages().await? > 0 {
+            return Ok(Command::PickRole { role, on });
+        }
+        Ok(plan::pick_role(&self.latest_view().await?, role, on))
+    }
+
     /// Picks an open member role, or gives up any, and waits without limit until that is in the log. It takes a steward who
     /// manages the role. If the caller stops waiting, the request stands.
     pub async fn pick_role(&self, role: RoleId, on: bool) -> Result<()> {
-        match plan::pick_role(&self.latest_view().await?, role, on) {
+        match self.plan_pick(role, on).await? {
             Command::Staff(command) => return self.staff(command).await.map(drop),
             request => self.command(request).await?,
         };

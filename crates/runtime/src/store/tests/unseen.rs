@@ -65,6 +65,23 @@ async fn an_edit_mentions_once_whichever_of_it_and_its_post_comes_first() {
 }
 
 #[tokio::test]
+async fn another_device_reads_a_mention_in_a_thread_only_with_the_threads() {
+    let folder = tempdir().unwrap();
+    let (mut process, root) = (Process::open(folder.path()), mention(10));
+    let (thread, mentions) = (Some(root.message.id), vec![FOUNDED.0.owner]);
+    let reply =
+        Body::RichPost { text: "you".into(), reply_to: None, mentions, thread, files: vec![] };
+    process.keep([root, arrival(ANA, HALL, 20_000, reply)]).await;
+    for with_threads in [true, false] {
+        let named = process.reader.unseen_mentions(HALL, with_threads, [0, 30_000]).unwrap();
+        let mentions = named.into_iter().map(|(_, name)| name).collect();
+        let shown = folkmoot_session::timeline::Shown { mentions, ..Default::default() };
+        let marks = process.reader.marks(&shown).unwrap();
+        assert_eq!(marks[0].mentions, usize::from(!with_threads));
+    }
+}
+
+#[tokio::test]
 async fn posts_from_before_joining_are_not_unread() {
     let folder = tempdir().unwrap();
     let mut process = Process::open(folder.path());
