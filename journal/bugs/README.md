@@ -378,6 +378,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 ## Direct messages
 
 - [Added relays lack a member's blocks and requests](added-relays-lack-blocks-and-requests.md)
+- [A direct message cannot be deleted once the other has left](ended-conversation-keeps-its-posts.md)
+- [A lockdown or timeout gave up a message in an existing conversation](lockdown-gives-up-a-direct-message.md)
 - [A block that was made after leaving never reached the relays](block-after-leaving-stays-on-one-device.md)
 - [A new device knew of no block after a move](block-is-left-behind-by-a-move.md)
 - [A blocked member went on writing by edits, and search went by a text that was not shown](blocked-member-edits.md)
@@ -406,6 +408,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 ## Homes and devices
 
 - [`forget` in the app dropped queued work and the recovery key](api-forget-drops-queue-and-recovery-key.md)
+- [A command's post overtakes one that a running app holds](command-overtakes-a-queued-post.md)
 - [The app's `forget` dropped a queued leave, role drop or block](app-forget-drops-a-queued-wish.md)
 - [The app ignored the passphrase for a new home](app-ignores-the-passphrase-of-a-new-home.md)
 - [A site whose data was cleared called a message kept](cleared-site-calls-a-message-kept.md)
@@ -470,6 +473,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 ## Mentions and unread marks
 
 - [A closed tab lost its read marks for other devices](closed-tab-loses-read-marks.md)
+- [A resignation overtakes a mention of everyone](resignation-overtakes-a-call.md)
 - [An edit of a post from a member's absence counts as a mention that cannot be shown](mention-of-an-unreadable-post.md)
 - [Slow mode swallowed a mention from the second in which it was set](slow-mode-swallows-earlier-mentions.md)
 - ["Mark all as read" left mentions in threads unread on other devices](mark-all-read-misses-threads.md)

@@ -1,11 +1,12 @@
 //! One pass over the parts of the client, in which each that is woken takes its turn.
 
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{ChannelId, Scope};
 
 use crate::chat::marks::{self, Unshown};
 use crate::history::page::LogSearches;
 use crate::io::Notice;
 use crate::keys::unplaced::Unplaced;
+use crate::log::conversations::bar_to_beginning;
 use crate::log::roles;
 use crate::steward::Tools;
 use crate::sync::Readiness;
@@ -357,6 +358,10 @@ impl Client {
                 && (self.staff.shuts_anyone_out(&self.fold)
                     || self.staff.elsewhere.holds_messages(&self.core)
                     || self.signer.has_delayed(&self.core));
+        let in_doubt = in_doubt
+            || has_queued
+                && self.is_barred_from_beginning()
+                && self.outbox.unsaved().any(|(content, _)| self.may_have_begun(content.channel));
         let outside = self.standing.refusal().filter(|_| readiness.has_heard_all());
         let held_a_leave = self.leave_awaits_messages();
         self.outbox.drive(
@@ -389,6 +394,20 @@ impl Client {
                 && (standing.has_messages_elsewhere
                     || outbox.unsaved().any(|(content, _)| needs_it(content.channel)))
         })
+    }
+
+    fn is_barred_from_beginning(&self) -> bool {
+        bar_to_beginning(&self.fold.authority, self.core.key(), self.core.io.unix_s()).is_some()
+    }
+
+    /// Whether a conversation looks new, though its messages may be on their way to this device.
+    pub(crate) fn may_have_begun(&self, channel: ChannelId) -> bool {
+        let all = &self.fold.conversations;
+        let Some(entry) = all.get(channel).filter(|entry| !entry.has_begun()) else { return false };
+        let is_coming = entry.activity.unkept_from.is_some()
+            || self.idle.holds_chat()
+            || self.following.has_backlog() && !self.following.is_backlog_stuck();
+        !self.direct.knows_all() || all.heard.contains(&channel) && is_coming
     }
 
     /// Nothing can be sent once the member has left.

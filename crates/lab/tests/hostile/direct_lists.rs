@@ -1,8 +1,9 @@
 //! A saved direct message is listed for its recipient, and a block holds, whichever device knew what when.
 
 use folkmoot_client::ConversationState::{Blocked, Closed, Open, Request};
-use folkmoot_client::{Act, Command, Event, StaffCommand};
+use folkmoot_client::{Act, Command, Event, Setting, StaffCommand};
 use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::control::Field;
 use folkmoot_protocol::direct::{Choice, Stance};
 use folkmoot_protocol::message::{Body, Content};
 use folkmoot_protocol::wire::{Envelope, KIND, Received};
@@ -477,4 +478,45 @@ fn a_search_for_deletions_brings_a_blocked_members() {
     moot.wait(15);
     let bodies = Vec::from_iter(messages(&moot).into_iter().map(|it| it.body));
     assert_eq!(bodies, [Body::text("2"), Body::Delete { of }]);
+}
+
+#[test]
+fn a_lockdown_spares_a_conversation_that_this_device_has_yet_to_fetch() {
+    for has_begun in [true, false] {
+        let mut moot = Moot::on(3, true);
+        let phone = moot.second_device(XAN);
+        moot.wait(10);
+        stop(&mut moot, [phone]);
+        if has_begun {
+            dm(&mut moot, XAN, YUL, "1");
+            dm(&mut moot, YUL, XAN, "2");
+        }
+        moot.wait(600);
+        moot.set(OWNER, Field::Lockdown, Setting::Number(moot.unix_s()));
+        moot.restart_with_records(phone);
+        dm(&mut moot, phone, YUL, "3");
+        moot.wait(30);
+        assert_eq!(got(&moot, YUL).contains(&"3"), has_begun);
+        assert_eq!(moot.members[phone].client.status().given_up, usize::from(!has_begun));
+    }
+}
+
+#[test]
+fn a_direct_message_cannot_be_deleted_once_the_other_has_left() {
+    let is_accepted = |leaves: bool| {
+        let mut moot = in_conversation();
+        let channel = conversation(&mut moot, XAN, YUL);
+        let of = moot.members[XAN].events.iter().rev().find_map(|event| match event {
+            Event::Message(it) if it.message.content.author == moot.key(XAN) => Some(it.message.id),
+            _ => None,
+        });
+        if leaves {
+            moot.command(YUL, Command::Leave);
+        }
+        moot.wait(120);
+        let (now, body) = (moot.now(), Body::Delete { of: of.unwrap() });
+        moot.members[XAN].client.handle_command(now, Command::Send { channel, body }).is_ok()
+    };
+    assert!(is_accepted(false));
+    known_bug("ended-conversation-keeps-its-posts", is_accepted(true));
 }

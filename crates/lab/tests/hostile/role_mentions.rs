@@ -194,3 +194,23 @@ fn a_demoted_moderators_mention_of_everyone_counts_only_if_it_was_called_in_her_
     assert!(moot.shown(YUL).contains(&"too late"));
     assert!(!notified(&moot, YUL).contains(&"too late") && notified(&moot, YUL)[0] == "hear ye");
 }
+
+#[test]
+fn a_resignation_overtakes_a_mention_of_everyone() {
+    let is_notified = |resigns: bool| {
+        let (mut moot, channel) = with_yul_idle(true);
+        stop(&mut moot, [YUL]);
+        moot.swallowing = Vec::from_iter(0..moot.relays.len());
+        moot.command(MEG, Command::Send { channel, body: body(Crowd::Everyone, "hear ye") });
+        moot.wait(1);
+        moot.swallowing.clear();
+        if resigns {
+            moot.command(MEG, Command::Staff(StaffCommand::Resign));
+        }
+        moot.wait(90);
+        restart_yul(&mut moot);
+        notified(&moot, YUL) == ["hear ye"]
+    };
+    assert!(is_notified(false));
+    crate::known_bug::known_bug("resignation-overtakes-a-call", is_notified(true));
+}

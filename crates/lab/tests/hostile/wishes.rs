@@ -1001,3 +1001,18 @@ fn after_a_fast_pick_the_last_wish_still_counts() {
         assert_eq!(view(&moot, OWNER).holds(moot.key(XAN), blue), on, "{device}");
     }
 }
+
+#[test]
+fn a_commands_post_overtakes_one_that_the_app_holds() {
+    let is_in_order = |is_beside: bool| {
+        let (mut moot, ..) = offline(true);
+        let channel = moot.general();
+        ask(&mut moot, XAN, Command::Send { channel, body: Body::text("first") });
+        let sender = if is_beside { moot.process_beside(XAN, XAN) } else { XAN };
+        ask(&mut moot, sender, Command::Send { channel, body: Body::text("second") });
+        come_back(&mut moot, false);
+        moot.shown(YUL) == ["first", "second"]
+    };
+    assert!(is_in_order(false));
+    known_bug("command-overtakes-a-queued-post", is_in_order(true));
+}
