@@ -57,6 +57,13 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [An unpublished list of relays overruled a later move](old-list-of-relays-comes-back.md)
 - [Reissuing a void change of relays left the history behind](reissued-move-leaves-history-behind.md)
 - [What members wrote on a thief's relays is not copied back](thiefs-relays-are-not-copied.md)
+- [An heir's retirement of relays dropped posts under a key that she lacked](heirs-retire-drops-posts.md)
+- [An heir's move dropped the files that were posted under a thief's key](heirs-move-drops-files-under-a-voided-key.md)
+- [A proxy's page counted as a lost file](proxys-page-counts-as-a-lost-file.md)
+- [A receipt for files outlived the copies](receipt-outlives-the-copy.md)
+- [A take stranded every member on dead relays](take-strands-everyone-on-dead-relays.md)
+- [A flipped bit in a stored post goes unnoticed](flipped-bit-in-a-stored-post.md)
+- [A relay's check of its store skips the journal](check-skips-the-journal.md)
 - [A community that is got back after a move stays offline](get-mine-back-after-a-move.md)
 - [One added relay's mark hid the copies](added-relays-mark-hides-copies.md)
 - [A relay that takes no old dates cannot be given old chat](old-chat-cannot-be-moved.md)

@@ -110,6 +110,11 @@ impl Client {
         self.ownership.paper.clone()
     }
 
+    /// The relays to which a succession would take the members back, if it undoes the present list.
+    pub fn way_back(&self, succession: &Succession) -> Result<Option<Vec<String>>, Refusal> {
+        Ok(succession.check(&self.fold.authority, &self.core.me)?.1.way_back)
+    }
+
     /// Takes the content of an envelope that one of the [earlier relays](crate::View::earlier_relays) holds.
     pub fn offer_succession(&mut self, now: Now, content: &[u8]) {
         self.advance(now);

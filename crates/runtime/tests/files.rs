@@ -821,6 +821,18 @@ async fn a_server_that_hangs_does_not_mute_the_channel() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_proxys_page_is_no_lost_file() {
+    let (world, new) = (World::new(1).await, [Server::start().await]);
+    let files = [world.upload(b"x").await.unwrap()];
+    world.post(&files).await;
+    world.servers[0].be(Mood::Agrees);
+    assert!(world.owner.set_file_servers(urls(&new), false).await.is_err());
+    world.servers[0].be(Mood::Honest);
+    world.owner.set_file_servers(urls(&new), false).await.unwrap();
+    assert!(new[0].has(&files[0].blob));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_false_receipt_retires_no_server() {
     let (mut world, new) = (World::new(1).await, [Server::start().await]);
     let (_home, member) = world.admit().await;
@@ -843,7 +855,8 @@ async fn a_false_receipt_retires_no_server() {
     let lie = async {
         loop {
             if let Some(change) = member.latest_view().await.unwrap().file_move() {
-                break member.command(Command::FileReceipts { change, copied: vec![scope] }).await;
+                let (stores, copied) = (Default::default(), vec![scope]);
+                break member.command(Command::FileReceipts { change, stores, copied }).await;
             }
             sleep(Duration::from_millis(50)).await;
         }

@@ -105,7 +105,7 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
             ),
             Scope::Community if *lacks_keys => format!(
                 "- The public channels are copied from {from}, but for anything under a rotation whose key the owner lacks. \
-                 It may come once its signer is online."
+                 It may come once its signer is online, or a steward who has it."
             ),
             Scope::Community => format!(
                 "- The log and the public channels are not wholly copied from {from}: \

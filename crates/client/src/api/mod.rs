@@ -2,6 +2,7 @@
 
 mod command;
 mod event;
+mod file_stores;
 mod gap;
 mod gaps;
 mod io;
@@ -9,6 +10,7 @@ mod status;
 
 pub use command::*;
 pub use event::*;
+pub use file_stores::FileStores;
 pub use gap::*;
 pub use gaps::Gaps;
 pub use io::*;

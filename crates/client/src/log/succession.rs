@@ -26,6 +26,8 @@ pub struct Fallout {
     pub stripped: Vec<MemberKey>,
     /// The relays that only undone lists name, the newest first. Members may have written there, so they become former ones.
     pub thiefs_relays: Vec<String>,
+    /// The relays to which members go back, if the present list is undone.
+    pub(crate) way_back: Option<Vec<String>>,
     /// Those of `banned` whom the succession names, in the order of their keys.
     pub(crate) named: Vec<MemberKey>,
     /// What the heir does afterwards: she bans the others, takes those roles, repeats her own removals that fall, lifts bans that have no grounds left, and lists those relays.
@@ -170,6 +172,8 @@ impl Theft {
             .filter_map(|&id| before.event(id).filter(|event| is_honest(event.signer())));
         let repeated = hers.filter_map(|event| repeat(before, &after, event.action()));
         let thiefs_relays = fallen_relays(before, &undone, &list);
+        let way_back = Some(list.listed.clone())
+            .filter(|listed| RelayList::of(before).is_some_and(|now| now.listed != *listed));
         let listing = (!thiefs_relays.is_empty()).then(|| {
             let list = RelayList { former: [&list.former[..], &thiefs_relays].concat(), ..list };
             StaffCommand::Edit(vec![(Field::Relays, Setting::Text(list.to_text()))])
@@ -210,7 +214,16 @@ impl Theft {
             .chain(freed)
             .filter(|&key| seen.insert(key))
             .collect();
-        Ok(Fallout { undone, banned, restored, stripped, thiefs_relays, named, follow_up })
+        Ok(Fallout {
+            undone,
+            banned,
+            restored,
+            stripped,
+            thiefs_relays,
+            way_back,
+            named,
+            follow_up,
+        })
     }
 }
 

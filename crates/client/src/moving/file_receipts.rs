@@ -15,12 +15,13 @@ use super::receipts::{self, Receipts};
 use super::{copyable, has_history};
 use crate::core::Core;
 use crate::keys::Keys;
+use crate::keys::attestations::has_an_owners_word;
 use crate::limits::CONTROL_LIFETIME;
 use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::net::SearchId;
 use crate::wake::{Change, Part};
-use crate::{Event, Outcome, Task};
+use crate::{Event, FileStores, Outcome, Task};
 
 /// A scope that the member is in.
 #[derive(Debug, Clone)]
@@ -34,8 +35,13 @@ pub struct Readable {
 
 pub fn readable(fold: &Fold, keys: &Keys) -> Vec<Readable> {
     let is_open = |scope| {
-        let mut counting = fold.authority.rotations(scope).filter(|it| it.verdict.counts());
-        counting.all(|it| keys.keyring.secret(it.event.id()).is_some())
+        // Members may have posted under a void rotation too, if a link leads to it or an owner made it.
+        let mut real = fold.authority.rotations(scope).filter(|it| {
+            it.verdict.counts()
+                || keys.keyring.text_key(it.event.id()).is_some()
+                || has_an_owners_word(&fold.authority, it.event.id())
+        });
+        real.all(|it| keys.keyring.secret(it.event.id()).is_some())
     };
     let has_the_communitys = is_open(Scope::Community);
     let describe = |&scope| Readable {
@@ -50,6 +56,7 @@ pub fn readable(fold: &Fold, keys: &Keys) -> Vec<Readable> {
 struct Request {
     task: Task,
     change: EventId,
+    stores: FileStores,
     copied: Vec<Scope>,
 }
 
@@ -65,8 +72,9 @@ pub struct FileReceipts {
     asked: VecDeque<Request>,
     /// For the first of those.
     exchange: Option<Exchange>,
-    /// The change that the rest is about.
+    /// The change and the stores that the rest is about.
     change: Option<EventId>,
+    stores: FileStores,
     signers: Receipts,
     copied: BTreeSet<Scope>,
 }
@@ -77,14 +85,15 @@ fn name(change: EventId, scope: Option<Scope>) -> EventId {
 }
 
 impl FileReceipts {
-    pub fn ask(&mut self, task: Task, change: EventId, copied: Vec<Scope>) {
-        self.asked.push_back(Request { task, change, copied });
+    pub fn ask(&mut self, task: Task, change: EventId, stores: FileStores, copied: Vec<Scope>) {
+        self.asked.push_back(Request { task, change, stores, copied });
     }
 
     /// Returns whether it was one of these.
     pub fn receive(&mut self, core: &Core, fold: &Fold, event: &Received) -> bool {
         let Some(member) = self.signers.signer(event.pubkey) else { return false };
-        if let Ok(Payload::Receipt { scope, .. }) = core.address.control.open(&event.content)
+        if let Ok(Payload::Receipt { scope, from }) = core.address.control.open(&event.content)
+            && !FileStores::from_lines(&from).are_lost_by(&self.stores)
             && (member == core.owner(fold)
                 || fold.authority.is_member(scope, member)
                     && (scope != Scope::Community || rules::is_staff(&fold.authority, member)))
@@ -123,12 +132,16 @@ impl FileReceipts {
         if self.change.replace(change) != Some(change) {
             (self.signers, self.copied) = Default::default();
         }
+        if self.stores != self.asked[0].stores {
+            self.stores.clone_from(&self.asked[0].stores);
+            self.copied.clear();
+        }
         let copied = self.asked[0].copied.clone();
         let (mut unsaved, mut searches) = (Vec::new(), Vec::new());
         for scope in self.owed(core, fold, change) {
             let (key, place) = (name(change, None), Place::Receipts(name(change, Some(scope))));
             if copied.contains(&scope) {
-                let receipt = Payload::Receipt { scope, from: Vec::new() };
+                let receipt = Payload::Receipt { scope, from: self.stores.to_lines() };
                 let envelope = receipts::publish_as_copier(core, key, &receipt, place);
                 unsaved.extend(envelope.map(|envelope| (envelope, scope)));
             } else {

@@ -12,6 +12,7 @@ use folkmoot_protocol::message::Body;
 use folkmoot_protocol::recovery::Paper;
 use folkmoot_protocol::wire::{Place, Received};
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, NEW, OLD, VAULT, stop, urls};
 use crate::private_channels::{remove, vault, yul_says};
@@ -302,6 +303,79 @@ fn members_come_back_from_the_relays_that_a_thief_moved_them_to() {
         assert_eq!(moot.members[YUL].client.view().relays(), urls(OLD));
         assert_eq!(readable_by(&moot, OWNER), [""; 0]);
     }
+}
+
+/// The thief bans Xan, who does not hear of it, and Yul posts under the new key. Xan takes the community while the others are away.
+fn taken_without_the_thiefs_key(has_moved: bool) -> Moot {
+    let mut moot = Moot::on(3, true);
+    let (paper, theft) = (paper(&moot), last_entry(&moot).map(theft_after));
+    Move::new(&mut moot);
+    if has_moved {
+        move_away(&mut moot);
+    }
+    stop(&mut moot, [XAN]);
+    moot.ban(OWNER, moot.key(XAN));
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    say(&mut moot, YUL, "during");
+    stop(&mut moot, [OWNER, ANN, MEG, YUL]);
+    moot.members[XAN].is_steward = true;
+    moot.restart_with_records(XAN);
+    let succession = Succession { paper, heir: moot.key(XAN), theft };
+    try_to_succeed(&mut moot, XAN, succession).unwrap();
+    moot
+}
+
+fn purge_the_thief(moot: &mut Moot) {
+    let (targets, reason) = (vec![moot.key(OWNER)], String::new());
+    moot.order(XAN, StaffCommand::Ban { targets, purge: true, reason });
+    moot.wait(60);
+}
+
+/// Whether the heir is told that the former relays hold messages under a key that he lacks.
+fn is_owed_for_a_key(moot: &mut Moot) -> bool {
+    moot.members[XAN].events.clear();
+    moot.command(XAN, Command::CopyFromFormerRelays);
+    moot.wait(120);
+    let Ok(Outcome::Owed(owed)) = first_result(moot, XAN) else { panic!() };
+    assert!(owed.iter().all(|each| each.lacks_keys), "{owed:?}");
+    !owed.is_empty()
+}
+
+fn list_as_heir(moot: &mut Moot, list: RelayList) {
+    moot.set(XAN, Field::Relays, Setting::Text(list.to_text()));
+    moot.wait(30);
+}
+
+#[test]
+fn an_heir_who_lacks_a_thiefs_key_retires_his_relays_only_once_staff_have_passed_it_on() {
+    let mut moot = taken_without_the_thiefs_key(true);
+    assert_eq!(moot.members[XAN].client.view().former_relays(), urls(NEW));
+    assert!(is_owed_for_a_key(&mut moot));
+    purge_the_thief(&mut moot);
+    assert!(is_owed_for_a_key(&mut moot));
+
+    crate::old_decisions::set_steward(&mut moot, ANN, true);
+    crate::old_decisions::set_steward(&mut moot, YUL, false);
+    ask_an_earlier_relay(&mut moot, &[ANN, YUL]);
+    moot.wait(120);
+    assert!(!is_owed_for_a_key(&mut moot));
+    list_as_heir(&mut moot, RelayList::new(urls(OLD), None));
+    NEW.for_each(|relay| _ = moot.stop_relay(relay));
+    moot.address.relays = urls(OLD);
+    let (device, general) = (moot.second_device(YUL), moot.general());
+    assert!(reads_whole(&mut moot, device, general));
+    assert_eq!(moot.shown(device), ["during"]);
+}
+
+#[test]
+fn a_later_move_waits_for_a_thiefs_key() {
+    let mut moot = taken_without_the_thiefs_key(false);
+    list_as_heir(&mut moot, RelayList::new(urls(NEW), urls(OLD)));
+    moot.command(XAN, Command::Refill(urls(NEW)));
+    moot.wait(60);
+    assert!(is_owed_for_a_key(&mut moot));
+    purge_the_thief(&mut moot);
+    known_bug("purged-thiefs-key-passes-for-unused", is_owed_for_a_key(&mut moot));
 }
 
 #[test]

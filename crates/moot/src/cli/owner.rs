@@ -115,6 +115,7 @@ async fn succeed(session: &Session<'_>, succession: Succession, dry_run: bool) -
     let fallout = fallout.unwrap_or_default();
     let mut json = json!({ "undone": fallout.undone, "banned": fallout.banned, "restored": fallout.restored, "stripped": fallout.stripped });
     if dry_run {
+        community.check_way_back(&succession).await?;
         return session
             .answer(json, format!("Nothing was changed.{}", describe(&before, &fallout)));
     }

@@ -208,6 +208,81 @@ fn heirs_move_drops_earlier_files() {
 }
 
 #[test]
+fn heirs_move_drops_files_under_a_voided_key() {
+    let world = World::on(Kind::Ours, 1);
+    let (paper, olive) = (crate::owner::found(&world), &world.owner);
+    let [ana, hal, pat] = world.admit(["ana", "hal", "pat"]);
+    // The recovery key opens whatever the founder can, so she has gone.
+    crate::owner::with_paper(olive, ["owner", "give", &pat.key()], &paper, 0);
+    pat.ok(["kick", &olive.key(), "--now"]);
+    let granted = pat.json(["grant", &ana.key(), "admin"]);
+    pat.ok(["ban", &hal.key(), "--now"]);
+    post(&ana, ["send", "general"]);
+    let take = ["owner", "take", "--stolen-after", granted["events"][0].as_str().unwrap()];
+    crate::owner::with_paper(&hal, take, &paper, 0);
+    let new = world.spare_relay("new");
+    hal.fails(["servers", "set", &as_server(&new)], "lacks early keys");
+    ana.ok(["servers", "copy"]);
+    hal.ok(["servers", "set", &as_server(&new)]);
+    assert_eq!(new.files(), 1);
+}
+
+#[test]
+fn receipt_outlives_the_copy() {
+    let (world, _old, mut new) = on_a_server();
+    let ([ada], olive, url) = (world.admit(["ada"]), &world.owner, as_server(&new));
+    olive.ok(["grant", "ada", "admin"]);
+    ada.ok(["channel", "create", "den", "--private"]);
+    post(&ada, ["send", "den"]);
+    olive.fails(["servers", "set", &url], "needs a member");
+    ada.ok(["servers", "copy"]);
+    new.restore(&[]);
+    olive.fails(["servers", "set", &url], "needs a member");
+    ada.ok(["servers", "copy"]);
+    olive.ok(["servers", "set", &url]);
+    assert_eq!(new.files(), 1);
+}
+
+fn within(folder: std::path::PathBuf) -> impl Iterator<Item = std::fs::DirEntry> {
+    folder.read_dir().unwrap().flatten()
+}
+
+/// Flips a bit wherever a member's stored messages have these bytes.
+fn damage_stored(member: &Member, sought: &[u8]) {
+    let files = within(member.home.join("communities")).filter(|it| it.path().is_dir());
+    let files = files.flat_map(|community| within(community.path()));
+    let mut flips = 0;
+    for file in files.filter(|it| it.file_name().to_string_lossy().starts_with("messages.db")) {
+        let mut bytes = std::fs::read(file.path()).unwrap();
+        while let Some(at) = bytes.windows(sought.len()).position(|it| it == sought) {
+            bytes[at] ^= 1;
+            flips += 1;
+        }
+        std::fs::write(file.path(), bytes).unwrap();
+    }
+    assert!(flips > 0);
+}
+
+#[test]
+fn flipped_bit_in_a_stored_post() {
+    let (world, old, new) = on_a_server();
+    let ([ana], olive) = (world.admit(["ana"]), &world.owner);
+    post(&ana, ["send", "general", "pay 1000 to ana"]);
+    assert_eq!(olive.read(), ["pay 1000 to ana"]);
+    let mut files = within(old.data().join("files")).flat_map(|group| within(group.path()));
+    let name = files.next().unwrap().file_name();
+    let hash: folkmoot_protocol::file::FileHash = name.to_str().unwrap().parse().unwrap();
+    damage_stored(olive, &hash.0);
+    olive.ok(["servers", "set", &as_server(&new)]);
+    assert_eq!(new.files(), 1);
+
+    damage_stored(olive, b"1000 to ana");
+    let mut read = olive.start(["read", "general"]);
+    let is_wrong = read.wait().success() && read.output().contains("pay 0000 to ana");
+    crate::operating::known_bug::known_bug("flipped-bit-in-a-stored-post", !is_wrong);
+}
+
+#[test]
 fn take_strands_files_on_a_voided_list() {
     let world = World::on(Kind::Ours, 1);
     let (paper, olive, server) =

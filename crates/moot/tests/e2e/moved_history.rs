@@ -364,6 +364,23 @@ fn someone_who_is_out_awaits_no_name() {
 }
 
 #[test]
+fn check_skips_the_journal() {
+    use std::os::unix::fs::FileExt;
+
+    let world = World::on(Kind::Ours, 2);
+    let lines = String::from_iter((0..50).map(|line| format!("{line}{}\n", "x".repeat(2_000))));
+    world.owner.start(["send", "general", "-", "--lines"]).input(&lines).exits(0);
+    let mut files = world.relays[0].data().read_dir().unwrap().flatten().map(|it| it.path());
+    let journal = files.find(|it| it.extension().is_some_and(|it| it == "jnl")).unwrap();
+    let byte = std::fs::read(&journal).unwrap()[70_000];
+    let file = std::fs::File::options().write(true).open(journal).unwrap();
+    file.write_all_at(&[byte ^ 1], 70_000).unwrap();
+    let is_removed =
+        world.owner.start(["relays", "remove", world.relays[1].url()]).wait().success();
+    known_bug("check-skips-the-journal", !is_removed);
+}
+
+#[test]
 fn move_onto_a_damaged_store() {
     let (mut world, server) = (World::on(Kind::Ours, 2), World::empty(Kind::Ours, 1));
     let olive = world.owner.clone();

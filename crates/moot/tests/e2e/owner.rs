@@ -81,6 +81,27 @@ fn a_thief_purges_the_staff_and_moves_the_relays_and_is_undone() {
 }
 
 #[test]
+fn take_strands_everyone_on_dead_relays() {
+    let mut world = World::on(Kind::Ours, 1);
+    let (paper, olive) = (found(&world), world.owner.clone());
+    let ([ana, hal], new) = (world.admit(["ana", "hal"]), world.spare_relay("new"));
+    let made = olive.json(["channel", "create", "docs"]);
+    olive.ok(["relays", "set", new.url()]);
+    for member in [&ana, &hal] {
+        until("they have followed", || member.ok(["relays"]).trim() == new.url());
+    }
+    world.only([]);
+    let take = ["owner", "take", "--stolen-after", made["events"][0].as_str().unwrap()];
+    for last in [Some("--dry-run"), None] {
+        let said = with_paper(&hal, take.into_iter().chain(last), &paper, 1);
+        assert!(said.contains(world.relays[0].url()), "{said}");
+    }
+    ana.say("still here");
+    world.only([0]);
+    with_paper(&hal, take, &paper, 0);
+}
+
+#[test]
 fn a_recovery_key_that_went_into_a_pipe_stays_on_the_device() {
     let world = World::empty(Kind::Ours, 1);
     let mut create = std::process::Command::new(crate::harness::MOOT);

@@ -170,7 +170,9 @@ impl<'a> Copying<'a> {
         }
         let from = [&self.in_use[..], &self.retired];
         let sealed = match blossom.get(&blob, &from, Keep::Ciphertext, |_| ()).await {
-            Err(Error::Files(FileError::Unavailable(faults))) => return self.judge(faults).await,
+            Err(Error::Files(FileError::Unavailable(faults))) => {
+                return self.judge(&blob, faults).await;
+            }
             sealed => sealed?,
         };
         let signer = self.community.signer().await?.shared_with(author);
@@ -183,23 +185,25 @@ impl<'a> Copying<'a> {
     }
 
     /// For a file that no server gave. Out of reach is not lost.
-    async fn judge(&self, faults: Faults) -> Result<Fate> {
-        let in_use = self.unanswered(&self.in_use, &faults).await;
+    async fn judge(&self, blob: &Blob, faults: Faults) -> Result<Fate> {
+        let in_use = self.unanswered(blob, &self.in_use, &faults).await;
         if !in_use.0.is_empty() {
             return Err(FileError::Unavailable(in_use).into());
         }
-        let retired = self.unanswered(&self.retired, &faults).await;
+        let retired = self.unanswered(blob, &self.retired, &faults).await;
         Ok(if retired.0.is_empty() { Fate::Lost } else { Fate::Stranded(retired) })
     }
 
-    async fn unanswered(&self, servers: &[Server], faults: &Faults) -> Faults {
-        let mut unanswered = Faults::default();
-        for (name, mut fault) in faults.0.clone() {
+    async fn unanswered(&self, blob: &Blob, servers: &[Server], faults: &Faults) -> Faults {
+        let (blossom, mut unanswered) = (&self.community.0.blossom, Faults::default());
+        for (name, fault) in faults.0.clone() {
             let Some(server) = servers.iter().find(|one| one.name() == name) else { continue };
-            if fault == Fault::Missing {
-                fault =
-                    self.community.0.blossom.confirm_missing(server).await.err().unwrap_or(fault);
-            }
+            let confirmed = match fault {
+                Fault::Missing => blossom.confirm_missing(server).await,
+                Fault::Altered => blossom.confirm_altered(server, blob).await,
+                _ => Ok(()),
+            };
+            let fault = confirmed.err().unwrap_or(fault);
             unanswered.0.extend((!fault.is_final()).then_some((name, fault)));
         }
         unanswered

@@ -89,9 +89,11 @@ impl Inventory {
         let sighted = lock(&self.sightings).undeleted();
         let blobs = community.read_stored(move |reader| {
             let mut blobs = reader.blobs(false)?;
-            let stored = BTreeSet::from_iter(blobs.iter().map(|posted| posted.post));
+            // A stored post may be damaged, so it does not stand for the one that was just read.
+            let name = |posted: &PostedBlob| (posted.post, posted.blob.id());
+            let stored = BTreeSet::from_iter(blobs.iter().map(name));
             for posted in sighted {
-                if !stored.contains(&posted.post) && !reader.is_deleted(&posted)? {
+                if !stored.contains(&name(&posted)) && !reader.is_deleted(&posted)? {
                     blobs.push(posted);
                 }
             }

@@ -5,7 +5,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use folkmoot_client::{Command, Outcome, Refusal, Setting, StaffCommand, View, parse_urls};
+use folkmoot_client::{
+    Command, FileStores, Outcome, Refusal, Setting, StaffCommand, View, parse_urls,
+};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_session::status::files_owed;
@@ -22,6 +24,9 @@ struct Sweep<'a> {
     community: &'a Community,
     inventory: Inventory,
     copying: Copying<'a>,
+    to: Vec<Server>,
+    /// Their stores, from before anything was copied.
+    stores: Option<FileStores>,
     /// The scopes of which the last run left nothing behind.
     whole: BTreeSet<Scope>,
     /// The Unix millisecond of the oldest post with a file.
@@ -34,7 +39,9 @@ impl<'a> Sweep<'a> {
         Self {
             community,
             inventory: Inventory::new(community, drained.to_vec()),
-            copying: Copying::new(community, view, to, Proof::Whole),
+            copying: Copying::new(community, view, to.clone(), Proof::Whole),
+            to,
+            stores: None,
             whole: BTreeSet::new(),
             oldest_ms: None,
             _is_copying: community.0.copying_files.clone(),
@@ -44,6 +51,9 @@ impl<'a> Sweep<'a> {
     async fn run(&mut self, wanted: impl Fn(Scope) -> bool) -> Result<Listing> {
         self.whole.clear();
         let listing = self.inventory.take(self.community, wanted).await?;
+        if self.stores.is_none() && !listing.blobs.is_empty() {
+            self.stores = Some(self.community.0.blossom.stores(&self.to).await);
+        }
         self.oldest_ms = listing.blobs.iter().map(|posted| posted.at_ms).min();
         let copied = self.copying.copy_posted(&listing.blobs).await;
         let read = listing.scopes.iter().filter(|(_, extent)| **extent == Extent::Whole);
@@ -74,7 +84,13 @@ impl<'a> Sweep<'a> {
 
     /// Publishes receipts for what is whole, and gives the scopes that still have none.
     async fn report(&self, change: Option<EventId>) -> Result<Vec<Scope>> {
-        self.community.file_receipts(change, self.whole.iter().copied().collect()).await
+        let Some(change) = change else { return Ok(Vec::new()) };
+        let stores = self.community.0.blossom.stores(&self.to).await;
+        if self.stores.as_ref().is_some_and(|before| before.are_lost_by(&stores)) {
+            let why = "the new servers have lost their data meanwhile. Give the command again";
+            return Err(FileError::NotCopied(why.into()).into());
+        }
+        self.community.file_receipts(change, stores, self.whole.iter().copied().collect()).await
     }
 
     /// Fails unless every scope gets a receipt. Members who are online began when we did, so they get a little time.
@@ -196,8 +212,11 @@ impl Community {
     pub(super) async fn files_owed(&self, view: &View) -> Result<Vec<Scope>> {
         self.signer().await?;
         let may_have_files = self.0.blossom.may_have_files(&Server::former(view)).await;
-        let change = view.file_move().filter(|_| may_have_files);
-        let mut owed = self.file_receipts(change, Vec::new()).await?;
+        let Some(change) = view.file_move().filter(|_| may_have_files) else {
+            return Ok(Vec::new());
+        };
+        let stores = self.0.blossom.stores(&Server::listed(view)).await;
+        let mut owed = self.file_receipts(change, stores, Vec::new()).await?;
         owed.retain(|&scope| {
             scope != Scope::Community || view.authority().owner() == Some(self.me())
         });
@@ -206,11 +225,11 @@ impl Community {
 
     async fn file_receipts(
         &self,
-        change: Option<EventId>,
+        change: EventId,
+        stores: FileStores,
         copied: Vec<Scope>,
     ) -> Result<Vec<Scope>> {
-        let Some(change) = change else { return Ok(Vec::new()) };
-        match self.task(Command::FileReceipts { change, copied }).await? {
+        match self.task(Command::FileReceipts { change, stores, copied }).await? {
             Outcome::FilesOwed(owed) => Ok(owed),
             other => unreachable!("an exchange of receipts ended in {other:?}"),
         }

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-/// A file counts as sent once so many servers have it, or all of fewer.
-pub const COPIES: usize = 3;
+pub use folkmoot_client::FILE_COPIES as COPIES;
 
 /// Read, encrypted or written at a time. In a browser that holds up the client for about 10 ms.
 pub const BLOCK_BYTES: usize = 1 << 20;
@@ -128,7 +127,7 @@ pub const FILE_RECEIPTS_AGAIN: Duration = Duration::from_secs(1);
 /// How many stored posts are gone through again for the member's own files, before the note of how far that has got is rewritten.
 pub const POSTS_PER_TENDING_NOTE: u64 = 1_000;
 
-/// For a server to say how long it keeps files, or that it is damaged.
+/// For a server to say how long it keeps files, what its store is called, or that it is damaged.
 pub const RETENTION_PATIENCE: Duration = Duration::from_secs(5);
 /// For relays to check their stores, before others are retired. They go on, and keep the result for nine times as long as it took.
 pub const STORE_CHECK_PATIENCE: Duration = Duration::from_secs(60);

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 
 use foldhash::HashMap;
+use folkmoot_client::FileStores;
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::file::{Blob, FileHash, Verb, authorization};
 use folkmoot_protocol::ids::MemberKey;
@@ -18,10 +19,10 @@ use super::limits::{
 use super::lists::{Server, in_order};
 use super::platform::{Reply, exchange};
 use super::race::Meter;
-use super::{Fault, Proof, Spool};
+use super::{Fault, Faults, FileError, Keep, Proof, Spool};
 use crate::driver::WebSockets;
 use crate::host::{Instant, sleep, timeout};
-use crate::lock;
+use crate::{Error, lock};
 
 pub(super) type HttpError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -113,7 +114,7 @@ impl Offer {
 
 #[derive(Debug)]
 pub(crate) struct Blossom {
-    sockets: WebSockets,
+    pub sockets: WebSockets,
     /// Where files wait on this device's disk.
     pub folder: PathBuf,
     offers: Mutex<HashMap<String, Offer>>,
@@ -183,6 +184,17 @@ impl Blossom {
         join_all(Vec::from_iter(servers.iter().map(ask))).await.into_iter().flatten().collect()
     }
 
+    /// Asks afresh. Those that take no files, name no store or do not answer soon are left out.
+    pub async fn stores(&self, servers: &[Server]) -> FileStores {
+        let ask = async |server: &Server| {
+            let document = timeout(RETENTION_PATIENCE, self.document(server)).await.ok()?.ok()?;
+            let id = document["store"]["id"].as_str().filter(|_| takes_files(&document))?;
+            Some((server.url.clone(), format!("{id:.8}")))
+        };
+        let named = join_all(Vec::from_iter(servers.iter().map(ask))).await;
+        FileStores(named.into_iter().flatten().collect())
+    }
+
     async fn offer(&self, server: &Server) -> Result<Offer, Fault> {
         let known = lock(&self.offers).get(&server.url).copied();
         if let Some(offer) = known.filter(|offer| offer.at.elapsed() < RELAY_OFFER_LIFETIME) {
@@ -199,9 +211,8 @@ impl Blossom {
             socket.map_err(|_| Fault::Slow)?.map_err(unreachable)?;
             document = self.document(server).await?;
         }
-        let extensions = document["supported_extensions"].as_array();
         let offer = Offer {
-            takes_files: extensions.is_some_and(|all| all.contains(&"blossom".into())),
+            takes_files: takes_files(&document),
             has_earlier_files: document["software"] == "folkmoot"
                 && document["holds_files"] != false,
             retention_s: document["file_retention"].as_u64(),
@@ -257,6 +268,27 @@ impl Blossom {
             }
         }
         Err(Fault::Unreachable("it answers 404 to everything".into()))
+    }
+
+    /// Fails if what came in place of a file may have been a proxy's page. Unlike a server, that also has a file that nobody uploaded.
+    pub async fn confirm_altered(&self, server: &Server, blob: &Blob) -> Result<(), Fault> {
+        self.check_may_hold(server).await?;
+        match self.ask(Method::GET, server.at(FileHash([0; 32])), &[]).await? {
+            Reply { status: 200, .. } => {
+                return Err(Fault::Unreachable("it answers 200 to everything".into()));
+            }
+            reply @ Reply { status: 502..=504, .. } => return Err(refusal(&reply)),
+            _ => {}
+        }
+        // The server may have come back just now.
+        match self.get(blob, &[std::slice::from_ref(server)], Keep::Ciphertext, |_| ()).await {
+            Err(Error::Files(FileError::Unavailable(Faults(faults))))
+                if faults.iter().all(|(_, fault)| fault.is_final()) =>
+            {
+                Ok(())
+            }
+            _ => Err(Fault::Unreachable("its answers differ".into())),
+        }
     }
 
     /// Those that have not said that they delete a file of this age.
@@ -455,6 +487,10 @@ impl Blossom {
             deletion => deletion.unwrap_or(Deletion::Unanswered),
         }
     }
+}
+
+fn takes_files(document: &serde_json::Value) -> bool {
+    document["supported_extensions"].as_array().is_some_and(|all| all.contains(&"blossom".into()))
 }
 
 /// Null if it is not JSON, or is too long.
