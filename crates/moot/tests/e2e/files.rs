@@ -192,7 +192,7 @@ fn a_stored_post_that_was_deleted_is_not_downloaded_from_a_server_that_missed_th
     let id = ann.field(["send", "general", "--file", file.to_str().unwrap()], "id");
     olive.read();
     world.only([0, 1]);
-    ann.start(["delete", &id, "--timeout", "3s"]).wait();
+    ann.ok(["delete", &id]);
     world.only([0, 1, 2]);
     olive.fails(["download", &id, "--to", file.to_str().unwrap()], "has been deleted");
 }

@@ -45,6 +45,7 @@ fn one_who_returns_under_a_new_name_goes_by_it_though_her_old_post_is_stored() {
     std::thread::sleep(std::time::Duration::from_secs(1));
     let (link, _steward) = (olive.invite([]), olive.steward());
     ana.ok(["leave"]);
+    crate::harness::until("she has left", || ana.status()["membership"] == "left");
     ana.ok(["name", "anna"]);
     ana.ok(["join", &link]);
     assert!(olive.roster().contains(&"anna".into()));
