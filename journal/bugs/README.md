@@ -684,6 +684,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A waiting ban held its target's posts only during the search](waiting-ban-holds-posts-too-briefly.md)
 - [After a pause, new chat overtook the chat that was held](new-chat-overtakes-held-chat.md)
 - [A saved staff action cited an event that was then discarded](saved-action-cites-a-discarded-one.md)
+- [A queued staff action was set aside for an older one](queued-action-is-settled-by-an-older-one.md)
+- [A queued staff action cited a discarded event, and never counted](queued-action-loses-its-parent.md)
 - [A command's post overtook a removal that the app had queued](command-overtakes-a-queued-removal.md)
 - [A command misses a decision that the app has to sign again](command-misses-a-decision-signed-again.md)
 - [A mention from before its author's timeout never reached a member who was away](timeout-swallows-earlier-mentions.md)

@@ -91,6 +91,7 @@ impl Client {
                     self.staff.push(
                         &mut self.core,
                         &self.fold,
+                        &self.signer.pen(),
                         None,
                         StaffCommand::Edit(vec![(field, setting)]),
                     );

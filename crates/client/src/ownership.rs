@@ -241,7 +241,7 @@ impl Client {
         }
         self.steward.inherit_request_keys(founder.clone());
         for command in &order.follow_up {
-            self.staff.push(core, &self.fold, None, command.clone());
+            self.staff.push(core, &self.fold, &self.signer.pen(), None, command.clone());
         }
         // No admission has given an heir from outside a name.
         if View::of(core, &self.fold, &self.keys.keyring)
@@ -310,7 +310,7 @@ impl Client {
     }
 
     fn queue(&mut self, command: StaffCommand) {
-        self.staff.push(&mut self.core, &self.fold, None, command);
+        self.staff.push(&mut self.core, &self.fold, &self.signer.pen(), None, command);
         self.core.io.raise(Change::Command);
     }
 }

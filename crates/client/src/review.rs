@@ -1,6 +1,6 @@
 //! Comparing our delayed decisions with what has been decided since, before they are published.
 //!
-//! One that has been overtaken is discarded, with all that we signed after it. What those events were to do goes back into the queue
+//! One that has been overtaken, or whose parent is lost, is discarded, with all that we signed after it. What those events were to do goes back into the queue
 //! of staff work, which sets aside what no longer applies and signs the rest anew.
 
 use std::sync::Arc;
@@ -35,6 +35,9 @@ impl Client {
             && self.can_review()
             && self.signer.has_heard_targets(&mut self.core, &self.fold)
         {
+            if self.signer.suspend_orphans(&mut self.core, &mut self.fold) {
+                self.take_in_news();
+            }
             let overtaken = self.signer.unpublished(&self.core, &self.fold).find(|event| {
                 let mut known = Known::by_signer_of([&***event]);
                 self.signer.unsaved_ids().for_each(|own| known.add_own(own));
@@ -111,15 +114,17 @@ impl Client {
         {
             let reason = "so that a withdrawn grant cannot bring them back".into();
             let kick = StaffCommand::Kick { scope: Scope::Community, targets: vec![to], reason };
-            self.staff.push(&mut self.core, &self.fold, None, kick);
+            self.staff.push(&mut self.core, &self.fold, &self.signer.pen(), None, kick);
         }
     }
 
     fn settle_suspended(&mut self) {
         let events = self.signer.take_suspended();
         for (place, event) in events.iter().enumerate() {
-            let known = Known::by_signer_of(events[..=place].iter().map(Arc::as_ref));
+            let mut known = Known::by_signer_of(events[..=place].iter().map(Arc::as_ref));
             let authority = self.fold.authority.clone();
+            known.assume_until(&authority, event.at());
+            known.anchor(&authority, self.signer.pen().unsaved());
             let is_succession =
                 |event: &ControlEvent| matches!(event.action(), Action::Succeed { .. });
             let would_fall = |later: &ControlEvent| {

@@ -54,7 +54,7 @@ impl Unsaved {
     pub(super) fn is_delayed(&self, core: &Core) -> bool {
         self.sent.is_none()
             && !self.is_suspended
-            && is_decision(self.event.action())
+            && (self.is_orphan || is_decision(self.event.action()))
             && self.checked.is_none_or(|checked| checked + STAFF_WATCHED <= core.io.now)
     }
 }
@@ -110,7 +110,8 @@ impl Signer {
         public.retain(|id| !self.log.unheard.contains(id));
         let delayed = self.unsaved.iter().filter(|each| each.is_delayed(core));
         delayed.map(|each| &each.event).filter(move |event| {
-            self.log.unheard.contains(&event.id())
+            is_decision(event.action())
+                && self.log.unheard.contains(&event.id())
                 && !public.iter().any(|&other| authority.in_past(event.id(), other))
         })
     }
@@ -125,11 +126,37 @@ impl Signer {
         !gone.is_empty()
     }
 
+    /// Suspends the events whose past a fresh reading of the relays has not brought, since nobody could place them.
+    /// Says whether there were any. In an emergency that reading is of too few relays.
+    pub fn suspend_orphans(&mut self, core: &mut Core, fold: &mut Fold) -> bool {
+        let is_lost = |each: &mut Unsaved| {
+            each.is_orphan && each.is_delayed(core) && !fold.authority.is_placed(each.event.id())
+        };
+        if self.has_emergency() {
+            return false;
+        }
+        let mut orphans = Vec::from_iter(self.unsaved.extract_if(.., is_lost));
+        let mut left = BTreeSet::from_iter(orphans.iter().map(|each| each.event.id()));
+        if left.is_empty() {
+            return false;
+        }
+        self.log.stop_waiting_for(core, fold, &left);
+        // The log cannot tell the order in which they were signed.
+        while let Some(next) =
+            orphans.iter().position(|each| !each.event.parents().iter().any(|it| left.contains(it)))
+        {
+            let orphan = orphans.remove(next);
+            left.remove(&orphan.event.id());
+            self.unsaved.push(Unsaved { is_suspended: true, ..orphan });
+        }
+        true
+    }
+
     /// The delayed decisions have been compared with a fresh reading of the relays, and may go out.
     pub fn release_delayed(&mut self, core: &mut Core) {
         self.awaits_targets = None;
         for each in self.unsaved.iter_mut().filter(|each| each.is_delayed(core)) {
-            each.checked = Some(core.io.now);
+            (each.checked, each.is_orphan) = (Some(core.io.now), false);
         }
         core.io.raise(Change::Readiness);
     }

@@ -42,6 +42,15 @@ struct Unsaved {
     /// When it was signed, or last found not to be [overtaken](delayed), if that was in this run.
     checked: Option<Duration>,
     is_suspended: bool,
+    /// We took it on without all of its past, and have yet to review it. Its parent may have been discarded.
+    is_orphan: bool,
+}
+
+impl Unsaved {
+    fn new(fold: &Fold, event: Arc<ControlEvent>, checked: Option<Duration>) -> Self {
+        let is_orphan = !fold.authority.is_placed(event.id());
+        Self { event, sent: None, checked, is_suspended: false, is_orphan }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -96,8 +105,7 @@ impl Signer {
                 Signed::Event(event, step) => {
                     self.log.record_own(core, fold, &step);
                     self.log.unheard.insert(event.id());
-                    let checked = Some(core.io.now);
-                    self.unsaved.push(Unsaved { event, sent: None, checked, is_suspended: false });
+                    self.unsaved.push(Unsaved::new(fold, event, Some(core.io.now)));
                 }
                 Signed::WithRecoveryKey(key) => self.recovery_key = Some(key),
                 Signed::WithheldUntil(time) => self.withheld_until = time,
@@ -148,7 +156,7 @@ impl Signer {
         for event in events.into_iter().cloned() {
             self.borrowed.insert(event.id());
             self.log.unheard.insert(event.id());
-            self.unsaved.push(Unsaved { event, sent: None, checked: None, is_suspended: false });
+            self.unsaved.push(Unsaved::new(fold, event, None));
         }
     }
 

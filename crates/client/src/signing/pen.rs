@@ -151,7 +151,7 @@ impl<'a> Pen<'a> {
         newest.unwrap_or(self.signer.withheld_until)
     }
 
-    fn unsaved(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
+    pub fn unsaved(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
         let new = self.signed.iter().filter_map(|each| match each {
             Signed::Event(event, _) => Some(event),
             _ => None,

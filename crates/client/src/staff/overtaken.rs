@@ -3,7 +3,8 @@
 //! The disk may be an old backup, whose commands were carried out long ago and have since been reversed. So a stored
 //! command remembers what the log held when it was given, and is checked against everything that came after.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec_struct;
@@ -22,7 +23,7 @@ use crate::{Setting, StaffCommand};
 /// The control events that a command's author had taken into account.
 #[derive(Debug, Clone)]
 pub struct Known {
-    /// The newest events when the command was given. Their past is known too.
+    /// The newest events when the command was given, and the parents of any that may be discarded. Their past is known too.
     heads: Vec<EventId>,
     /// Events that were signed since for earlier commands of the same queue. Their past is not.
     own: Vec<EventId>,
@@ -43,6 +44,34 @@ impl Known {
             known.own.push(event.id());
         }
         known
+    }
+
+    /// Names the parents of the `unsaved` events that are known, since a discarded event no longer leads to its past.
+    /// Says whether any was new.
+    pub fn anchor<'a>(
+        &mut self,
+        authority: &Authority,
+        unsaved: impl Iterator<Item = &'a Arc<ControlEvent>>,
+    ) -> bool {
+        let known = unsaved.filter(|event| self.is_under_heads(authority, event.id()));
+        let mut parents = BTreeSet::from_iter(known.flat_map(|event| event.parents()).copied());
+        self.heads.iter().for_each(|head| _ = parents.remove(head));
+        self.heads.extend(&parents);
+        !parents.is_empty()
+    }
+
+    /// Stands in for the past of an event whose parent is lost. Its signer was caught up, so knew what is dated no later.
+    pub fn assume_until(&mut self, authority: &Authority, signed_s: u64) {
+        if self.heads.iter().all(|&head| authority.is_placed(head)) {
+            return;
+        }
+        for event in authority.events().rev().filter(|event| event.at() <= signed_s) {
+            if authority.event_rank(event.id()).is_some()
+                && !self.is_under_heads(authority, event.id())
+            {
+                self.heads.push(event.id());
+            }
+        }
     }
 
     /// Whether any part of `command` would overrule a later decision.
@@ -74,8 +103,11 @@ impl Known {
     }
 
     fn includes(&self, authority: &Authority, event: EventId) -> bool {
-        self.own.contains(&event)
-            || self.heads.iter().any(|&head| head == event || authority.in_past(event, head))
+        self.own.contains(&event) || self.is_under_heads(authority, event)
+    }
+
+    fn is_under_heads(&self, authority: &Authority, event: EventId) -> bool {
+        self.heads.iter().any(|&head| head == event || authority.in_past(event, head))
     }
 
     /// The later events that count and pass `test`, newest first.

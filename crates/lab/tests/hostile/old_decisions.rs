@@ -668,3 +668,93 @@ fn a_command_beside_the_app_follows_a_grant_that_is_signed_again() {
         }
     }
 }
+
+/// Three commands about Meg, Yul and the vault, on each of which the log already has an older decision.
+fn second_thoughts(moot: &mut Moot) -> Vec<StaffCommand> {
+    let (meg, targets, reason) = (moot.key(MEG), vec![moot.key(YUL)], String::new());
+    let slow_mode =
+        |s| StaffCommand::Edit(vec![(Field::ChannelSlowMode(moot.general()), Setting::Number(s))]);
+    let (older, newer) = (slow_mode(1), slow_mode(2));
+    moot.order(OWNER, older);
+    moot.wait(30);
+    vec![StaffCommand::Kick { scope: VAULT.scope(), targets, reason }, newer, ban(meg)]
+}
+
+fn assert_second_thoughts_count(moot: &Moot) {
+    let (fold, slow_mode) = (moot.fold(XAN), Field::ChannelSlowMode(moot.general()));
+    assert!(!fold.is_member(VAULT.scope(), moot.key(YUL)));
+    assert_eq!(view(moot, XAN).setting(slow_mode), Some(Setting::Number(2)));
+    assert!(fold.is_banned(moot.key(MEG)));
+    assert_eq!(topic_of(moot, XAN), Some(Setting::Text("newer".into())));
+}
+
+/// Ends `process`, and has `heir` take over its work.
+fn inherit(moot: &mut Moot, heir: usize, process: usize) {
+    stop(moot, [process]);
+    let mut work = Vec::from_iter(std::mem::take(&mut moot.members[process].records));
+    work.retain(|(key, _)| folkmoot_client::is_work(key));
+    moot.members[heir].records.extend(work.clone());
+    let now = moot.now();
+    moot.members[heir].client.resume(now, &work).unwrap();
+}
+
+#[test]
+fn what_is_queued_behind_a_discarded_decision_is_not_settled_by_older_ones() {
+    for is_beside in [false, true] {
+        let mut moot = with_a_private_channel(true);
+        let commands = second_thoughts(&mut moot);
+        let unsent = Command::Staff(topic(&moot, "older"));
+        let app = laptop_that_signed(&mut moot, OWNER, vec![unsent]);
+        let process = if is_beside { moot.process_beside(OWNER, app) } else { app };
+        moot.part(process, 0..moot.relays.len());
+        moot.wake(process);
+        commands.into_iter().for_each(|it| moot.command(process, Command::Staff(it)));
+        moot.wait(20);
+        stop(&mut moot, [process]);
+        moot.order(ANN, topic(&moot, "newer"));
+        moot.wait(30);
+        moot.part(app, []);
+        moot.wake(app);
+        moot.wait(30);
+        if is_beside {
+            inherit(&mut moot, app, process);
+        }
+        moot.wait(60);
+        assert_second_thoughts_count(&moot);
+        assert_eq!(moot.members[app].client.status().set_aside, 1);
+    }
+}
+
+/// The app discards its topic before it learns what a command has signed on top of that.
+#[test]
+fn what_cites_a_discarded_decision_is_signed_again_unless_it_is_overtaken() {
+    for (feeds, restarts) in BOTH_KINDS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut moot = with_a_private_channel(feeds);
+        let mut commands = second_thoughts(&mut moot);
+        let name = |text: &str| StaffCommand::Edit(vec![(Field::Name, Setting::Text(text.into()))]);
+        commands.push(name("older"));
+        let unsent = Command::Staff(topic(&moot, "older"));
+        let app = laptop_that_signed(&mut moot, OWNER, vec![unsent]);
+        moot.swallowing = (0..moot.relays.len()).collect();
+        let process = moot.process_beside(OWNER, app);
+        commands.into_iter().for_each(|it| moot.command(process, Command::Staff(it)));
+        moot.wait(8);
+        assert_eq!(moot.members[process].client.queued_work().len(), 0, "not all was signed");
+        stop(&mut moot, [process]);
+        moot.swallowing.clear();
+        moot.wait(10);
+        moot.order(ANN, topic(&moot, "newer"));
+        moot.order(OWNER, name("newer"));
+        moot.wake(app);
+        moot.wait(30);
+        inherit(&mut moot, app, process);
+        if restarts {
+            moot.restart_with_records(app);
+        }
+        moot.wait(120);
+        assert_second_thoughts_count(&moot);
+        assert_eq!(view(&moot, XAN).setting(Field::Name), Some(Setting::Text("newer".into())));
+        assert_eq!(moot.members[app].client.status().set_aside, 2);
+        assert_eq!(moot.fold(XAN).waiting().count(), 0);
+    }
+}

@@ -226,14 +226,16 @@ impl StaffQueue {
         &mut self,
         core: &mut Core,
         fold: &Fold,
+        pen: &Pen<'_>,
         task: Option<Task>,
         command: StaffCommand,
     ) {
         self.last_name = core.io.local_ms().max(self.last_name + 1);
         let mut name: [u8; 16] = crypto::random(&mut core.io.rng);
         name[..8].copy_from_slice(&self.last_name.to_be_bytes());
-        let order =
-            Order { command, known: Known::now(&fold.authority), given_s: core.io.unix_s() };
+        let mut known = Known::now(&fold.authority);
+        known.anchor(&fold.authority, pen.unsaved());
+        let order = Order { command, known, given_s: core.io.unix_s() };
         core.io.put(Key::Staff(name), &order);
         self.jobs.push_back(Job {
             task,
@@ -245,6 +247,15 @@ impl StaffQueue {
             began: None,
             reread: None,
         });
+    }
+
+    /// For jobs that were stored by an earlier release, or by a process that did not know these events to be unsaved.
+    pub fn anchor(&mut self, core: &mut Core, fold: &Fold, pen: &Pen<'_>) {
+        for job in &mut self.jobs {
+            if job.order.known.anchor(&fold.authority, pen.unsaved()) {
+                core.io.put(Key::Staff(job.name), &job.order);
+            }
+        }
     }
 
     /// Takes up again what a discarded event was to do, as if it had waited here since it was signed. `place` orders those of one second.
@@ -389,7 +400,7 @@ impl StaffQueue {
         // A queued job may be a newer decision still, or the remedy itself.
         if self.jobs.is_empty() {
             for remedy in self.overruled.remedies(core, fold, keys, ready) {
-                self.push(core, fold, None, remedy);
+                self.push(core, fold, pen, None, remedy);
             }
         }
         if !self.jobs.is_empty() {
