@@ -298,7 +298,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [`outbox --cancel` said that a queued pick had been carried out](cancel-of-a-pick-says-it-is-done.md)
 - [A member who returned under a new name kept the old one](returner-keeps-her-old-name.md)
 - [A private channel's topic was given as blank](private-topic-is-blank.md)
-- [A leaver was given later names and topics as blank](leavers-channels-are-blank.md)
+- [A leaver is given later names and topics as blank](leavers-channels-are-blank.md)
 - [The app's queued commands were not checked again](app-queued-command-is-not-checked.md)
 - [A wrong clock spoiled staff commands](wrong-clock-in-staff-commands.md)
 - [A command hit a namesake](command-hits-a-namesake.md)

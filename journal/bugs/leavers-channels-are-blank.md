@@ -1,4 +1,4 @@
-# A leaver was given later names and topics as blank
+# A leaver is given later names and topics as blank (open)
 
 Found by a model that compared two builds from outside.
 
@@ -7,8 +7,7 @@ It is right that she cannot read them, but she cannot tell them from ones that a
 
 **Cause.** `View::words` gives an empty text for one that it cannot open. `View::lacks_a_public_name` and `Session::doubt_topics`, which [make such an answer incomplete](private-topic-is-blank.md), apply only to members.
 
-**Fix.** For anyone who is not a member, `moot channels` exits with 4 if a name, topic or category is under a key that she lacks, and says why. Giving the values from when she left would have passed old ones off as current.
+**Tried and undone.** `moot channels` exited with 4 for anyone who is not a member and lacks such a key. That doubt would never end, since the key is not hers to have,
+and `e2e::moved_history::someone_who_is_out_awaits_no_name` forbids it. Giving the values from when she left would pass old ones off as current. What is left is a field that says which she cannot read.
 
-**Cost.** It stays so until she joins again. Her export still exits with 0, since it has all of her posts, and [its index](../../docs/reference/export.md) has such names and topics as empty.
-
-**Test.** `e2e::incomplete::a_leaver_is_given_no_blank`.
+**Test.** `e2e::incomplete::a_leaver_is_given_no_blank`, expected to fail.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use folkmoot_client::{Channel, ChannelKeys, Setting, StaffCommand, View};
 use folkmoot_protocol::control::Field;
-use folkmoot_protocol::ids::{ChannelId, MemberKey, Scope};
+use folkmoot_protocol::ids::{ChannelId, MemberKey};
 use folkmoot_session::{channel_keys, label, staff};
 use serde_json::json;
 
@@ -122,13 +122,6 @@ impl Command {
             session.doubt_names(&view);
             let (channels, keys) = (view.channels(), view.channel_keys());
             session.doubt_topics(&view, channels.iter().map(|channel| channel.id));
-            let is_sealed =
-                |id| view.setting(Field::ChannelName(id)).is_none() || view.lacks_a_topic(id);
-            if !view.authority().is_member(Scope::Community, view.me())
-                && channels.iter().any(|channel| is_sealed(channel.id))
-            {
-                session.doubt("you are not a member, so the names and topics that you have no key for are blank");
-            }
             channels
                 .iter()
                 .filter_map(|each| channel_keys::notice(&view, &keys, each))

@@ -4,6 +4,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::harness::{Kind, World, together, until};
+use crate::operating::known_bug::known_bug;
 
 #[test]
 fn a_read_waits_for_relays_that_are_slow_to_connect() {
@@ -102,10 +103,15 @@ fn a_leaver_is_given_no_blank_for_a_name_or_topic_that_she_cannot_read() {
     ana.ok(["leave"]);
     drop(steward);
     olive.ok(["rotate"]);
-    olive.ok(["channel", "create", "later"]);
-    assert_eq!(ana.list_partly(["channels"], "name"), ["general", ""]);
-    olive.ok(["channel", "delete", "later"]);
-    assert_eq!(ana.list(["channels"], "topic"), ["tides"]);
     olive.ok(["channel", "set", "general", "--topic", "winds"]);
-    assert_eq!(ana.list_partly(["channels"], "topic"), [""]);
+    olive.ok(["channel", "create", "later", "--topic", "rain"]);
+
+    let mut asked = ana.start(["channels", "--json"]);
+    let is_told = !asked.wait().success();
+    let answer: Value = serde_json::from_str(&asked.output()).unwrap();
+    for field in ["name", "topic"] {
+        let is_blank = |channel: &Value| channel[field] == "";
+        let held = is_told || !answer.as_array().unwrap().iter().any(is_blank);
+        known_bug("leavers-channels-are-blank", held);
+    }
 }
