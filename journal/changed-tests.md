@@ -490,8 +490,23 @@ Most tests that only lost their mark or gained cases are not listed. No checker,
 | `backup_misses_a_pending_join` waits for both communities, and `damaged_copy_of_a_conversations_file` is a plain assertion | Stricter | The first also requires that a new device can post there. The second damages the copy again, so `servers copy` must still mend it |
 | `move_onto_a_damaged_store` requires the refusal, and that a sound store passes | Stricter | Its second half no longer shows that a relay tells of damage unasked, since the owner now always asks |
 
-`mentions.spec.ts` chose the option that was not Anabel, and failed once while the list for `@A` still showed Ada too. It now chooses Ana by name. No assertion changed. Nobody else has checked this change.
+## Changes after b10d2e8d
 
-`simulate::followers_are_shown_what_only_liars_had_saved` played one seed, which any change to the client could turn. `hostile::silent_losses::a_follower_is_shown_what_only_liars_had_saved` replaces it with that seed's cause, on both kinds of relay, and is still expected to fail. Nobody else has checked this change.
+A model that wrote none of these changes judged them from the diffs, and ran nothing. The first is from 550aefd1.
 
-`an_old_post_that_its_sender_offers_again` published the envelope by hand, which no fix in the sender can stop. It now has a real sender with a post at risk, and is a plain assertion. `a_loss_outlasts_the_relay` signs the one more list that a removal now does, and is a plain assertion with a refilled control. Nobody else has checked these changes.
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `mentions.spec.ts` chooses Ana by name | As strict | It chose the option that was not Anabel, and failed once while the list for `@A` still showed Ada too. No assertion changed |
+| `simulate::followers_are_shown_what_only_liars_had_saved` is replaced by `hostile::silent_losses::a_follower_is_shown_what_only_liars_had_saved` | As strict | It played one seed, which any change to the client could turn. The new one plays that seed's cause on both kinds of relay, with a control, and is still expected to fail |
+| `an_old_post_that_its_sender_offers_again` has a real sender with a post at risk, and is a plain assertion | Accepted, at a cost | It published the envelope by hand, which no fix in the sender can stop. Readers still take such an envelope for a refill, as from a sender on 0fc936e, and no test shows that now. The README says so |
+| `a_loss_outlasts_the_relay` signs the one more list that a removal now does, and is a plain assertion | Stricter | It gains a refilled control. It plays the runtime's part, which its namesake in `e2e::moved_history` tests. What is left is expected to fail as `newest-backup-is-down` |
+| `a_conversations_large_file` is a plain assertion, and repeats its command until that no longer warns | **Weaker in its bound** | The expected failure asked for that within three commands. It now has 120 s, or about twenty, so a read-back that kept a tenth of its progress would pass. `servers copy` no longer helps it, and so is no longer tried on that line |
+| `a_request_that_is_withdrawn_leaves_the_list` is a plain assertion | Stricter | The condition is the same. What is left is expected to fail in `a_request_that_is_declined`. But the first list with the later community can be from before the app has caught up with the withdrawn one, so it should wait for a list without that |
+| `a_former_members_first_page_is_whole` is a plain assertion | Stricter | The same two conditions, and also after five rotations |
+| `a_command_beside_the_app_sends_nothing_past_a_removal` is a plain assertion | Stricter | The story and the condition are the same |
+| `nor_one_that_another_device_has_deleted` is a plain assertion | Stricter | The same |
+| `fast_pick_blocks_its_drop` is a plain assertion | Stricter | The same |
+| Two processes of one home in `hostile` see each other's staff work once a second | As strict | The runtime does so, which `queued_work::posts_wait_for_a_rotation` tests. No check or limit changes |
+| `a_false_receipt_retires_no_server` gives its lie an empty list of stores | As strict | Such a receipt always counts, so the lie is as strong. It is still expected to fail |
+| `members_pick_roles_that_let_them_post` tries to cancel a pick | Stricter | It adds an assertion, and removes nothing |
+| The disk stories' shim can stall a thread, and the app stories' stage counts unread mentions | As strict | The stall is off unless a story asks for it, and only a new story reads the count |

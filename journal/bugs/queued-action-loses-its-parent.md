@@ -15,6 +15,6 @@ Remembering the parents of discarded events was considered. In memory they would
 **Cost.** In this one case dates decide what is newer. A staff device whose clock is wrong can have such an action set aside, or let it overrule a later decision.
 An event that is taken over without its past waits for one reading of the relays.
 
-**What is left.** Nothing is suspended this way while a rescue or the undoing of a theft is unsaved, since those go out without a quorum.
+**What is left.** Nothing is suspended this way while a rescue or the undoing of a theft is unsaved, since those go out without a quorum. No test shows that case.
 
 **Test.** `hostile::old_decisions::what_cites_a_discarded_decision_is_signed_again_unless_it_is_overtaken`, with and without a restart.
