@@ -4,7 +4,7 @@ use folkmoot_protocol::invite::Address;
 use folkmoot_runtime::Home;
 use folkmoot_runtime::devices::Record;
 
-use crate::harness::{Kind, Member, Relay, Running, World, eventually, until};
+use crate::harness::{Kind, Member, Relay, Running, World, until};
 use crate::operating::known_bug::known_bug;
 
 fn app(member: &Member) -> Running {
@@ -114,10 +114,10 @@ fn a_request_that_is_withdrawn_leaves_the_list() {
     let (ids, names) = (ana.list(["communities"], "id"), ana.list(["communities"], "name"));
     let later = &ids[names.iter().position(|name| name == "Later").unwrap()];
     let _app = app(&ana);
-    let list = eventually("the list has the later community", || {
-        Some(listed_ids(&ana, relay)).filter(|list| list.contains(later))
+    until("the list has the later community, and not the request", || {
+        let list = listed_ids(&ana, relay);
+        list.contains(later) && !list.contains(&asked)
     });
-    assert!(!list.contains(&asked));
 }
 
 #[test]

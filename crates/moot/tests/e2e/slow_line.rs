@@ -141,6 +141,6 @@ fn a_conversations_large_file_does_not_hold_up_every_command_after_a_move() {
         errors.contains("there was no time to see")
     };
     // No command has the time for all of it, and how many it takes depends on the machine.
-    until("the commands together have read it", || !warns());
+    assert!(!(0..8).all(|_| warns()));
     assert!(!warns());
 }
