@@ -361,6 +361,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A slow clock loses an offline pick or drop](slow-clock-loses-a-drop.md)
 - [A pick under a fast clock blocked its drop](fast-pick-blocks-its-drop.md)
 - [A drop that took back a waiting pick was sent only once](drop-exits-0-unsent.md)
+- [A staff member's offline pick does not take back her queued drop](staff-pick-leaves-a-queued-drop.md)
 - [A pick that another device had taken back stayed queued](dropped-pick-comes-back.md)
 - [`leave` exited with 0 though no relay had the request](leave-is-lost-with-the-stewards-absence.md)
 - [A drop that was queued before its pick was granted waited for ever](queued-drop-is-never-answered.md)

@@ -13,3 +13,12 @@ So the look that precedes a sealing goes back to when the post was written, if i
 **Cost.** Such a look names every epoch since then, not the newest 16, and fetches the member's own messages of that time. It is also made for a post that was queued before a restart. A post's first sealing in the run that wrote it costs nothing more.
 
 **Tests.** `hostile::slow_mode::nor_one_that_another_device_has_deleted` and `nor_one_whose_deletion_it_has_to_ask_for`.
+
+## Still open
+
+A model that tested the fix from outside found two neighbouring cases. The causes are read from the code, and no fix has been tried.
+
+| Bug | How it showed | Cause | Expected to fail, in `hostile::slow_mode` |
+| --- | --- | --- | --- |
+| `deleted-post-is-sent-again` | With no slow mode, one of three relays took a post. Its author deleted it on another device. The first returned 40 s later and sealed it afresh. A follower who began after the deletion was shown it, and stored it as not deleted. Whole reads were right | Only `SlowMode::hold` looks for deletions | `deleted_post_is_sent_again` |
+| `resent-post-lacks-its-edit` | In slow mode, a saved post was edited on another device, lost its turn and was sent again. A follower who began after the edit was shown the earlier text | `SlowMode::hear_of` takes in deletions, but no edits | `resent_post_lacks_its_edit` |

@@ -18,3 +18,12 @@ The log has the dates and not the verdict, so relays that were refilled in turn 
 
 Nobody knows the dates of a relay that is down. Readers then go by the others, and so does an owner who removes it.
 `hostile::lost_posts::nor_is_it_forgotten_while` is expected to fail, as `newest-backup-is-down`.
+
+A model that tested the fix from outside found two more ways in which reads go from exit 4 to exit 0 without the lost post. In both the dropped relay is in reach. The causes are read from the code, and no fix has been tried.
+
+| Bug | How it showed | Cause | Expected to fail, in `hostile::lost_posts` |
+| --- | --- | --- | --- |
+| `rescue-forgets-a-loss` | The relay with the newest backup was dropped by `relays rescue` and `retire`. After `remove` or `set` the loss stayed known | Only an ordinary change of relays calls `keep_store_dates` | `rescue_forgets_a_loss` |
+| `old-post-hides-a-loss-after-a-drop` | After `relays remove`, an app returned with [a post at risk](post-at-risk-passes-for-a-refill.md) from the lost time, and offered it. Without the removal it was withheld | The sender's check, `Lack::hidden_by`, goes by the present stores and not by the dates in the log. For the older backups the time counts as refilled | `old_post_hides_a_loss_after_a_drop` |
+
+`rescue_forgets_a_loss` plays the runtime's steps on a client, so a step that is added there must be added to it too.

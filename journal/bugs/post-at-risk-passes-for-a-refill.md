@@ -16,5 +16,6 @@ Found by a model that tested the core under load.
 **Cost.** That post does not come back with the relays. It stays on its sender's disk, where `moot outbox` lists it with its text. Once every relay has been replaced, offering an old envelope takes one or two more searches.
 
 **What is left.** A post that was [on its way](post-in-flight-passes-for-a-refill.md) in a young channel. And where the other relays were [only down](majority-restored-while-the-third-was-down.md) the post is still offered, since that is what it is kept for.
+The sender's check also misses a loss that is known only from the dates of [a relay that was dropped](dropping-one-relay-forgets-a-loss.md#still-open).
 
 **Tests.** `hostile::lost_posts::an_old_post_that_its_sender_offers_again`. `it_is_offered_to_relays_that_were_all_refilled` guards it.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Cause, Command, Gap, RelayList, Setting, StaffCommand};
+use folkmoot_client::{Cause, Command, Gap, Outcome, RelayList, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::message::Body;
@@ -315,13 +315,14 @@ fn on_different_backups(refilled: bool) -> Moot {
 }
 
 /// The lists that `Community::set_relays` signs.
-fn drop_the_second_relay(moot: &mut Moot) {
-    let stores = moot.members[OWNER].client.store_dates_to_keep(&urls(0..1));
-    let dated = RelayList { stores, ..RelayList::new(urls(0..2), None) };
+fn drop_the_last_of(moot: &mut Moot, relays: usize) {
+    let last = relays - 1;
+    let stores = moot.members[OWNER].client.store_dates_to_keep(&urls(0..last));
+    let dated = RelayList { stores, ..RelayList::new(urls(0..relays), None) };
     moot.set(OWNER, Field::Relays, Setting::Text(dated.to_text()));
     let mut change = Move::new(moot);
-    change.list(0..1, 1..2);
-    change.list(0..1, 0..0);
+    change.list(0..last, last..relays);
+    change.list(0..last, 0..0);
 }
 
 #[test]
@@ -330,9 +331,31 @@ fn a_loss_outlasts_the_relay_that_had_the_newer_backup() {
         let mut moot = on_different_backups(refilled);
         let general = moot.general();
         assert_eq!(loss(&mut moot, general).is_none(), refilled);
-        drop_the_second_relay(&mut moot);
+        drop_the_last_of(&mut moot, 2);
         assert_eq!(loss(&mut moot, general).is_none(), refilled);
     }
+}
+
+#[test]
+fn rescue_forgets_a_loss() {
+    let mut moot = on_different_backups(false);
+    let general = moot.general();
+    assert!(loss(&mut moot, general).is_some());
+    // The steps of `Community::rescue` and `retire_former_relays`.
+    let mut change = Move::new(&mut moot);
+    change.finish(Command::Rescue(urls(0..1)));
+    change.finish(Command::Refill(urls(0..1)));
+    let copied = change.finish(Command::CopyFromFormerRelays);
+    assert!(matches!(copied, Outcome::Owed(owed) if owed.is_empty()));
+    drop(change);
+    let lost = moot.members[OWNER].client.view().relay_list().lost;
+    let retired = RelayList::new(urls(0..1), None).with_lost(&lost);
+    moot.set(OWNER, Field::Relays, Setting::Text(retired.to_text()));
+    moot.address.relays = retired.listed;
+    let is_told = loss(&mut moot, general).is_some();
+    let shown = moot.shown(moot.members.len() - 1);
+    assert!(shown.contains(&"between the backups") && !shown.contains(&"after both"));
+    known_bug("rescue-forgets-a-loss", is_told);
 }
 
 #[test]
@@ -351,9 +374,12 @@ fn nor_is_it_forgotten_while_that_relay_is_down() {
     known_bug("newest-backup-is-down", loss(&mut moot, general).is_some());
 }
 
-/// Three liars save a post of Meg's, who then stops. A newcomer without history joins, so it may not be sealed afresh.
 fn with_a_post_at_risk() -> Moot {
-    let mut moot = with_a_quiet_channel(8);
+    put_a_post_at_risk(with_a_quiet_channel(8))
+}
+
+/// Three liars save a post of Meg's, who then stops. A newcomer without history joins, so it may not be sealed afresh.
+fn put_a_post_at_risk(mut moot: Moot) -> Moot {
     (moot.discarding, moot.swallowing) = ((0..3).collect(), (3..8).collect());
     moot.command(MEG, Command::Send { channel: moot.general(), body: Body::text("at risk") });
     moot.wait(60);
@@ -389,6 +415,33 @@ fn an_old_post_that_its_sender_offers_again_shows_no_refill() {
     moot.wait(60);
     assert!(moot.shown(YUL).contains(&"a later one"));
     assert!(loss(&mut moot, general).is_some());
+}
+
+#[test]
+fn old_post_hides_a_loss_after_a_drop() {
+    let [is_told_if_kept, is_told_if_dropped] = [false, true].map(|is_dropped| {
+        let mut moot = with_a_quiet_channel(8);
+        let (general, (older_s, mut older)) = (moot.general(), back_up(&mut moot));
+        post(&mut moot, "between the backups");
+        let (newer_s, mut newer) = back_up(&mut moot);
+        post(&mut moot, "lost");
+        let mut moot = put_a_post_at_risk(moot);
+        older.truncate(7);
+        restore(&mut moot, older_s, older);
+        restore(&mut moot, newer_s, vec![newer.remove(7)]);
+        moot.wait(120);
+        if is_dropped {
+            drop_the_last_of(&mut moot, 8);
+        }
+        assert!(loss(&mut moot, general).is_some());
+        moot.restart_with_records(MEG);
+        moot.wait(60);
+        let is_told = loss(&mut moot, general).is_some();
+        assert!(!moot.shown(moot.members.len() - 1).contains(&"lost"));
+        is_told
+    });
+    assert!(is_told_if_kept);
+    known_bug("old-post-hides-a-loss-after-a-drop", is_told_if_dropped);
 }
 
 #[test]

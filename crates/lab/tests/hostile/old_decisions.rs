@@ -8,6 +8,7 @@ use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::message::{Body, KeyRef, epoch_ref};
 use folkmoot_protocol::request::Ask;
 
+use crate::flooder::TICKS_A_SECOND;
 use crate::known_bug::known_bug;
 use crate::member_roles::{audited, give, refusal, role, say, take, view};
 use crate::moot::*;
@@ -757,4 +758,43 @@ fn what_cites_a_discarded_decision_is_signed_again_unless_it_is_overtaken() {
         assert_eq!(moot.members[app].client.status().set_aside, 2);
         assert_eq!(moot.fold(XAN).waiting().count(), 0);
     }
+}
+
+/// The command queues the removal and exits. The app reads the disk at each whole second.
+#[test]
+fn post_overtakes_a_fresh_removal() {
+    let [is_read_later, is_read_at_once] = [TICKS_A_SECOND + 1, 1].map(|ticks| {
+        let mut moot = with_a_private_channel(true);
+        let command = moot.process_beside(ANN, ANN);
+        moot.part(command, 0..moot.relays.len());
+        moot.command(ANN, Command::Typing);
+        moot.wait(2);
+        while moot.now().elapsed.subsec_nanos() != 0 {
+            moot.tick();
+        }
+        moot.tick();
+        let (targets, reason) = (vec![moot.key(YUL)], String::new());
+        let removal = StaffCommand::Kick { scope: VAULT.scope(), targets, reason };
+        moot.command(command, Command::Staff(removal));
+        moot.tick();
+        assert!(
+            moot.members[command].records.keys().any(|key| folkmoot_client::is_staff_work(key))
+        );
+        stop(&mut moot, [command]);
+        (0..ticks).for_each(|_| moot.tick());
+        moot.command(ANN, Command::Send { channel: VAULT, body: Body::text("secret") });
+        moot.wait(1);
+        let mut work = Vec::from_iter(std::mem::take(&mut moot.members[command].records));
+        work.retain(|(key, _)| folkmoot_client::is_work(key));
+        let now = moot.now();
+        moot.members[ANN].client.resume(now, &work).unwrap();
+        moot.wait(60);
+        assert!(!moot.fold(OWNER).is_member(VAULT.scope(), moot.key(YUL)));
+        assert!(moot.shown(ANN).contains(&"secret"));
+        moot.command(YUL, Command::History { channel: VAULT, until: None, count: 10 });
+        moot.wait(30);
+        moot.shown(YUL).contains(&"secret")
+    });
+    assert!(!is_read_later);
+    known_bug("post-overtakes-a-fresh-removal", !is_read_at_once);
 }

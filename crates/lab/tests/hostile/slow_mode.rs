@@ -522,3 +522,69 @@ fn a_leave_waits_for_a_goodbye_until_that_is_saved_or_cancelled() {
         assert!(!moot.fold(YUL).is_member(Scope::Community, moot.key(XAN)));
     }
 }
+
+/// A new device of Yul's, which follows the channel from now on.
+fn new_follower(moot: &mut Moot) -> usize {
+    let follower = moot.second_device(YUL);
+    moot.command(follower, Command::Follow { channel: moot.general(), since_ms: None });
+    moot.wait(5);
+    follower
+}
+
+/// Whether it has been shown the laptop's post, and not given `change`.
+fn is_shown_without(moot: &Moot, follower: usize, change: &Body) -> bool {
+    let is_change = |event: &Event| matches!(event, Event::Message(Arrival { message, .. }) if message.content.body == *change);
+    moot.shown(follower).contains(&"laptop") && !moot.members[follower].events.iter().any(is_change)
+}
+
+#[test]
+fn deleted_post_is_sent_again() {
+    let [in_slow_mode, outside_it] = [INTERVAL_S, 0].map(|seconds| {
+        let (mut moot, phone) = in_slow_mode(true);
+        let channel = moot.general();
+        moot.set(OWNER, Field::ChannelSlowMode(channel), Setting::Number(seconds));
+        moot.swallowing = vec![1, 2];
+        say(&mut moot, XAN, "laptop");
+        let of = moot.members[XAN].client.outbox()[0].0.id();
+        moot.wait(3);
+        assert_eq!((moot.shown(YUL), outbox(&moot, XAN).len()), (vec!["laptop"], 1));
+        (moot.members[XAN].running, moot.swallowing) = (false, Vec::new());
+        let body = Body::Delete { of };
+        moot.command(phone, Command::Amend { channel, body: body.clone(), mentioned: Vec::new() });
+        moot.wait(2 * INTERVAL_S);
+        assert_eq!(outbox(&moot, phone), []);
+        let follower = new_follower(&mut moot);
+        assert!(moot.shown(follower).is_empty());
+        moot.restart_with_records(XAN);
+        moot.wait(2 * INTERVAL_S);
+        is_shown_without(&moot, follower, &body)
+    });
+    assert!(!in_slow_mode);
+    known_bug("deleted-post-is-sent-again", !outside_it);
+}
+
+#[test]
+fn resent_post_lacks_its_edit() {
+    let [after_a_deletion, after_an_edit] = [false, true].map(|is_edit| {
+        let (mut moot, phone) = in_slow_mode(true);
+        let (tablet, channel) = (moot.second_device(XAN), moot.general());
+        follow_for_an_interval(&mut moot, XAN);
+        let rival = stuck_on_the_line(&mut moot, phone, "phone");
+        say(&mut moot, XAN, "laptop");
+        let of = moot.members[XAN].client.outbox()[0].0.id();
+        moot.wait(1);
+        let body =
+            if is_edit { Body::Edit { of, text: "edited".into() } } else { Body::Delete { of } };
+        moot.command(tablet, Command::Amend { channel, body: body.clone(), mentioned: Vec::new() });
+        moot.wait(5);
+        assert_eq!(outbox(&moot, tablet), []);
+        let_through(&mut moot, &rival);
+        moot.wait(35);
+        let follower = new_follower(&mut moot);
+        assert!(moot.shown(follower).is_empty());
+        moot.wait(2 * INTERVAL_S);
+        is_shown_without(&moot, follower, &body)
+    });
+    assert!(!after_a_deletion);
+    known_bug("resent-post-lacks-its-edit", !after_an_edit);
+}

@@ -1016,3 +1016,24 @@ fn a_commands_post_overtakes_one_that_the_app_holds() {
     assert!(is_in_order(false));
     known_bug("command-overtakes-a-queued-post", is_in_order(true));
 }
+
+#[test]
+fn staff_pick_leaves_a_queued_drop() {
+    let [member_keeps_it, staff_keep_it] = [XAN, ANN].map(|who| {
+        let mut moot = audited(3, true);
+        let blue = role(&mut moot, "Blue", true);
+        pick(&mut moot, who, blue, true);
+        assert!(view(&moot, who).holds(moot.key(who), blue));
+        moot.part(who, 0..3);
+        for on in [false, true] {
+            let command = folkmoot_session::plan::pick_role(&view(&moot, who), blue, on);
+            ask(&mut moot, who, command);
+        }
+        moot.part(who, []);
+        moot.wait(90);
+        assert_eq!(moot.members[who].client.status().picks, []);
+        view(&moot, OWNER).holds(moot.key(who), blue)
+    });
+    assert!(member_keeps_it);
+    known_bug("staff-pick-leaves-a-queued-drop", staff_keep_it);
+}
