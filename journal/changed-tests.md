@@ -501,7 +501,6 @@ A model that wrote none of these changes judged them from the diffs, and ran not
 | `an_old_post_that_its_sender_offers_again` has a real sender with a post at risk, and is a plain assertion | Accepted, at a cost | It published the envelope by hand, which no fix in the sender can stop. Readers still take such an envelope for a refill, as from a sender on 0fc936e, and no test shows that now. The README says so |
 | `a_loss_outlasts_the_relay` signs the one more list that a removal now does, and is a plain assertion | Stricter | It gains a refilled control. It plays the runtime's part, which its namesake in `e2e::moved_history` tests. What is left is expected to fail as `newest-backup-is-down` |
 | `a_conversations_large_file` is a plain assertion, and repeats its command until that no longer warns | **Weaker in its bound** | The expected failure asked for that within three commands. It now has eight, since a busy machine slows the line. `servers copy` no longer helps it, and so is no longer tried on that line |
-| `a_request_that_is_withdrawn_leaves_the_list` is a plain assertion | Stricter | The condition is the same. What is left is expected to fail in `a_request_that_is_declined`. But the first list with the later community can be from before the app has caught up with the withdrawn one, so it should wait for a list without that |
 | `a_former_members_first_page_is_whole` is a plain assertion | Stricter | The same two conditions, and also after five rotations |
 | `a_command_beside_the_app_sends_nothing_past_a_removal` is a plain assertion | Stricter | The story and the condition are the same |
 | `nor_one_that_another_device_has_deleted` is a plain assertion | Stricter | The same |

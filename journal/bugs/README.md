@@ -444,7 +444,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A private channel that 0.1.0 queued is set aside](upgrade-mishandles-queued-private-channels.md)
 - [Two devices that wrote together overwrote each other](devices-overwrite-each-other.md)
 - [A backup did not bring back every community](backup-misses-communities.md)
-- [A withdrawn request to join stayed in the member's list](withdrawn-request-stays-listed.md)
+- [A withdrawn request to join stays in the member's list](withdrawn-request-stays-listed.md)
 - [Commands on a second device kept the old name](renamed-on-one-device.md)
 - [After a `forget`, commands went to another community](forget-redirects.md)
 - [A pipe lost the recovery key](piped-create.md)

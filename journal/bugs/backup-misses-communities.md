@@ -19,6 +19,6 @@ A relay of no present community is given the list again only in the next round.
 
 **Fix.** The app lists it while the request waits. It does so once, or she could not remove it on another device. Removing it in the app unlists it, also after she was declined. `e2e::devices::backup_misses_a_pending_join` tests that a new device gets it.
 
-**Cost.** Her other devices open the community at once, and say that she is not a member until she is let in. If she is declined or withdraws, [those keep it](withdrawn-request-stays-listed.md) until she removes it on each.
+**Cost.** Her other devices open the community at once, and say that she is not a member until she is let in. If she is declined or withdraws, [it stays](withdrawn-request-stays-listed.md) until she removes it on each.
 
 The first version began no round when she was let in, since the community was listed already. If it was her only one, its relays might never get the list. `the_list_is_given_to_the_relays_again_once_she_is_let_in` tests that.

@@ -10,6 +10,8 @@
 
 **A failed attempt.** Waiting for the fetch alone passed on the virtual clock and failed with real processes. The messages had been fetched, but not yet read. It now also waits for held chat and for the backlog.
 
+A model that compared two builds then found that a command ended before that wait did, so that one such message held the whole outbox, command after command. The wait now counts in `Status::asks_before_sending`. Only that model's script shows this.
+
 **Test.** `hostile::direct_lists::a_lockdown_spares`.
 
-**Cost.** A barred member's other messages wait meanwhile. One that does begin a conversation may be given up a moment later instead of refused at once.
+**Cost.** A barred member's other messages wait meanwhile, for 24 s if she has just reopened an empty conversation. One that does begin a conversation may be given up a moment later instead of refused at once.

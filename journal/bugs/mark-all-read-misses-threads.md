@@ -10,4 +10,4 @@
 
 **Test.** `another_device_reads_a_mention_in_a_thread` in `runtime/src/store/tests/unseen.rs`.
 
-**Cost.** None. As before, a device names only its last 100 mentions, and an older one in a thread stays unread on a device that was away meanwhile.
+**Cost.** Names that an earlier, unreleased build wrote clear a mention in a thread that was not shown. As before, a device names only its last 100 mentions, and an older one in a thread stays unread on a device that was away meanwhile.

@@ -6,8 +6,12 @@
 
 **Cause.** `Community::attach` took a record that this process did not know for one that had been uploaded elsewhere, without asking.
 
-**Fix.** It asks the servers. If fewer show the file than an upload needs, it is downloaded and queued afresh with the post. If none gives it, the call fails.
+**Fix.** It asks the servers. If all of them deny having the file, and no former one gives it, the call fails.
+
+**A failed attempt.** It queued a fresh copy whenever fewer servers showed the file than an upload needs. A model that compared two builds found that one slow server then left the first copy behind for good once the post was deleted, and that a sound record was refused offline.
+
+**Still open.** While any server is out of reach, such a record is believed. It would take a queued post that waits until the servers have answered.
 
 **Test.** `a_record_from_elsewhere` in `runtime/tests/files.rs`.
 
-**Cost.** Such a record takes up to 2 s to check, or a download, and is refused offline. Those of the running process cost nothing more.
+**Cost.** Such a record takes up to 2 s to check. Those of the running process cost nothing more.

@@ -1,4 +1,4 @@
-# A withdrawn request to join stayed in the member's list
+# A withdrawn request to join stays in the member's list (open)
 
 Found by a model that compared two builds from outside. It is the price of [listing a pending join](backup-misses-communities.md#a-pending-join).
 
@@ -6,10 +6,7 @@ Found by a model that compared two builds from outside. It is the price of [list
 
 **Cause.** `Devices::look_around` lists a community while the request waits. Nothing unlists it when the request ends.
 
-**Fix.** The app that listed the request unlists it once it has caught up and the request no longer waits, unless she has ever been a member there. If she asks again, it is listed again.
+**Tried and undone.** The app that listed the request unlisted it once it no longer waited. But another device may have asked again meanwhile, by another invite. Its live request was then unlisted too,
+and after her approval a new device lacked the community, which is worse. A device that had opened the community kept it anyway.
 
-**Cost.** If two devices have asked, the end of either request unlists it, until she is let in.
-
-**Still open.** A device that has opened the community meanwhile keeps it, as it keeps one that she has left. Removing it would delete a folder unasked, perhaps with a queued post, on the word of another device. That was not tried.
-
-**Tests.** `e2e::devices::a_request_that_is_withdrawn` and `a_request_that_is_declined`, which has the expected failure.
+**Test.** `e2e::devices::a_request_that_is_withdrawn`, expected to fail.

@@ -359,10 +359,7 @@ impl Client {
                 && (self.staff.shuts_anyone_out(&self.fold)
                     || self.staff.elsewhere.holds_messages(&self.core)
                     || self.signer.has_delayed(&self.core));
-        let in_doubt = in_doubt
-            || has_queued
-                && self.is_barred_from_beginning()
-                && self.outbox.unsaved().any(|(content, _)| self.may_have_begun(content.channel));
+        let in_doubt = in_doubt || self.awaits_a_conversation();
         let outside = self.standing.refusal().filter(|_| readiness.has_heard_all());
         let held_a_leave = self.leave_awaits_messages();
         self.outbox.drive(
@@ -397,8 +394,12 @@ impl Client {
         })
     }
 
-    fn is_barred_from_beginning(&self) -> bool {
-        bar_to_beginning(&self.fold.authority, self.core.key(), self.core.io.unix_s()).is_some()
+    /// Whether queued messages wait to learn if one of them begins a conversation, which the member may not do now.
+    pub(crate) fn awaits_a_conversation(&self) -> bool {
+        self.outbox.queued_scopes(&self.fold).next().is_some()
+            && bar_to_beginning(&self.fold.authority, self.core.key(), self.core.io.unix_s())
+                .is_some()
+            && self.outbox.unsaved().any(|(content, _)| self.may_have_begun(content.channel))
     }
 
     /// Whether a conversation looks new, though its messages may be on their way to this device.

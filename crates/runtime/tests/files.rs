@@ -608,9 +608,12 @@ async fn a_record_from_elsewhere_is_sent_only_with_its_file() {
     std::fs::remove_dir_all(world.servers[0].folder(&file.blob)).unwrap();
     let home = Home::open(world.folder.path().join("home"), None).unwrap();
     let restarted = home.connect(world.owner.id(), Duty::Member).await.unwrap();
-    let fresh = restarted.attach(file).await.unwrap();
-    restarted.place(&fresh, |_| ()).await.unwrap();
-    assert!(world.servers.iter().all(|server| server.has(&fresh.blob)));
+    // A fresh copy would leave the first on the servers after the post's deletion.
+    assert_eq!(restarted.attach(file.clone()).await.unwrap().blob, file.blob);
+
+    world.servers[0].be(Mood::Down);
+    let sent = restarted.attach(other.upload(b"agenda").await.unwrap()).await;
+    known_bug("send-saves-a-post-without-its-file", sent.is_err());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -48,7 +48,7 @@ pub struct Notes {
     pub marks: BTreeMap<CommunityId, Record>,
     /// The communities that this device has had. One that is gone from it was removed, and is not brought back unasked.
     held: BTreeSet<CommunityId>,
-    /// Those of them that it has listed while asking to join, until she is let in or the request ends.
+    /// Those of them that it has listed while asking to join, until she is let in.
     #[serde(default)]
     asked: BTreeSet<CommunityId>,
     /// For each relay, the communities in the list that it was last seen to hold.
@@ -141,11 +141,6 @@ impl Notes {
         let is_news = !self.has_asked(id) && self.list(address, now_ms);
         self.asked.insert(id);
         is_news
-    }
-
-    /// Undoes that for a request that has come to nothing. Returns whether it is news.
-    pub fn unlist_asked(&mut self, id: CommunityId, now_ms: u64) -> bool {
-        self.asked.remove(&id) && self.account.set(format!("{COMMUNITY}{id}"), Value::Null, now_ms)
     }
 
     pub fn has_asked(&self, id: CommunityId) -> bool {

@@ -209,13 +209,6 @@ impl Devices {
                 is_changed |= lock(&self.notes).list_asked(address, now_ms());
                 continue;
             } else if status.membership != Membership::Member {
-                // A former member still has her history there.
-                if status.caught_up
-                    && !matches!(status.membership, Membership::Unknown | Membership::Leaving)
-                    && view.authority().admissions(Scope::Community, view.me()).is_empty()
-                {
-                    is_changed |= lock(&self.notes).unlist_asked(address.community, now_ms());
-                }
                 continue;
             }
             for url in &address.relays {

@@ -69,17 +69,6 @@ impl Blossom {
         join_all(Vec::from_iter(servers.iter().map(ask))).await.into_iter().flatten().collect()
     }
 
-    /// Whether as many show that soon as [`Self::put`] would need.
-    pub async fn is_placed(&self, blob: &Blob, servers: &[Server]) -> bool {
-        let ask = |server| {
-            timeout(TIDYING_PATIENCE, self.holds(server, blob, Proof::FirstChunk))
-                .unwrap_or_else(|_| Some(false))
-        };
-        let answers = join_all(Vec::from_iter(servers.iter().map(ask))).await;
-        let holders = answers.iter().filter(|&&it| it == Some(true)).count();
-        holders >= answers.iter().flatten().count().clamp(1, COPIES)
-    }
-
     /// Those of `servers` that keep files longest, if that is longer than any of the `holders` does.
     pub async fn outlasting(&self, servers: &[Server], holders: &[&Server]) -> Vec<Server> {
         let others = Vec::from_iter(servers.iter().filter(|server| !holders.contains(server)));

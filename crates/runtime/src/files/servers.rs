@@ -14,7 +14,7 @@ use http::Method;
 
 use super::limits::{
     ASK_FIRST_BYTES, COPIES, DISTRUST, DRAFT_LIFETIME_S, HUNG_SERVER_REST, MAX_DESCRIPTOR_BYTES,
-    RELAY_OFFER_LIFETIME, RETENTION_PATIENCE, SERVER_PATIENCE, STORE_CHECK_POLL,
+    RELAY_OFFER_LIFETIME, RETENTION_PATIENCE, SERVER_PATIENCE, STORE_CHECK_POLL, TIDYING_PATIENCE,
 };
 use super::lists::{Server, in_order};
 use super::platform::{Reply, exchange};
@@ -419,6 +419,21 @@ impl Blossom {
     pub async fn lists(&self, server: &Server, blob: &Blob) -> bool {
         let reply = self.ask(Method::HEAD, server.at(blob.hash), &[]).await;
         reply.is_ok_and(|reply| reply.status == 200)
+    }
+
+    /// Whether every one of `servers` says soon that it lacks a file. One that is out of reach may have it.
+    pub async fn all_deny(&self, blob: &Blob, servers: &[Server]) -> bool {
+        let denies = async |server: &Server| {
+            if let Err(fault) = self.check_offer(server).await {
+                return fault == Fault::NotAServer;
+            }
+            let reply = self.ask(Method::HEAD, server.at(blob.hash), &[]).await;
+            reply.is_ok_and(|reply| reply.status == 404)
+                && self.confirm_missing(server).await.is_ok()
+        };
+        let answers =
+            timeout(TIDYING_PATIENCE, join_all(Vec::from_iter(servers.iter().map(denies))));
+        answers.await.is_ok_and(|answers| !answers.contains(&false))
     }
 
     fn proof_owed_by(&self, server: &Server) -> Proof {
