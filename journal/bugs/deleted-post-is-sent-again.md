@@ -22,3 +22,15 @@ A model that tested the fix from outside found two neighbouring cases. The cause
 | --- | --- | --- | --- |
 | `deleted-post-is-sent-again` | With no slow mode, one of three relays took a post. Its author deleted it on another device. The first returned 40 s later and sealed it afresh. A follower who began after the deletion was shown it, and stored it as not deleted. Whole reads were right | Only `SlowMode::hold` looks for deletions | `deleted_post_is_sent_again` |
 | `resent-post-lacks-its-edit` | In slow mode, a saved post was edited on another device, lost its turn and was sent again. A follower who began after the edit was shown the earlier text | `SlowMode::hear_of` takes in deletions, but no edits | `resent_post_lacks_its_edit` |
+
+### The look names every pair of keys
+
+The fix caused this one, which the same model found. One post was queued offline in a private channel in slow mode, and then the keys changed. These are debug builds, on 320 kbit/s for each connection.
+
+| Rotations of the community and the channel | With the fix | Before it |
+| --- | --- | --- |
+| 200 and 50 | The first command took 13.6 s | 2.6 s |
+| 400 and 200 | Each command took 20 s or more and began the look afresh, so the post stayed queued through four. A running app sent it within 45 s | Sent within 5 s |
+
+Read from the code: `own_posts::search` names one author for each pair of epochs, though only about their sum were ever current together. No fix has been tried.
+`hostile::slow_mode::look_names_every_pair_of_keys` counts those authors, and is expected to fail.

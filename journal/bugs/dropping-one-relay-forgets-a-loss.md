@@ -10,7 +10,7 @@ The remaining relay holds just what it would after a whole refill and a silence,
 **Fix.** If the relays that stay would tell of another time, the owner first puts the stores' dates in the log, as a line of one list. Readers look for a sign from that time too.
 The log has the dates and not the verdict, so relays that were refilled in turn still read as whole, and so does a time whose posts turn up later. The dates lapse when every store of then has gone.
 
-**Cost.** One more list in the log, only if every relay had been wiped or restored. As with `abandoned`, 0fc936e cannot read that list, and follows the next one. An older page then takes one or two more searches. A false alarm for a silent time no longer ends with that relay.
+**Cost.** One more list in the log, only if every relay had been wiped or restored. As with `abandoned`, 0fc936e cannot read that list, and [stalls until the next one](#a-dated-list-stalls-older-programs). An older page then takes one or two more searches. A false alarm for a silent time no longer ends with that relay.
 
 **Tests.** `a_loss_outlasts_the_relay`, in `hostile::lost_posts` and in `e2e::moved_history`.
 
@@ -27,3 +27,13 @@ A model that tested the fix from outside found two more ways in which reads go f
 | `old-post-hides-a-loss-after-a-drop` | After `relays remove`, an app returned with [a post at risk](post-at-risk-passes-for-a-refill.md) from the lost time, and offered it. Without the removal it was withheld | The sender's check, `Lack::hidden_by`, goes by the present stores and not by the dates in the log. For the older backups the time counts as refilled | `old_post_hides_a_loss_after_a_drop` |
 
 `rescue_forgets_a_loss` plays the runtime's steps on a client, so a step that is added there must be added to it too.
+
+### A dated list stalls older programs
+
+The fix caused this one, which the same model found. The owner's `relays set` was refused ("move in steps"), or her `relays remove` was killed just after its first list, so the dated list stayed the newest.
+Older builds then said "catching up with the relays" for as long as they were watched, 130 s, and could not send, read or join. Upgraded members went on. An upgraded owner's `relays set` with the same relays ended it. 0fc936e itself was not run, but its parser refuses the line too.
+
+`move_to` signs the dated list as an event of its own, and before it checks `MAX_RELAYS`. Older programs take `stores` for a bad address. Why they then stall was not traced.
+No fix has been tried. An earlier check would leave the interruption, so the dates belong where older programs pass over them.
+
+`hostile::lost_posts::dated_list_stalls_older_programs` is expected to fail. It shows only that the older rule refuses the list. No test shows the stall.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use folkmoot_client::{Cause, Command, Gap, Outcome, RelayList, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::invite::check_relays;
 use folkmoot_protocol::message::Body;
 
 use crate::filled_gaps::stored_gaps;
@@ -334,6 +335,19 @@ fn a_loss_outlasts_the_relay_that_had_the_newer_backup() {
         drop_the_last_of(&mut moot, 2);
         assert_eq!(loss(&mut moot, general).is_none(), refilled);
     }
+}
+
+/// No older program runs here, so this applies the rule by which 0fc936e reads a list without former relays.
+#[test]
+fn dated_list_stalls_older_programs() {
+    let [is_plain_read, is_dated_read] = [false, true].map(|is_restored| {
+        let moot = if is_restored { on_different_backups(false) } else { with_a_quiet_channel(2) };
+        let stores = moot.members[OWNER].client.store_dates_to_keep(&urls(0..1));
+        let text = RelayList { stores, ..RelayList::new(urls(0..2), None) }.to_text();
+        check_relays(&Vec::from_iter(text.lines().map(String::from))).is_ok()
+    });
+    assert!(is_plain_read);
+    known_bug("dated-list-stalls-older-programs", is_dated_read);
 }
 
 #[test]

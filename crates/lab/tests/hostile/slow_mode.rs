@@ -1,6 +1,8 @@
 //! A member's devices keep to slow mode together, and every reader takes the same post of an interval.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use folkmoot_client::{Arrival, Command, Event, Hidden, Hold, Progress, Setting, StaffCommand};
@@ -10,6 +12,7 @@ use folkmoot_protocol::message::Body;
 
 use crate::known_bug::known_bug;
 use crate::moot::*;
+use crate::moves::{VAULT, with_a_private_channel};
 use crate::traffic::{BOTH_KINDS, general_address, withhold};
 
 const INTERVAL_S: u64 = 60;
@@ -587,4 +590,39 @@ fn resent_post_lacks_its_edit() {
     });
     assert!(!after_a_deletion);
     known_bug("resent-post-lacks-its-edit", !after_an_edit);
+}
+
+/// Yul queues a post offline in a private channel, and is stopped while both of its keys change in turn.
+#[test]
+fn look_names_every_pair_of_keys() {
+    const ROTATIONS: usize = 30;
+    let [outside_it, in_slow_mode] = [0, INTERVAL_S].map(|seconds| {
+        let mut moot = with_a_private_channel(true);
+        moot.set(ANN, Field::ChannelSlowMode(VAULT), Setting::Number(seconds));
+        moot.wait(2 * INTERVAL_S);
+        moot.part(YUL, 0..3);
+        moot.command(YUL, Command::Send { channel: VAULT, body: Body::text("queued") });
+        moot.wait(5);
+        moot.members[YUL].running = false;
+        for scope in [Scope::Community, VAULT.scope()] {
+            (0..ROTATIONS).for_each(|_| _ = moot.order(ANN, StaffCommand::Rotate(scope)));
+        }
+        let authors = Rc::new(RefCell::new(BTreeSet::new()));
+        let named = authors.clone();
+        moot.tamper = Box::new(move |p| {
+            if let Some(filter) = p.cause.filter().filter(|_| p.member == YUL) {
+                named.borrow_mut().extend(filter.authors.iter().copied());
+            }
+            vec![p.frame]
+        });
+        moot.part(YUL, []);
+        moot.restart_with_records(YUL);
+        moot.wait(INTERVAL_S);
+        assert_eq!((outbox(&moot, YUL), moot.shown(YUL).last()), (vec![], Some(&"queued")));
+        authors.take().len()
+    });
+    // The newest 16 of each are paired in any look.
+    let most = 16 * 16 + 4 * ROTATIONS;
+    assert!(outside_it <= most, "{outside_it}");
+    known_bug("look-names-every-pair-of-keys", in_slow_mode <= most);
 }
