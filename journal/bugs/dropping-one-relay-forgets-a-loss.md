@@ -33,7 +33,7 @@ A model that tested the fix from outside found two more ways in which reads go f
 The fix caused this one, which the same model found. The owner's `relays set` was refused ("move in steps"), or her `relays remove` was killed just after its first list, so the dated list stayed the newest.
 Older builds then said "catching up with the relays" for as long as they were watched, 130 s, and could not send, read or join. Upgraded members went on. An upgraded owner's `relays set` with the same relays ended it. 0fc936e itself was not run, but its parser refuses the line too.
 
-`move_to` signs the dated list as an event of its own, and before it checks `MAX_RELAYS`. Older programs take `stores` for a bad address. Why they then stall was not traced.
-No fix has been tried. An earlier check would leave the interruption, so the dates belong where older programs pass over them.
+`move_to` signs the dated list as an event of its own, and did so before it checked `MAX_RELAYS`. Older programs take `stores` for a bad address. Why they then stall was not traced.
+That check now comes first. For the interruption no fix has been tried: the dates belong where older programs pass over them.
 
 `hostile::lost_posts::dated_list_stalls_older_programs` is expected to fail. It shows only that the older rule refuses the list. No test shows the stall.

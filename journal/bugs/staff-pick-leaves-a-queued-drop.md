@@ -4,7 +4,7 @@
 
 **How it showed.** Offline, an admin gave `role drop` for an open role that she held, and then `role pick`. Once she was back she lost the role, with an empty outbox and no warning. The app did the same. An ordinary member kept hers.
 
-**Cause.** Read from the code: `plan::pick_role` makes her drop a staff command. Her view still shows the role, so it makes the pick a request, which is met already. Neither queue knows of the other.
+**Cause.** Read from the code: `plan::pick_role` makes her drop a staff command, unless a message is unsaved. Her view still shows the role, so it makes the pick a request, which is met already. Neither queue knows of the other.
 
 **Fix.** None has been tried.
 

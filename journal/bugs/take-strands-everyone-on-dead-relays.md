@@ -16,3 +16,8 @@ Listing the present relays again right after the succession was rejected: member
 **Cost.** One connection to each of those relays. Such a take is not queued while the device is offline.
 
 **What is left.** If only a minority of them runs, nobody can send until `relays rescue`, which calls the others [lost](whole-history-is-called-lost.md) though the undone move had copied them.
+
+## Still open
+
+The fix caused `slow-line-fails-a-take`, which a model found that tested it from outside. The earlier relays ran, with a round trip of 3 s. The take exited with 1 once, saying that nothing was changed and advising `rescue --take`, and with 3 twice. Before the fix it exited with 0 in both plays.
+Probably `check_way_back` uses up part of the command's 30 s. That was not traced, and no fix has been tried. No test shows it, since the check is in the runtime, which has no virtual clock.

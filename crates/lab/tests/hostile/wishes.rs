@@ -1037,3 +1037,31 @@ fn staff_pick_leaves_a_queued_drop() {
     assert!(member_keeps_it);
     known_bug("staff-pick-leaves-a-queued-drop", staff_keep_it);
 }
+
+/// Ann's command is the only steward. It ends once it has sent all and is not busy.
+#[test]
+fn staff_drop_needs_a_second_command() {
+    let mut moot = audited(3, true);
+    let blue = role(&mut moot, "Blue", true);
+    pick(&mut moot, ANN, blue, true);
+    stop(&mut moot, [OWNER]);
+    moot.part(ANN, 0..3);
+    moot.command(ANN, Command::Send { channel: moot.general(), body: Body::text("hi") });
+    pick(&mut moot, ANN, blue, false);
+    moot.part(ANN, []);
+    (moot.members[ANN].is_steward, moot.members[ANN].lag) = (true, 3 * TICK);
+    let [after_one, after_two] = [(); 2].map(|()| {
+        moot.restart_with_records(ANN);
+        let has_ended = (0..3_000).any(|_| {
+            moot.tick();
+            let status = moot.members[ANN].client.status();
+            status.caught_up && status.unsaved == 0 && !status.busy
+        });
+        assert!(has_ended);
+        stop(&mut moot, [ANN]);
+        moot.wait(5);
+        view(&moot, YUL).holds(moot.key(ANN), blue)
+    });
+    assert!(!after_two);
+    known_bug("staff-drop-needs-a-second-command", !after_one);
+}
