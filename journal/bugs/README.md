@@ -58,6 +58,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Reissuing a void change of relays left the history behind](reissued-move-leaves-history-behind.md)
 - [What members wrote on a thief's relays is not copied back](thiefs-relays-are-not-copied.md)
 - [An heir's retirement of relays dropped posts under a key that she lacked](heirs-retire-drops-posts.md)
+- [A thief's unused key marks reads and holds moves](thiefs-unused-key-marks-reads.md)
 - [An heir's move dropped the files that were posted under a thief's key](heirs-move-drops-files-under-a-voided-key.md)
 - [A proxy's page counted as a lost file](proxys-page-counts-as-a-lost-file.md)
 - [A receipt for files outlived the copies](receipt-outlives-the-copy.md)
@@ -687,6 +688,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A saved staff action cited an event that was then discarded](saved-action-cites-a-discarded-one.md)
 - [A queued staff action was set aside for an older one](queued-action-is-settled-by-an-older-one.md)
 - [A queued staff action cited a discarded event, and never counted](queued-action-loses-its-parent.md)
+- [A ban that had lost its parent overruled a later pardon](orphan-overrules-a-later-pardon.md)
 - [A command's post overtook a removal that the app had queued](command-overtakes-a-queued-removal.md)
 - [A command misses a decision that the app has to sign again](command-misses-a-decision-signed-again.md)
 - [A mention from before its author's timeout never reached a member who was away](timeout-swallows-earlier-mentions.md)

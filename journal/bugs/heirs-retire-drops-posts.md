@@ -17,7 +17,7 @@ A thief can make up such rotations for ever, so his word ends when he is purged,
 
 **Tests.** `hostile::successions::an_heir_who_lacks_a_thiefs_key` and `a_later_move_waits_for_a_thiefs_key`.
 
-**Cost.** No traffic. If none of the staff holds such a key, the move needs `--anyway`, even if nothing was said under it.
+**Cost.** No traffic. If none of the staff holds such a key, the move needs `--anyway`, even if nothing was said under it, and [reads stay marked](thiefs-unused-key-marks-reads.md).
 
 ## Still open
 

@@ -12,7 +12,7 @@ The command said that the ban would go out. It never counted, and nothing listed
 What its signer knew went with the lost parent, and without that an [older decision would settle it](queued-action-is-settled-by-an-older-one.md). The signer was caught up, so the events that are dated no later stand in (`Known::assume_until`).
 Remembering the parents of discarded events was considered. In memory they would not reach the next process, and on disk nothing says when they may go.
 
-**Cost.** In this one case dates decide what is newer. A staff device whose clock is wrong can have such an action set aside, or let it overrule a later decision.
+**Cost.** In this one case dates decide what is newer. A staff device whose clock is wrong can have such an action set aside, or let it [overrule a later decision](orphan-overrules-a-later-pardon.md).
 An event that is taken over without its past waits for one reading of the relays.
 
 **What is left.** Nothing is suspended this way while a rescue or the undoing of a theft is unsaved, since those go out without a quorum. No test shows that case.

@@ -798,3 +798,39 @@ fn post_overtakes_a_fresh_removal() {
     assert!(!is_read_later);
     known_bug("post-overtakes-a-fresh-removal", !is_read_at_once);
 }
+
+/// Ann's ban of Xan cites a topic that her app discards. The owner then bans and pardons him, and Meg makes an invite.
+fn pardon_outlasts_an_orphan(anns_lead_ms: u64, megs_lag_ms: u64) -> bool {
+    let mut moot = Moot::on(3, true);
+    moot.boast = Box::new(|_, info| info.unix_ms = None);
+    moot.members[MEG].slow_ms = megs_lag_ms;
+    moot.restart_with_records(MEG);
+    moot.wait(120);
+    let (xan, unsent) = (moot.key(XAN), Command::Staff(topic(&moot, "older")));
+    let app = laptop_that_signed(&mut moot, ANN, vec![unsent]);
+    moot.swallowing = (0..moot.relays.len()).collect();
+    let process = moot.process_beside(ANN, app);
+    moot.members[process].fast_ms = anns_lead_ms;
+    moot.command(process, Command::Staff(ban(xan)));
+    moot.wait(8);
+    assert!(moot.fold(process).is_banned(xan));
+    stop(&mut moot, [process]);
+    moot.swallowing.clear();
+    for command in [topic(&moot, "newer"), ban(xan), StaffCommand::Unban(vec![xan])] {
+        moot.order(OWNER, command);
+        moot.wait(3);
+    }
+    moot.order(MEG, StaffCommand::Invite(Default::default()));
+    moot.wake(app);
+    moot.wait(30);
+    inherit(&mut moot, app, process);
+    moot.wait(120);
+    !moot.fold(OWNER).is_banned(xan)
+}
+
+#[test]
+fn an_orphan_overrules_no_pardon_that_a_slow_clock_has_followed() {
+    assert!(pardon_outlasts_an_orphan(0, 0));
+    assert!(pardon_outlasts_an_orphan(0, 60_000));
+    known_bug("orphan-is-judged-by-dates", pardon_outlasts_an_orphan(60_000, 0));
+}

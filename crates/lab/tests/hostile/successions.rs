@@ -379,6 +379,31 @@ fn a_later_move_waits_for_a_thiefs_key() {
 }
 
 #[test]
+fn a_channel_key_that_only_a_thief_had_marks_no_reads() {
+    let reads_whole_after = |is_key_changed: bool| {
+        let mut moot = Moot::on(3, true);
+        moot.set(OWNER, Field::ChannelName(VAULT), Setting::Text(String::new()));
+        let members = vec![moot.key(OWNER), moot.key(ANN)];
+        moot.order(OWNER, StaffCommand::AddToChannel { channel: VAULT, members });
+        moot.order(OWNER, StaffCommand::Rotate(VAULT.scope()));
+        moot.wait(10);
+        let last_good = last_entry(&moot);
+        if is_key_changed {
+            remove(&mut moot, OWNER, ANN);
+        }
+        moot.wait(10);
+        stop(&mut moot, [OWNER]);
+        crate::old_decisions::set_steward(&mut moot, ANN, true);
+        crate::old_decisions::set_steward(&mut moot, XAN, true);
+        take_over(&mut moot, XAN, last_good);
+        assert!(moot.fold(ANN).is_member(VAULT.scope(), moot.key(ANN)));
+        reads_whole(&mut moot, ANN, VAULT)
+    };
+    assert!(reads_whole_after(false));
+    known_bug("thiefs-unused-key-marks-reads", reads_whole_after(true));
+}
+
+#[test]
 fn a_thiefs_relay_that_could_save_nothing_alone_is_not_owed() {
     let mut moot = Moot::on(3, true);
     let last_good = last_entry(&moot);
