@@ -1,4 +1,20 @@
-# The checks of 1f35256b
+# The checks after the bug fixes
+
+## 02687947
+
+All were of a release build, on one machine with 32 AMD EPYC cores. All but the last ran beside each other and the whole test suite. **They were not clean.**
+
+| What | Result |
+| --- | --- |
+| The outside checker's record, seeds 2840 to 2869 | 29 of 30 held. In 2860, a page of a followed channel in the app lacked a post that had been saved 1.6 s before. The app asks no relay for such a page, which is the likely cause |
+| A wider checker by another model, with delay, seeds 3500 to 3514 | 10 of 15 held. Five had the look of [`beaten-post-keeps-its-lost-turn`](../bugs/beaten-post-keeps-its-lost-turn.md) or [`resent-post-follows-its-answer`](../bugs/resent-post-follows-its-answer.md). In 3509 the owner's count of actions also fell from 46 to 45, which was not traced |
+| 2,004 seeds of the simulator, from 83000000, 83001000 and so on | 2,002 passed. With `--scarce --compound --insider`, a member was never shown one saved message in 83000134, and one never finished fetching history in 83000214. Neither was traced |
+| The 173 stories of the bugs found in 0fc936e | 172 held. One could not be played, since its cluster timed out as it started |
+| The whole of `tidewater`, on idle cores | [Every promise and limit was kept](speed.md#what-all-the-fixes-after-0fc936e-cost) |
+
+`make under-load`, `make faults` and the stories' controls were not played on this build.
+
+## 1f35256b
 
 All were of a release build, on one machine with 32 AMD EPYC cores. No run was repeated. **They were not clean, and most failures were not traced to a cause.**
 
@@ -11,7 +27,7 @@ All were of a release build, on one machine with 32 AMD EPYC cores. No run was r
 | [`steady` and `audience-5000`](speed.md#what-all-the-fixes-after-0fc936e-cost) in turns with 0fc936e | Spoiled by a busy host |
 | The whole of `tidewater` | No result: it was stopped at a time limit, on a busy host |
 
-## The wider checker
+### The wider checker
 
 | Seeds | What broke | Cause |
 | --- | --- | --- |
@@ -21,7 +37,7 @@ All were of a release build, on one machine with 32 AMD EPYC cores. No run was r
 | 2915 | A post that was sent twice was listed out of order, and a count of unread mentions was 2 for 3 | The first is [known](../bugs/resent-post-follows-its-answer.md). The second is not traced |
 | 2926 | A rotation that relays had acknowledged was in no final log, and a newcomer's reads exited with 4 for want of a key | Not traced |
 
-## Under load
+### Under load
 
 The wider checker ran beside it, and the load average passed 200. In 42 runs the machine was too busy to judge deadlines for part of the time.
 
@@ -36,7 +52,7 @@ The wider checker ran beside it, and the load average passed 200. In 42 runs the
 | 15038 | `no_hang`: a read took 21 s |
 | 15012, 15021, 15044, 15048 | Timed out |
 
-## The simulator
+### The simulator
 
 | Seed and flags | What happened | At 31a6ec72 |
 | --- | --- | --- |

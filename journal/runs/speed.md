@@ -392,3 +392,14 @@ All six kept every promise and limit. Where both waited about 10 s, they are ali
 
 **Every run of 1f35256b is spoiled, so this does not rule out a slowdown.** Its two results kept every promise, and missed the limit of 250 ms. The spoiled run of 0fc936e broke `delivery`.
 The third turn also played the whole of `tidewater`, and was stopped at 900 s, before it had printed anything.
+
+02687947 has later fixes too. Each turn played `steady` and then `audience-5000`. The command failed to print the p99s, so only the verdicts are known.
+
+| Turn | 0fc936e: limits of `audience-5000` | Cores of workers | Seconds waited | 02687947: limits | Cores of workers | Seconds waited |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | Met | 11.9 | 11 | Met | 11.8 | 8 |
+| 2 | Met | 10.8 | 3 | (Missed three) | (13.2) | 937 |
+| 3 | (Met) | (11.9) | 129 | **Missed the p99 of 250 ms** | 12.5 | 80 |
+
+Every run kept every promise, and `steady` met its limits in all six, on 6.9 cores of workers against 6.6 to 6.9. Where the host was quiet the two are alike. **A slowdown on a busy host is not ruled out.**
+On an idle machine, in one run each, 02687947 kept every promise and limit: `audience-5000` had a p99 of 54 ms, and the whole of `tidewater` 78 ms.
