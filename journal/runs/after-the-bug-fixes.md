@@ -9,7 +9,7 @@ All were of a release build, on one machine with 32 AMD EPYC cores. All but the 
 | The outside checker's record, seeds 2840 to 2869 | 29 of 30 held. In 2860, a page of a followed channel in the app lacked a post that had been saved 1.6 s before. The app asks no relay for such a page, which is the likely cause |
 | A wider checker by another model, with delay, seeds 3500 to 3514 | 10 of 15 held. Five had the look of [`beaten-post-keeps-its-lost-turn`](../bugs/beaten-post-keeps-its-lost-turn.md) or [`resent-post-follows-its-answer`](../bugs/resent-post-follows-its-answer.md). In 3509 the owner's count of actions also fell from 46 to 45, which was not traced |
 | 2,004 seeds of the simulator, from 83000000, 83001000 and so on | 2,002 passed. With `--scarce --compound --insider`, a member was never shown one saved message in 83000134, and one never finished fetching history in 83000214. Neither was traced |
-| The 173 stories of the bugs found in 0fc936e | 172 held. One could not be played, since its cluster timed out as it started |
+| The 173 stories of the bugs found in 0fc936e | 172 held. One could not be played, since its cluster timed out as it started. It held on the idle machine |
 | The whole of `tidewater`, on idle cores | [Every promise and limit was kept](speed.md#what-all-the-fixes-after-0fc936e-cost) |
 
 `make under-load`, `make faults` and the stories' controls were not played on this build.
