@@ -57,8 +57,9 @@ $(KAFKA): deploy/kafka/pom.xml
 
 # Everything. All is built first, so that no compiler competes with a test that has a deadline.
 test:
-	$(MAKE) --jobs $(STAGES_AT_ONCE) --output-sync $(PROGRAMS) lint
-	$(MAKE) --jobs $(STAGES_AT_ONCE) --output-sync --keep-going $(addprefix --assume-old ,$(PROGRAMS) debug-moot kafka-moot) $(STAGES)
+	@scripts/need python3 python3
+	scripts/name_failures.py $(MAKE) --jobs $(STAGES_AT_ONCE) --output-sync $(PROGRAMS) lint
+	scripts/name_failures.py $(MAKE) --jobs $(STAGES_AT_ONCE) --output-sync --keep-going $(addprefix --assume-old ,$(PROGRAMS) debug-moot kafka-moot) $(STAGES)
 
 test-programs: kafka-moot
 	cargo test --workspace --locked --no-run
@@ -126,9 +127,10 @@ test-blackbox: debug-moot
 	@scripts/need python3 python3
 	python3 blackbox/suite.py --moot $(MOOT) --reports $(TARGET)/blackbox
 
-# Shows that each check of `make under-load` can fail.
+# Shows that each check of `make under-load` can fail, and that `make test` names what fails.
 test-checker:
 	@scripts/need python3 python3
+	python3 scripts/test_name_failures.py
 	nice -n 19 python3 blackbox/under_load.py --self-test
 
 # Random faults from outside, for SEEDS=0..30 or SEEDS=4,9. Each takes about 90 s; AT_ONCE sets how many run together.
