@@ -108,6 +108,16 @@ async def queued_work_is_done(stage, facts):
     assert await until(is_done, 60), "the queued message and grant did not both go out"
 
 
+async def what_was_queued_under_a_passphrase_is_sent(stage, facts):
+    """Formats 1 to 3 had none."""
+
+    async def is_sent():
+        await stage.member("meg").attempt("outbox", *stage.unlock())
+        return facts["locked"] in [post["text"] for post in await stage.member("olive").do("read", "staff")]
+
+    assert "locked" not in facts or await until(is_sent, 60), "the protected home's queued message did not go out"
+
+
 async def the_invite_admits_all_but_the_banned(stage, facts):
     newcomer = await stage.join("newcomer", facts["invite"])
     assert await newcomer.texts() == [post["text"] for post in facts["shown"]["olive"]["read general"]] + [QUEUED]
@@ -133,6 +143,7 @@ async def play(moot, number):
         await stage.start_relays()
         await the_backup_restores_everything_from_the_relays(stage, facts)
         await queued_work_is_done(stage, facts)
+        await what_was_queued_under_a_passphrase_is_sent(stage, facts)
         await the_invite_admits_all_but_the_banned(stage, facts)
 
 

@@ -34,6 +34,8 @@ async def live(olive: Person, meg: Person, ana: Person, xan: Person) -> None:
     await olive.do("channel", "create", "staff", "--private", "--topic", "Behind the scenes")
     await olive.steward()
     await olive.do("channel", "add", "staff", meg.key, ana.key, xan.key)
+    await olive.do("role", "create", "Crew")
+    await olive.do("role", "give", "Crew", ana.key)
     await meg.do("send", "staff", "before the ban")
     question = (await ana.do("send", "general", "when is high tde?"))["id"]
     await ana.do("edit", question, "when is high tide? 潮 🌊")
@@ -85,10 +87,14 @@ async def make(stage: Release) -> dict[str, Any]:
         backup = await stage.spawn("relay", "backup", "--data", data, "--to", to)
         need(await backup.wait() == 0, f"{data} was not backed up")
     await stage.stop_relays()
-    for person, command in (ana, ("send", "general", QUEUED)), (olive, ("grant", ana.key, "moderator")):
+    for person, command in (
+        (ana, ("send", "general", QUEUED)),
+        (olive, ("grant", ana.key, "moderator")),
+        (meg, ("send", "staff", QUEUED, *stage.unlock())),
+    ):
         code, answer = await person.attempt(*command, "--timeout", "2s")
         need(code == QUEUED_CODE, f"`moot {command[0]}` was not queued: {answer}")
-    return {"invite": invite, "ana": ana.key, "shown": shown, "file": file, "direct": direct}
+    return {"invite": invite, "ana": ana.key, "shown": shown, "file": file, "direct": direct, "locked": QUEUED}
 
 
 async def store(moot: str, number: int) -> None:
