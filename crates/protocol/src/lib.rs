@@ -21,5 +21,6 @@ pub mod recovery;
 pub mod request;
 pub mod roles;
 pub mod signatures;
+pub mod tally;
 pub mod text;
 pub mod wire;

@@ -60,6 +60,15 @@ pub const MAX_FILE_NAME_BYTES: usize = 255;
 /// A file's media type. The longest in common use, of office documents, take 73 bytes.
 pub const MAX_MEDIA_TYPE_BYTES: usize = 100;
 
+/// A tally ends at the first second by which it has so many ids. A page of history downloads it whole.
+pub const TALLY_IDS: usize = 512;
+
+/// The ids of one tally, however crowded a second is: as many as fit a payload.
+pub const MAX_TALLY_IDS: usize = 2_500;
+
+/// Tallies are filed by the first of these that their last second is within of their first: four minutes, four hours, twelve days.
+pub const TALLY_LENGTHS_S: [u64; 4] = [1 << 8, 1 << 14, 1 << 20, u64::MAX];
+
 /// Relays of one community. Clients connect to all of them.
 pub const MAX_RELAYS: usize = 16;
 

@@ -4,6 +4,7 @@ mod files;
 mod fuzz;
 mod messages;
 mod requests;
+mod tallies;
 mod vectors;
 
 use folkmoot_protocol::crypto::{Secret, SecretKey};
