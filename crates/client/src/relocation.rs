@@ -107,7 +107,7 @@ impl Client {
             return core.net.set_list_in_doubt(false);
         }
         if check.tries > 0 {
-            replication.pass_on.event(core, fold, change.edit, found.answered - found.holders);
+            replication.pass_on.event(core, fold, change.edit, found.lacking());
         }
         let wait = core.io.backoff(PROVE_AGAIN, check.tries);
         let wait = wait + core.crowd_delay(fold, SEARCH_AGAIN.first);

@@ -24,7 +24,7 @@ use crate::keys::attester::attestation_key;
 use crate::limits::{CONTROL_LIFETIME, SEARCH_AGAIN, WITHDRAWALS_IN_A_LIST};
 use crate::log::fold::Fold;
 use crate::log::rules;
-use crate::net::{Purpose, RelayId, Search, SearchId};
+use crate::net::{Need, Purpose, RelayId, Search, SearchId};
 use crate::record::Key;
 use crate::wake::{Change, Part};
 use crate::{Connection, Refusal};
@@ -280,7 +280,7 @@ impl Withdrawals {
             // Until then we cannot tell whose answers count, and no work is done anyway.
             Check::Asking(_) if !core.has_witnesses() => {}
             Check::Asking(search) => match core.net.finished(search) {
-                Some(found) if core.has_heard_enough(found.answered) => {
+                Some(found) if found.meets(Need::Witnessed, &core.net) => {
                     (self.check, self.failures) = (Check::Done, 0);
                     return true;
                 }

@@ -11,13 +11,12 @@ use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId};
 use folkmoot_protocol::roles::{Call, Crowd};
 use folkmoot_protocol::wire::Tag;
 
-use super::following::enough_relays;
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::roles;
-use crate::net::{Purpose, Search, SearchId};
+use crate::net::{Need, Purpose, Search, SearchId};
 use crate::record::Key;
 use crate::{Setting, View};
 
@@ -88,7 +87,7 @@ impl Calls {
             } else if let Stage::Fetching(search) = wanted.stage
                 && let Some(found) = core.net.finished(search)
             {
-                wanted.stage = match found.answered.len() >= enough_relays(core) {
+                wanted.stage = match found.meets(Need::Savers, &core.net) {
                     true => Stage::Fetched,
                     false => Stage::Due(core.io.now + core.io.backoff(CALL_AGAIN, wanted.tries)),
                 };

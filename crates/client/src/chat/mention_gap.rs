@@ -8,12 +8,11 @@ use folkmoot_pool::Budget;
 use folkmoot_protocol::codec_struct;
 
 use super::Following;
-use super::following::enough_relays;
 use crate::Gap;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::net::{Found, Purpose, Search, SearchId};
+use crate::net::{Found, Need, Purpose, Search, SearchId};
 use crate::record::Key;
 use crate::wake::{Change, Part};
 
@@ -91,12 +90,12 @@ impl MentionGap {
     }
 
     fn note_page(&mut self, core: &mut Core, asked: Seconds, found: Found) {
-        let answered = found.answered - core.net.emptied();
-        if answered.len() < enough_relays(core) || self.seconds != Some(asked) {
+        let found = found.without(core.net.emptied());
+        if !found.meets(Need::Savers, &core.net) || self.seconds != Some(asked) {
             return self.failures += 1;
         }
         // A few relays that always have more count for no more than if they had not answered.
-        let next = found.next.filter(|_| (answered - found.continuing).len() < enough_relays(core));
+        let next = found.next.filter(|_| !found.exhausted().meets(Need::Savers, &core.net));
         let rest =
             next.filter(|&until| asked.from <= until).map(|until| Seconds { until, ..asked });
         self.set(core, rest);

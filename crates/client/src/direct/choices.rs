@@ -24,7 +24,7 @@ use crate::limits::{
 use crate::log::conversations::Entry;
 use crate::log::earlier_lists::EarlierList;
 use crate::log::fold::Fold;
-use crate::net::{Purpose, RelaySet, Search, SearchId, Topic, saved_acks_among};
+use crate::net::{Need, Purpose, RelaySet, Search, SearchId, Topic, saved_acks_among};
 use crate::record::Key;
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -234,7 +234,7 @@ impl Choices {
         }
         if let Reading::Searching(search) = self.reading {
             let Some(found) = core.net.finished(search) else { return };
-            self.reading = match found.answered.len() < core.net.quorum() {
+            self.reading = match !found.meets(Need::Quorum, &core.net) {
                 true => Reading::Resting(core.io.now + SEARCH_AGAIN.longest),
                 false => Reading::Done,
             };

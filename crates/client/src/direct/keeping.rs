@@ -11,14 +11,13 @@ use folkmoot_protocol::wire::{Envelope, Received, ShortId};
 
 use super::table::Table;
 use crate::ConversationState;
-use crate::chat::following::enough_relays;
 use crate::core::Core;
 use crate::io::{Recent, Said};
 use crate::keys::Keys;
 use crate::keys::opening::{self, Opened};
 use crate::limits::{KEEP_EVERY, KEPT_IDS};
 use crate::log::fold::Fold;
-use crate::net::{Purpose, Search, SearchId};
+use crate::net::{Need, Purpose, Search, SearchId};
 use crate::record::Key;
 
 /// An envelope as the disk has it.
@@ -129,14 +128,14 @@ impl Keeping {
                 return false;
             }
             // A former relay may be all that has them, and otherwise no straggler is worth keeping a command waiting for.
-            let answered = core.net.so_far(search).unwrap_or_default().answered.len();
-            let is_enough = answered >= enough_relays(core) && core.net.former().is_empty();
+            let found = core.net.so_far(search).unwrap_or_default();
+            let is_enough = found.meets(Need::Savers, &core.net) && core.net.former().is_empty();
             if core.net.is_running(search) && !is_enough {
                 return true;
             }
             core.net.cancel(search);
-            self.has_failed |= answered < core.net.quorum();
-            if answered >= core.net.quorum() && was_open == is_open(fold, channel) {
+            self.has_failed |= !found.meets(Need::Quorum, &core.net);
+            if found.meets(Need::Quorum, &core.net) && was_open == is_open(fold, channel) {
                 table.update(core, fold, channel, |activity| activity.unkept_from = more);
             }
             self.resting.insert((channel, was_open), core.io.now + KEEP_EVERY);

@@ -18,7 +18,7 @@ use crate::limits::{
 };
 use crate::log::conversations::bar_to_beginning;
 use crate::log::fold::Fold;
-use crate::net::{Found, Purpose, Search, SearchId};
+use crate::net::{Found, Need, Purpose, Search, SearchId};
 use crate::wake::{Change, Part};
 use crate::{ConversationState, Refusal};
 
@@ -114,7 +114,7 @@ impl Notes {
             let Some(found) = core.net.finished(*search).or(is_dropped.then(Found::default)) else {
                 return;
             };
-            if found.answered.len() < core.net.quorum() {
+            if !found.meets(Need::Quorum, &core.net) {
                 self.buried.append(places);
             } else if found.next.is_some() && found.continuing.len() > core.net.most_liars() {
                 *search = dig_page(core, places, found.next);

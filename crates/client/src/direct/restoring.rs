@@ -272,7 +272,7 @@ impl Restoring {
             Stage::Loading => self.list(core, fold, relay, &audit.url)?,
             Stage::Listing(searches, lacking) => {
                 while let Some(&search) = searches.last() {
-                    if !core.net.finished(search)?.answered.contains(relay) {
+                    if !core.net.finished(search)?.is_from(relay) {
                         searches.iter().for_each(|&search| core.net.cancel(search));
                         return Some(again);
                     }

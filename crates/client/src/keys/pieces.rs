@@ -45,7 +45,7 @@ impl Fetch {
         // The relay that we picked may be a liar that never finishes its answer.
         let patience = PIECE_FIRST_WAIT + 2 * core.net.round_trip();
         let found = core.net.finished(self.search);
-        self.answered = found.unwrap_or_default().answered;
+        self.answered = found.unwrap_or_default().heard(core.net.all());
         self.names.is_empty()
             || found.is_some()
             || self.thrifty_since.is_some_and(|since| core.io.due(since + patience))

@@ -9,7 +9,7 @@ use folkmoot_protocol::wire::Place;
 
 use crate::core::Core;
 use crate::limits::SEARCH_AGAIN;
-use crate::net::{Purpose, Search, SearchId};
+use crate::net::{Need, Purpose, Search, SearchId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LaterRequest {
@@ -38,7 +38,7 @@ impl LaterRequest {
         {
             *self = match found.holders.is_empty() {
                 false => Self::Found,
-                true if core.has_heard_enough(found.answered) => Self::NotFound,
+                true if found.meets(Need::Witnessed, &core.net) => Self::NotFound,
                 true => Self::Due(core.io.now + SEARCH_AGAIN.longest),
             };
         }

@@ -22,7 +22,7 @@ use crate::keys::Keys;
 use crate::limits::OUTBOX;
 use crate::log::fold::Fold;
 use crate::log::newcomers::gets_history;
-use crate::net::{Purpose, Search, SearchId};
+use crate::net::{Need, Purpose, Search, SearchId};
 
 /// The last sealing of a message.
 #[derive(Debug, Clone)]
@@ -132,9 +132,9 @@ impl Resending {
         let Some(is_lost) = is_lost.filter(|_| !waits) else { return Way::Unknown };
         let Some(found) = core.net.finished(search) else { return Way::Unknown };
         self.searches.remove(&intent.id);
-        let unheard = core.net.count().saturating_sub(found.answered.len());
+        let has_heard = found.meets(Need::Savers, &core.net);
         let stays = match is_saved {
-            true => widens || !found.holders.is_empty() || unheard >= core.saved_acks(),
+            true => widens || !found.holders.is_empty() || !has_heard,
             // Followers wait for no relays that are too few to have saved a message, so they may have passed its date.
             false => found.holders.len() >= core.saved_acks(),
         };

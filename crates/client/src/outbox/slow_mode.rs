@@ -26,7 +26,7 @@ use crate::keys::epochs::Epochs;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::rules;
-use crate::net::SearchId;
+use crate::net::{Need, SearchId};
 use crate::record::Key;
 use crate::wake::{Change, Part};
 
@@ -401,7 +401,7 @@ enum Ending {
 
 /// A post that has left an outbox is on a majority of the relays, so no straggler is waited for.
 fn ending(core: &mut Core, search: SearchId) -> Option<Ending> {
-    if core.net.so_far(search).is_some_and(|found| found.answered.len() >= core.net.quorum()) {
+    if core.net.so_far(search).is_some_and(|found| found.meets(Need::Quorum, &core.net)) {
         core.net.cancel(search);
         return Some(Ending::Answered);
     }

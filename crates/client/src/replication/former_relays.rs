@@ -64,7 +64,7 @@ impl LeftBehind {
             match check.poll(core, fold, id, whom) {
                 Turn::Waiting => return,
                 Turn::Answered(found) if found.holders.len() < core.net.majority() => {
-                    if (found.answered - found.holders).is_empty() {
+                    if found.lacking().is_empty() {
                         return check.ask_again_in(&mut core.io, CITED_AGAIN);
                     }
                     bring_over(core, fold, keys, id, core.net.all() - found.holders, pass_on);
@@ -210,7 +210,7 @@ pub fn with_silent(
     let hopeful = core.net.reachable() - core.net.emptied_former();
     let lost = RelayList::of(&fold.authority).filter(|_| (silent & hopeful).is_empty());
     let silent = silent - core.net.named(&lost.map(|list| list.lost).unwrap_or_default());
-    let may_hide = may_have_saved_alone(core, fold, silent, core.net.all() - found.answered);
+    let may_hide = may_have_saved_alone(core, fold, silent, found.silent(core.net.all()));
     (listed + silent.len()).max(if may_hide { core.saved_acks() } else { 0 })
 }
 
@@ -231,7 +231,7 @@ fn may_have_saved_alone(core: &Core, fold: &Fold, former: RelaySet, listed: Rela
 
 pub fn silent_former(core: &Core, found: &Found, has_next: bool) -> RelaySet {
     let unfinished = if has_next { RelaySet::default() } else { found.former_continuing };
-    core.net.former() - (found.former_answered - unfinished)
+    found.without(unfinished).silent(core.net.former())
 }
 
 /// The epochs that nobody has attested to, if the relays that have not said so are too few to have saved an attestation.
@@ -240,7 +240,7 @@ pub fn surely_unused(
     fold: &Fold,
     answer: crate::keys::attestations::Answer,
 ) -> std::collections::BTreeSet<folkmoot_protocol::ids::EventId> {
-    let silent = core.net.count().saturating_sub(answer.found.answered.len());
+    let silent = answer.found.silent(core.net.all()).len();
     let silent = with_silent(core, fold, &answer.found, false, silent);
     if silent < core.saved_acks() { answer.unused } else { Default::default() }
 }

@@ -134,9 +134,7 @@ impl Visit {
             let Some(found) = question.search.and_then(|it| core.net.finished(it)) else {
                 return true;
             };
-            if self.settled.insert(question.event)
-                && (found.answered - found.holders).contains(relay)
-            {
+            if self.settled.insert(question.event) && found.lacking().contains(relay) {
                 lacking.push(*question);
             }
             false

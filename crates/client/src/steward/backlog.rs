@@ -13,7 +13,7 @@ use tracing::warn;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::net::{Incoming, Purpose, Search, SearchId};
+use crate::net::{Incoming, Need, Purpose, Search, SearchId};
 use crate::record::Key;
 
 #[derive(Debug, Default)]
@@ -140,7 +140,7 @@ impl Backlog {
         if let Some(search) = paging.search {
             let Some(found) = core.net.finished(search) else { return };
             paging.search = None;
-            if found.answered.len() < core.net.quorum() {
+            if !found.meets(Need::Quorum, &core.net) {
                 paging.retry_at = core.io.now + SEARCH_AGAIN.longest;
             } else if found.next.is_some() {
                 (paging.until, paging.pages) = (found.next, paging.pages + 1);

@@ -18,7 +18,7 @@ use crate::core::Core;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::{invites, rules};
-use crate::net::{Purpose, Search, SearchId};
+use crate::net::{Need, Purpose, Search, SearchId};
 use crate::wake::{Change, Part};
 
 /// A hash of an applicant's key. If it were short, two accounts could be made to share a place.
@@ -256,8 +256,7 @@ impl InviteLimits {
                 Stage::Reading { search, began_s: core.io.unix_s() }
             }),
             Stage::Reading { search, began_s } => {
-                let answered = core.net.finished(search)?.answered;
-                let is_read = core.has_heard_enough(answered);
+                let is_read = core.net.finished(search)?.meets(Need::Witnessed, &core.net);
                 for &invite in ours.wanted.keys() {
                     let book = self.books.entry(invite).or_default();
                     book.named.clear();

@@ -102,7 +102,7 @@ impl RequestCopy {
     pub fn poll(&mut self, core: &mut Core, fold: &Fold) -> Option<RelaySet> {
         while let Some(page) = self.page {
             let found = core.net.finished(page)?;
-            (self.sources, self.page) = (self.sources & found.answered, None);
+            (self.sources, self.page) = (found.heard(self.sources), None);
             if found.next.is_some()
                 && (self.bytes > PAGED_REQUEST_BYTES || self.pages > REQUEST_PAGES)
             {

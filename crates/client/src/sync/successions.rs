@@ -45,7 +45,7 @@ impl Successions {
     pub fn unanswered(&self, core: &Core) -> RelaySet {
         self.awaited.iter().fold(RelaySet::default(), |all, &(search, asked)| {
             let found = core.net.so_far(search).unwrap_or_default();
-            all | (asked - found.answered - found.failed)
+            all | (asked - found.heard(core.net.all()) - found.failed)
         })
     }
 

@@ -273,7 +273,7 @@ impl Look {
 
     /// `None` if the relay has not answered, or never comes to an end.
     fn go_on(&mut self, core: &mut Core, found: Found) -> Option<Stage> {
-        (found.answered | found.former_answered).contains(self.relay).then_some(())?;
+        found.is_from(self.relay).then_some(())?;
         if !(found.continuing | found.former_continuing).contains(self.relay) {
             return Some(Stage::BetweenQuestions);
         }

@@ -17,7 +17,7 @@ use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::{Log, rules};
-use crate::net::{Purpose, RelaySet, Search};
+use crate::net::{Need, Purpose, RelaySet, Search};
 use crate::sync::ledger::flooders;
 use crate::sync::orphans;
 use crate::wake::{Change, Part};
@@ -77,7 +77,7 @@ impl CatchUp {
         let enough = |found: &crate::net::Found| {
             self.fruitless == 0
                 && !matches!(phase, Phase::Parents | Phase::Signer(_))
-                && found.answered.len() > core.net.most_liars()
+                && found.meets(Need::Honest, &core.net)
         };
         let Some(found) =
             core.net.so_far(search).filter(enough).or_else(|| core.net.finished(search))
@@ -110,7 +110,7 @@ impl CatchUp {
             Phase::Packs(_) => self.begin(core, fold, log, Phase::Loose, from),
             Phase::Loose => self.begin(core, fold, log, Phase::Parents, from),
             Phase::Signer(signer) => {
-                self.listed = (found.answered.len() >= core.net.majority()).then_some((signer, 0));
+                self.listed = found.meets(Need::Majority, &core.net).then_some((signer, 0));
                 self.lacked = lacked_by_staff(&fold.authority, &self.ignored);
                 self.begin(core, fold, log, Phase::Parents, (log.finds, fold.authority.frontier()))
             }
@@ -131,10 +131,10 @@ impl CatchUp {
                         _ => return self.begin(core, fold, log, Phase::Signer(signer), from),
                     }
                     if self.listed.is_some_and(|(_, searches)| searches > FETCHES_BY_ID)
-                        && found.answered.len() >= core.net.quorum()
+                        && found.meets(Need::Quorum, &core.net)
                     {
                         self.stalled = true;
-                        return self.give_up(core, fold, log, found.answered);
+                        return self.give_up(core, fold, log, found.heard(core.net.all()));
                     }
                 }
                 if found_cited && climbed == 0 && self.passes >= PATIENT_PASSES {
@@ -156,12 +156,12 @@ impl CatchUp {
                         self.effort = 0;
                     }
                     self.next_pass = core.io.now;
-                } else if found.answered.len() < core.net.quorum()
+                } else if !found.meets(Need::Quorum, &core.net)
                     && fold.authority.genesis().is_some()
                 {
                     self.next_pass = core.io.now + SEARCH_AGAIN.first;
                 } else {
-                    self.give_up(core, fold, log, found.answered);
+                    self.give_up(core, fold, log, found.heard(core.net.all()));
                 }
             }
         }

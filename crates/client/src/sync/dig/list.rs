@@ -19,7 +19,7 @@ use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::net::Patience;
-use crate::net::{Found, Incoming, Purpose, RelaySet, Search, SearchId};
+use crate::net::{Found, Incoming, Need, Purpose, RelaySet, Search, SearchId};
 use crate::wake::{Change, Part};
 
 /// The bytes that have come from each publisher, under each allowance.
@@ -122,7 +122,7 @@ impl List {
         let found = core.net.so_far(page.search).unwrap_or_default();
         let will_do = self.span.since <= span.since
             && span.staff.iter().all(|key| self.span.staff.contains(key))
-            && (core.net.is_running(page.search) || (core.net.read() - found.answered).is_empty())
+            && (core.net.is_running(page.search) || found.silent(core.net.read()).is_empty())
             && (!page.is_short || found.continuing.is_empty());
         (self.whole, self.span) = (span.clone(), span.clone());
         will_do
@@ -200,10 +200,10 @@ impl List {
 
     /// Moves past a page that has been answered. Returns whether any of the span is left.
     fn turn(&mut self, core: &Core, fold: &Fold, page: &Page, found: &Found) -> bool {
-        self.is_unsure |= found.answered.len() < core.net.majority();
-        let unanswered = RelaySet::ALL - found.answered - found.former_answered;
+        self.is_unsure |= !found.meets(Need::Majority, &core.net);
+        let unanswered = found.silent(RelaySet::ALL);
         self.unanswered = self.unanswered | unanswered;
-        if found.answered.len() >= core.net.quorum() {
+        if found.meets(Need::Quorum, &core.net) {
             self.late = unanswered;
         }
         // A relay that ran out of room has sent at least this many, so none has stopped before this one's date.
@@ -291,11 +291,10 @@ impl Page {
     fn answer(&mut self, core: &mut Core) -> Option<Found> {
         let so_far = core.net.so_far(self.search).unwrap_or_default();
         // The relays that have yet to be read have had their wait, unless they have begun to answer.
-        let has_all = so_far.answered.len() >= core.net.majority()
+        let answered = so_far.heard(core.net.all());
+        let has_all = so_far.meets(Need::Majority, &core.net)
             && self.is_early
-            && core
-                .net
-                .can_spare((core.net.read() | so_far.holders) - so_far.answered, so_far.answered);
+            && core.net.can_spare((core.net.read() | so_far.holders) - answered, answered);
         let is_over =
             has_all || self.patience.is_past_majority(&core.net, &mut core.io, self.search);
         is_over.then_some(so_far).or_else(|| core.net.finished(self.search))

@@ -8,7 +8,7 @@ use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::net::{Found, RelaySet, SearchId};
+use crate::net::{RelaySet, SearchId};
 use crate::replication::comparison::{Job, Reach, Subject};
 use crate::replication::refill::{self, is_of_the_log};
 use crate::replication::refill_chat;
@@ -45,10 +45,10 @@ impl Pass {
         search: SearchId,
     ) -> Option<Stage> {
         let core = &mut *context.core;
-        let Found { answered, failed, .. } = self.finished(core, search)?;
+        let found = self.finished(core, search)?;
         let unserved = self.batch.iter().filter(|(id, _)| !self.page.envelopes.contains_key(id));
         let owing = unserved.fold(RelaySet::default(), |all, &(_, holders)| all | holders);
-        self.drop_sources(core, owing - answered - failed);
+        self.drop_sources(core, found.silent(owing) - found.failed);
         self.note_flawed(core, owing & self.share.sources);
         Some(Stage::Keys)
     }

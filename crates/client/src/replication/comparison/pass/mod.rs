@@ -374,7 +374,8 @@ impl Pass {
         }
         core.net.keep_to(search, self.relays() - self.page.overflowed);
         self.found = self.finished(core, search)?;
-        let Found { answered, failed, holders, next, continuing, .. } = self.found;
+        let Found { failed, holders, next, continuing, .. } = self.found;
+        let answered = self.found.heard(RelaySet::ALL);
         let took = core.io.now - self.stage_began;
         pace.note_page(core, self.relays(), took);
         self.relays_took = took.saturating_sub(COMPARISON_ROUND_TRIPS * core.net.round_trip());

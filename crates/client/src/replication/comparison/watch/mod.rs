@@ -419,7 +419,7 @@ impl Watch {
             if let Some(found) = target.reading.and_then(|search| core.net.finished(search)) {
                 // One that will not show its marks may still take copies.
                 has_news |= !target.is_read || self.gathering.is_some();
-                target.is_read |= (found.answered | found.failed).contains(relay);
+                target.is_read |= found.is_from(relay) || found.failed.contains(relay);
                 target.reading = None;
                 if !target.is_read {
                     failed.insert(relay);
