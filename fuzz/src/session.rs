@@ -230,6 +230,7 @@ impl Sample {
             written_ms: self.now.unix_ms,
             nonce: [0; 8],
             body,
+            extras: <_>::default(),
         };
         let (to, mentions) = (content(Body::text("hello")).id(), vec![self.owner.public()]);
         let bodies = [

@@ -75,6 +75,7 @@ fn message(stage: &Stage, number: u32, planned: &Planned) -> Message {
         written_ms: 0,
         nonce: [0; 8],
         body: Body::text(stage.text(number)),
+        extras: <_>::default(),
     };
     let key = KeyRef { community: [0; 12], channel: None };
     Sealing { content, sent_ms: 0, head: EventId([0; 32]) }.into_message(key)

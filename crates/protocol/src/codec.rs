@@ -247,6 +247,16 @@ impl Unknown {
         tag >= Self::FIRST_TAG
     }
 
+    /// `value` under `tag`, where earlier versions read past it.
+    pub(crate) fn wrapping(tag: u8, value: Vec<u8>) -> Self {
+        Self { tag, bytes: value.into() }
+    }
+
+    /// What it wraps, if it has this tag and that is well formed.
+    pub(crate) fn unwrapped<T: Codec>(&self, tag: u8) -> Option<T> {
+        T::from_bytes((self.tag == tag).then_some(&self.bytes)?).ok()
+    }
+
     pub fn size(&self) -> usize {
         self.bytes.len()
     }
@@ -279,10 +289,14 @@ macro_rules! codec_struct {
 }
 
 /// Encodes an enum as a tag byte and then the variant's fields in the order given. `else Variant` names one that holds an [`Unknown`].
+/// `impl Trait, for` gives the two methods to another trait than [`Codec`].
 #[macro_export]
 macro_rules! codec_enum {
-    ($name:ident { $($tag:literal => $variant:ident $(($($item:ident),*))? $({ $($field:ident),* })?),* $(,)? } $(else $unknown:ident)?) => {
-        impl $crate::codec::Codec for $name {
+    ($name:ident { $($variants:tt)* } $(else $unknown:ident)?) => {
+        $crate::codec_enum!(impl $crate::codec::Codec, for $name { $($variants)* } $(else $unknown)?);
+    };
+    (impl $codec:path, for $name:ident { $($tag:literal => $variant:ident $(($($item:ident),*))? $({ $($field:ident),* })?),* $(,)? } $(else $unknown:ident)?) => {
+        impl $codec for $name {
             fn encode(&self, out: &mut Vec<u8>) {
                 match self {
                     $(Self::$variant $(($($item),*))? $({ $($field),* })? => {

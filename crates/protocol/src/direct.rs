@@ -270,8 +270,15 @@ mod tests {
         let [ann, bo, cy] = cast();
         let pair = Pair::new(&ann, bo.public(), HERE).unwrap();
         let (channel, name, body) = (pair.channel(), String::new(), Body::text("hello"));
-        let sound =
-            Content { author: bo.public(), name, channel, written_ms: 1, nonce: [0; 8], body };
+        let sound = Content {
+            author: bo.public(),
+            name,
+            channel,
+            written_ms: 1,
+            nonce: [0; 8],
+            body,
+            extras: <_>::default(),
+        };
         let post = sound.body.post().unwrap();
         assert!(pair.admits(&sound));
         for unsound in [

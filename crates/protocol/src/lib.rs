@@ -8,6 +8,7 @@ pub mod codec;
 pub mod control;
 pub mod crypto;
 pub mod direct;
+pub mod extras;
 pub mod file;
 pub mod ids;
 pub mod invite;

@@ -42,6 +42,12 @@ pub const MAX_POSTERS: usize = 16;
 /// Members and roles that one message notifies. Each is a tag, and relays limit tags.
 pub const MAX_MENTIONS: usize = 16;
 
+/// Messages that one names as seen. More than one, since its author's newest may be one that a reader lacks.
+pub const MAX_SEEN: usize = 3;
+
+/// A message's extras together. They fit a payload beside the longest text and its files.
+pub const MAX_EXTRAS_BYTES: usize = 2_000;
+
 /// Pins that a channel shows: those of the newest posts. A reader may have to fetch a page for each.
 pub const MAX_PINS: usize = 50;
 

@@ -4,6 +4,7 @@ use rand::CryptoRng;
 
 use crate::codec::{Codec, DecodeError, Reader, Unknown};
 use crate::crypto::{self, CryptoError, Secret, SecretKey, Signature};
+use crate::extras::Extras;
 use crate::file::Attachment;
 use crate::ids::{ChannelId, CommunityId, EventId, MemberKey, MessageId, PublicKey};
 use crate::limits::{
@@ -132,9 +133,38 @@ pub struct Content {
     pub written_ms: u64,
     pub nonce: [u8; 8],
     pub body: Body,
+    /// Empty until the community has switched its format.
+    pub extras: Extras,
 }
 
-codec_struct!(Content { author, name, channel, written_ms, nonce, body });
+/// The tag of a body that has extras. Programs from before the switch of format read past it.
+const WITH_EXTRAS: u8 = 128;
+
+impl Codec for Content {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.author.encode(out);
+        self.name.encode(out);
+        ((self.channel, self.written_ms), self.nonce).encode(out);
+        if self.extras.is_empty() {
+            return self.body.encode(out);
+        }
+        let mut both = encoded(&self.body);
+        self.extras.encode(&mut both);
+        Unknown::wrapping(WITH_EXTRAS, both).encode(out);
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let ((author, name), ((channel, written_ms), nonce)) = input.read()?;
+        let body: Body = input.read()?;
+        let unwrapped = match &body {
+            Body::Unknown(wrapped) => wrapped.unwrapped::<(Body, Extras)>(WITH_EXTRAS),
+            _ => None,
+        };
+        let (body, extras) =
+            unwrapped.filter(|(_, extras)| !extras.is_empty()).unwrap_or((body, Extras::default()));
+        Ok(Self { author, name, channel, written_ms, nonce, body, extras })
+    }
+}
 
 impl Content {
     pub fn id(&self) -> MessageId {

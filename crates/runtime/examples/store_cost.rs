@@ -36,6 +36,7 @@ fn message(at_ms: u64) -> Arrival {
         written_ms: at_ms,
         nonce: rand::random(),
         body: Body::text(String::from_iter((0..25).map(word))),
+        extras: <_>::default(),
     };
     let sealing = Sealing { content, sent_ms: at_ms, head: EventId([0; 32]) };
     let message = Arc::new(sealing.into_message(KeyRef { community: [0; 12], channel: None }));

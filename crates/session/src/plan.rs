@@ -61,6 +61,7 @@ pub enum Work {
         anyway: bool,
     },
     CopyFiles,
+    SwitchFormat,
     Succeed(Succession),
     RetireRelays {
         anyway: bool,
@@ -107,6 +108,8 @@ pub fn staff(
             return Ok(Work::FileServers { servers, anyway });
         }
         StaffCall::CopyFiles => return Ok(Work::CopyFiles),
+        StaffCall::SwitchFormat => return Ok(Work::SwitchFormat),
+        StaffCall::AcceptLoss { from, until } => staff::accept(from / 1000, until / 1000, now_s)?,
         StaffCall::Grant { member, role, replace } => {
             let role = staff::roles(view).into_iter().find(|known| known.id == role.0);
             let role = role.ok_or_else(|| Error::invalid("there is no such role"))?;

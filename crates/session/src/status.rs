@@ -183,6 +183,15 @@ pub fn update_advice(view: &View, status: &Status) -> Option<String> {
     ))
 }
 
+/// What to ask of an owner who has yet to switch her community's format.
+pub fn switch_advice(view: &View, status: &Status) -> Option<&'static str> {
+    let is_owner = view.authority().owner() == Some(view.me());
+    (is_owner && status.caught_up && !view.is_switched()).then_some(
+        "this community has an earlier version's format, in which some lost messages go unnoticed. Once its members have \
+         updated Folkmoot, run `moot format switch`. Those who have not can then send nothing until they do",
+    )
+}
+
 /// Why the roster, roles and channels that this device knows may not be the ones that everyone else knows.
 pub fn out_of_date(status: &Status) -> Option<String> {
     (!status.caught_up

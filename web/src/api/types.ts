@@ -120,7 +120,7 @@ stolenAfter: string | null,
 /**
  * Whom else to ban after a theft.
  */
-ban: Array<string> | null, } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, 
+ban: Array<string> | null, } | { "method": "switchFormat" } | { "method": "acceptLoss", from: number, until: number, } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, 
 /**
  * Also reverses the entries that `planUndo` gives as `late`.
  */
@@ -209,6 +209,10 @@ keyUnconfirmed: KeyReach | null, heldUpBy: Array<Person>,
  * Staff who have done something that only a later version understands. If there are any, the app should be updated.
  */
 newerVersionUsedBy: Array<Person>, 
+/**
+ * An earlier version founded it, and its owner has yet to call `switchFormat`.
+ */
+oldFormat: boolean, 
 /**
  * This device has the recovery key, which should be written down and then forgotten.
  */

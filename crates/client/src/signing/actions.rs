@@ -18,7 +18,7 @@ use crate::keys::request_keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::private_channels::{sealed_in, sealing_epoch, to_rotate};
-use crate::log::{padding, roles, rules, urls};
+use crate::log::{format, padding, roles, rules, urls};
 use crate::signing::{seal_text, steps};
 use crate::{InviteTerms, Refusal, RelayList, Setting, StaffCommand, View};
 
@@ -198,6 +198,11 @@ fn check_alone(
                 None => return Err(Refusal::NotPermitted),
             }
             match (field, setting) {
+                (Field::Extension(..), _)
+                    if *field != format::SWITCHED && !format::is_switched(authority) =>
+                {
+                    Err(Refusal::OldFormat)
+                }
                 _ if sealed_in(*field, setting)
                     .is_some_and(|scope| !authority.is_member(scope, me)) =>
                 {

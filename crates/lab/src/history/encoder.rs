@@ -107,6 +107,7 @@ impl Encoder<'_> {
             written_ms: at_ms,
             nonce: crypto::random(rng),
             body: Body::text(folkmoot_check::text(self.plan.scenario.seed, number, send.bytes)),
+            extras: <_>::default(),
         };
         let key = KeyRef { community: epoch_ref(epoch), channel: None };
         let sealing = Sealing { content, sent_ms: at_ms, head: epoch };

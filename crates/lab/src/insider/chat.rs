@@ -72,6 +72,7 @@ impl Attacker {
             written_ms: sent_ms,
             nonce: crypto::random(&mut self.rng),
             body: Body::text(text),
+            extras: <_>::default(),
         };
         let address = &self.invite.address;
         let key = (KeyRef { community: epoch_ref(epoch.id), channel: None }, &epoch.chat_key);

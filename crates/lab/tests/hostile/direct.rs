@@ -91,7 +91,15 @@ pub fn force(moot: &mut Moot, pair: &Pair, keys_of: usize, signer: usize, conten
 fn words(moot: &mut Moot, author: usize, channel: ChannelId, text: &str) -> Content {
     let (author, written_ms) = (moot.key(author), moot.now().unix_ms);
     let (name, nonce) = (String::new(), crypto::random(&mut moot.rng));
-    Content { author, name, channel, written_ms, nonce, body: Body::text(text) }
+    Content {
+        author,
+        name,
+        channel,
+        written_ms,
+        nonce,
+        body: Body::text(text),
+        extras: <_>::default(),
+    }
 }
 
 /// The same for a note, from any account at all.

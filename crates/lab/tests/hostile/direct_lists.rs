@@ -446,6 +446,7 @@ fn old_close_new_answer() {
             written_ms: moot.now().unix_ms,
             nonce: [0; 8],
             body: Body::text("one more thing"),
+            extras: <_>::default(),
         };
         force(&mut moot, &pair, YUL, YUL, content);
         moot.wait(5);

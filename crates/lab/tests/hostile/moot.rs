@@ -185,12 +185,22 @@ impl Moot {
 
     /// The same with the genesis that programs made before there were attestations.
     pub fn older_than_attestations(relays: usize, feeds: bool) -> Self {
+        Self::founded_earlier(relays, feeds, false)
+    }
+
+    /// The same with an owner who has yet to switch the format.
+    pub fn before_the_switch(relays: usize, feeds: bool) -> Self {
+        Self::founded_earlier(relays, feeds, true)
+    }
+
+    fn founded_earlier(relays: usize, feeds: bool, is_attested: bool) -> Self {
         let like = Self::on(relays, feeds);
         let (key, mut rng) = (like.secret_key(OWNER), ChaCha20Rng::seed_from_u64(1));
         let genesis = like.fold(OWNER).genesis().unwrap().action().clone();
         let Action::Genesis { salt, request_key, .. } = genesis else { unreachable!() };
-        let action =
-            Action::Genesis { salt, request_key, keys: keys::genesis(&key, &mut rng).keys() };
+        let epoch = keys::genesis(&key, &mut rng);
+        let keys = if is_attested { epoch.with_attestations() } else { epoch }.keys();
+        let action = Action::Genesis { salt, request_key, keys };
         let now = clocks(Duration::ZERO);
         let draft =
             Draft { community: None, under: None, parents: vec![], at: now.unix_ms / 1000, action };
@@ -475,6 +485,7 @@ impl Moot {
             written_ms: sent_ms,
             nonce: crypto::random(&mut self.rng),
             body,
+            extras: <_>::default(),
         };
         let key = KeyRef { community: epoch_ref(epoch), channel: None };
         let sealed = Sealing { content: content.clone(), sent_ms, head: epoch }.seal(

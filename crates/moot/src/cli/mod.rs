@@ -7,6 +7,7 @@ mod communities;
 mod direct;
 mod export;
 mod files;
+mod format;
 mod identity;
 mod invites;
 mod moderation;

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::output::table;
 use super::owner;
-use super::{Session, relays, time};
+use super::{Session, format, relays, time};
 use crate::web_app::WebApp;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -36,6 +36,11 @@ pub enum Command {
         /// Drop the old relays even if not all of the history has been copied from them
         #[arg(long, global = true)]
         anyway: bool,
+    },
+    /// Show the community's format and the losses that its owner has accepted, or change them
+    Format {
+        #[command(subcommand)]
+        change: Option<format::Change>,
     },
     /// Show the community's settings, or change them
     Settings {
@@ -69,6 +74,7 @@ impl Command {
         match self {
             Self::Owner { change } => owner::run(session, change).await,
             Self::Relays { change, anyway } => relays::run(session, change, anyway).await,
+            Self::Format { change } => format::run(session, change).await,
             Self::Settings { name, description, quorum, history, web_app } => {
                 let majority = session.community.view().await?.relays().len() as u64 / 2 + 1;
                 ensure!(

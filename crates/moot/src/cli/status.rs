@@ -115,6 +115,8 @@ async fn status(session: &Session<'_>) -> Result<()> {
     let held_up_by: Vec<_> =
         status.held_up_by.iter().map(|key| names::describe(&view, *key)).collect();
 
+    super::format::advise(session).await?;
+
     let relay = |relay: &RelayStatus| {
         json!({
             "url": relay.url, "connected": relay.connected, "caught_up": relay.caught_up,

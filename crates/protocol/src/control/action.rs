@@ -1,6 +1,8 @@
+use super::event::check_list;
 use super::{Edit, Permissions, Rank};
-use crate::codec::Unknown;
+use crate::codec::{Codec, DecodeError, Reader, Unknown};
 use crate::ids::{IdentityTag, InviteId, MemberKey, PublicKey, RoleId, Scope};
+use crate::limits::MAX_EDITS;
 use crate::{codec_enum, codec_struct};
 
 /// A name, topic or reason under a text key. Opaque to the fold, so an unreadable text never changes a verdict.
@@ -143,7 +145,55 @@ impl Action {
     }
 }
 
-codec_enum!(Action {
+/// The tag of an edit that sets an extension. Programs from before the switch of format read past it.
+const EXTENDED_EDIT: u8 = 128;
+
+impl Action {
+    /// The form that it takes if programs from before the switch could not read it.
+    fn wrapped(&self) -> Option<Unknown> {
+        match self {
+            Self::Edit { edits } if edits.iter().any(|edit| edit.field.is_extension()) => {
+                Some(Unknown::wrapping(EXTENDED_EDIT, edits.to_bytes()))
+            }
+            _ => None,
+        }
+    }
+
+    /// Nothing unless it is well formed. It then stays unknown, so that every version places the same events.
+    fn unwrapped(wrapped: &Unknown) -> Option<Self> {
+        let edits: Vec<Edit> = wrapped.unwrapped(EXTENDED_EDIT)?;
+        check_list("the list of edits", &edits, MAX_EDITS, |edit| edit.field).ok()?;
+        Some(Self::Edit { edits }).filter(|action| action.wrapped().is_some())
+    }
+}
+
+impl Codec for Action {
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self.wrapped() {
+            Some(wrapped) => wrapped.encode(out),
+            None => Bare::encode(self, out),
+        }
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        match <Self as Bare>::decode(input)? {
+            Self::Unknown(wrapped) => {
+                Ok(Self::unwrapped(&wrapped).unwrap_or(Self::Unknown(wrapped)))
+            }
+            bare if bare.wrapped().is_some() => Err(DecodeError::NotCanonical("an action")),
+            bare => Ok(bare),
+        }
+    }
+}
+
+/// The encoding of an action that is not wrapped.
+trait Bare: Sized {
+    fn encode(&self, out: &mut Vec<u8>);
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError>;
+}
+
+codec_enum!(impl Bare, for Action {
     0 => Genesis { salt, request_key, keys },
     1 => Grant { to, rank, permissions, role, request_key },
     2 => Demote { target },

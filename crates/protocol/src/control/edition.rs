@@ -1,4 +1,4 @@
-use super::{Permissions, Rank, SealedText};
+use super::{Extension, Permissions, Rank, SealedText, Subject};
 use crate::ids::{ChannelId, InviteId, MemberKey, MessageId, RoleId};
 use crate::{codec_enum, codec_struct};
 
@@ -77,6 +77,8 @@ pub enum Field {
     Pinned(ChannelId, MessageId),
     /// Text: where to find a message that mentions everyone, or roles that are not mentionable, and which of those it mentions.
     Call(ChannelId, MessageId),
+    /// Each [`Extension`] says what it takes. Only a community that has switched has any.
+    Extension(Extension, Subject),
 }
 
 codec_enum!(Field {
@@ -115,9 +117,14 @@ codec_enum!(Field {
     66 => Declined(member),
     67 => Pinned(channel, message),
     69 => Call(channel, message),
+    128 => Extension(kind, subject),
 });
 
 impl Field {
+    pub fn is_extension(&self) -> bool {
+        matches!(self, Self::Extension(..))
+    }
+
     /// Whether its text is left unsealed, because it is needed before any key is.
     pub fn is_plain(&self) -> bool {
         matches!(
@@ -151,6 +158,7 @@ impl Field {
     pub fn permission(&self) -> Option<Permissions> {
         use Field::*;
         Some(match self {
+            Self::Extension(kind, _) => return kind.permission(),
             Relays | OwnerName | FileServers | AppUrl => return None,
             Name | Description | SendQuorum | WithholdHistory => Permissions::SETTINGS,
             Lockdown | ChannelSlowMode(_) | Timeout(_) | MessageRemoved(..) | Pinned(..)

@@ -86,7 +86,7 @@ impl Draft {
     }
 }
 
-fn check_list<T, K: Ord>(
+pub(super) fn check_list<T, K: Ord>(
     what: &'static str,
     list: &[T],
     most: usize,

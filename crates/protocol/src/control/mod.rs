@@ -3,9 +3,11 @@
 mod action;
 mod edition;
 mod event;
+mod extension;
 mod rank;
 
 pub use action::{Action, Admission, KeyHeader, SealedText};
 pub use edition::{Edit, Field, Value};
 pub use event::{ControlError, ControlEvent, Draft, Unverified};
+pub use extension::{Extension, Subject};
 pub use rank::{Permissions, Rank};

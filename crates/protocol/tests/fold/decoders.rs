@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec::{Codec, DecodeError};
-use folkmoot_protocol::control::{Draft, Unverified};
+use folkmoot_protocol::control::{Action, Draft, Extension, Unverified};
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{CommunityId, EventId};
 use folkmoot_protocol::limits::{MAX_PARENTS, MAX_PAYLOAD_BYTES};
@@ -124,10 +124,27 @@ fn every_truncation_of_an_event_says_so() {
 fn a_pack_expands_within_bounds() {
     let mut log = Log::new();
     let parents: Vec<_> = (0..MAX_PARENTS).map(|n| EventId(account(n).0)).collect();
-    log.fork(BY_OWNER, &parents, folkmoot_protocol::control::Action::Resign);
+    log.fork(BY_OWNER, &parents, Action::Resign);
     let packed = pack(&vec![log.events[1].clone(); 1_000]).remove(0).bytes;
     let memory = allocation_counter::measure(|| assert!(unpack(&packed, community()).is_ok()));
     assert!(memory.bytes_max < 20 * MAX_PAYLOAD_BYTES as u64, "{memory:?}");
     let oversized = vec![1; MAX_PAYLOAD_BYTES + 1];
     assert_eq!(unpack(&oversized, community()), Err(DecodeError::TooLarge("the pack")));
+}
+
+#[test]
+fn an_extension_travels_only_where_earlier_versions_read_past_it() {
+    let action = edit(Extension::SWITCHED.field(), 1);
+    let edits = [&[1, 128, 255, 0][..], &[0; 32], &[1, 1]].concat();
+    let wrapped = |edits: &[u8]| [&[128, edits.len() as u8], edits].concat();
+    assert_eq!(action.to_bytes(), wrapped(&edits));
+    assert_eq!(Action::from_bytes(&wrapped(&edits)), Ok(action));
+    assert!(Action::from_bytes(&[&[9], &edits[..]].concat()).is_err());
+
+    // No edits, an ordinary one, one that is cut short, and one given twice.
+    let twice = [&[2], &edits[1..], &edits[1..]].concat();
+    for other in [&[0][..], &[1, 0, 1, 1], &edits[..20], &twice].map(wrapped) {
+        let action = Action::from_bytes(&other).unwrap();
+        assert!(matches!(action, Action::Unknown(_)) && action.to_bytes() == other, "{other:?}");
+    }
 }

@@ -44,6 +44,7 @@ fn sealing(body: Body) -> Sealing {
         written_ms: 1_800_000_000_000,
         nonce: [8; 8],
         body,
+        extras: <_>::default(),
     };
     Sealing { content, sent_ms: 1_800_000_000_001, head: EventId([10; 32]) }
 }

@@ -472,6 +472,13 @@ pub enum StaffCall {
         /// Whom else to ban after a theft.
         ban: Option<Vec<Id<MemberKey>>>,
     },
+    /// Only the owner may. Members then need an updated program, and it cannot be undone.
+    SwitchFormat,
+    /// Only the owner may. Accepts that posts from this span may be lost, so that pages of it only warn.
+    AcceptLoss {
+        from: u64,
+        until: u64,
+    },
     /// Does a void action again under this member's own grant.
     Reissue {
         action: Id<EventId>,

@@ -34,6 +34,8 @@ pub struct Community {
     pub held_up_by: Vec<Person>,
     /// Staff who have done something that only a later version understands. If there are any, the app should be updated.
     pub newer_version_used_by: Vec<Person>,
+    /// An earlier version founded it, and its owner has yet to call `switchFormat`.
+    pub old_format: bool,
     /// This device has the recovery key, which should be written down and then forgotten.
     pub holds_recovery_key: bool,
     /// A link that the member has opened names a key that has not been found.

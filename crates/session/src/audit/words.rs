@@ -2,7 +2,7 @@
 
 use folkmoot_client::{Role, Setting, StaffCommand, View};
 use folkmoot_protocol::authority::{Shield, Verdict, Void};
-use folkmoot_protocol::control::{Action, ControlEvent, Edit, Field, Value};
+use folkmoot_protocol::control::{Action, ControlEvent, Edit, Extension, Field, Subject, Value};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
 
 use super::bans::freed_and_withdrawn;
@@ -108,7 +108,9 @@ pub(super) fn summary(view: &View, roles: &[Role], action: &Action) -> (&'static
 }
 
 fn changes(view: &View, edits: &[Edit]) -> Vec<String> {
-    let mut changes: Vec<_> = edits.iter().map(|edit| change(view, edit)).collect();
+    // A community that begins in the present format has not changed it.
+    let is_told = |edit: &&Edit| edits.len() == 1 || edit.field != Extension::SWITCHED.field();
+    let mut changes: Vec<_> = edits.iter().filter(is_told).map(|edit| change(view, edit)).collect();
     changes.dedup();
     changes
 }
@@ -261,6 +263,19 @@ fn change(view: &View, Edit { field, value }: &Edit) -> String {
         Declined(key) => {
             either("declined", "reopened", format!("the request of {} to join", member(key)))
         }
+        Field::Extension(kind, subject) => extension(view, *kind, subject, on),
+    }
+}
+
+fn extension(view: &View, kind: Extension, subject: &Subject, on: bool) -> String {
+    let relay = || view.relay_of_reset(subject).unwrap_or("a relay".into());
+    match (kind, on) {
+        (Extension::SWITCHED, _) => "switched to the present format".into(),
+        (Extension::RESET, true) => format!("noted that {} had lost its data", relay()),
+        (Extension::RESET, false) => format!("withdrew a note that {} had lost its data", relay()),
+        (Extension::ACCEPTED, true) => "accepted that earlier messages may be lost".into(),
+        (Extension::ACCEPTED, false) => "withdrew an acceptance of lost messages".into(),
+        _ => "changed a setting that needs a newer version".into(),
     }
 }
 

@@ -90,6 +90,14 @@ pub fn keep_open(view: &View) -> Result<Option<StaffCommand>> {
     Ok(Some(reopen(invites.iter().map(|invite| invite.id))))
 }
 
+/// The owner's acceptance that posts from these Unix seconds may be lost.
+pub fn accept(from: u64, until: u64, now: u64) -> Result<StaffCommand> {
+    match from <= until.min(now) {
+        true => Ok(StaffCommand::accept(from, until, now)),
+        false => Err(Error::invalid("the span must begin before it ends, and before now")),
+    }
+}
+
 /// Picks out a raid: those who joined between two Unix times, or by one invite, or both.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Selection {
