@@ -55,6 +55,9 @@ pub struct Args {
     /// Give the community with this owner a share of its own, and all others only the common share. May be repeated
     #[arg(long, value_name = "KEY[,STAFF…]=SIZE", conflicts_with = "max_storage_bytes")]
     carry: Vec<Carried>,
+    /// Without --carry, let anyone store here. A relay that others can reach needs one of the two
+    #[arg(long, env = "MOOT_RELAY_OPEN")]
+    open: bool,
     /// The relay's public URL, which --carry needs unless clients dial the --listen address. May be repeated
     #[arg(long, value_name = "URL")]
     url: Vec<String>,
@@ -286,6 +289,13 @@ pub async fn run(args: Args, options: &Options) -> anyhow::Result<()> {
 }
 
 async fn serve(args: Args, options: &Options) -> anyhow::Result<()> {
+    let is_proxied = args.client_address_header.is_some() || !args.url.is_empty();
+    let is_local = args.listen.ip().to_canonical().is_loopback() && !is_proxied;
+    ensure!(
+        is_local || args.open || !args.carry.is_empty(),
+        "strangers could reach this relay and fill its disk. List the communities to carry with --carry KEY=SIZE \
+         (each owner has the key from `moot relays key`), or give --open to serve anyone"
+    );
     let is_dialled_directly =
         args.client_address_header.is_none() && !args.listen.ip().is_unspecified();
     ensure!(

@@ -179,6 +179,22 @@ fn events_pass_through_import_a_mirror_and_export() {
 }
 
 #[test]
+fn a_relay_that_strangers_can_reach_must_be_told_whom_to_serve() {
+    let data = tempfile::tempdir().unwrap();
+    let (proxy, url) = ("--client-address-header=X-Client", "--url=wss://relay.example.org");
+    for exposed in ["--listen=0.0.0.0:0", "--listen=[::]:0", proxy, url] {
+        let refused = moot_relay(&[exposed], data.path()).output().unwrap();
+        let words = String::from_utf8_lossy(&refused.stderr);
+        assert!(!refused.status.success() && words.contains("--open"), "{exposed}: {words}");
+    }
+    assert_eq!(data.path().read_dir().unwrap().count(), 0);
+    let carry = format!("--carry={}=1GB", nostr::Keys::generate().public_key().to_hex());
+    for flags in [&[][..], &[proxy, "--open"], &[proxy, url, &carry]] {
+        Client::connect(&Process::start(data.path(), flags).url);
+    }
+}
+
+#[test]
 fn an_import_refuses_a_members_home() {
     let home = tempfile::tempdir().unwrap();
     let mut init = Command::new(env!("CARGO_BIN_EXE_moot"));
@@ -201,6 +217,7 @@ fn a_few_addresses_that_take_every_connection_keep_no_member_out() {
         "relay",
     ]);
     command.args(["--listen=127.0.0.1:0", "--threads=2", "--client-address-header=X-Client"]);
+    command.arg("--open");
     let relay = Process::spawn(command.arg("--data").arg(data.path()));
     let connect = |host: usize| {
         let mut request = relay.url.as_str().into_client_request().unwrap();

@@ -26,6 +26,13 @@ pub fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
     }
 }
 
+/// Those [`entries`] whose names pass. File managers and backup tools leave others in any folder.
+pub fn entries_named(folder: &Path, is_ours: fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
+    let mut found = entries(folder)?;
+    found.retain(|path| path.file_name().and_then(|name| name.to_str()).is_some_and(is_ours));
+    Ok(found)
+}
+
 /// The file at `name` in the folder `data` appears whole and synced, or not at all.
 pub fn write_whole<E: From<io::Error>>(
     data: &Path,
@@ -64,8 +71,17 @@ fn with_checksum(value: &impl Serialize) -> Vec<u8> {
 
 /// The value in a file, unless that is damaged.
 pub fn checked<T: DeserializeOwned>(file: &[u8]) -> Option<T> {
+    decode(&without_checksum(file)?).next()?.ok()
+}
+
+/// Whether a relay wrote the file, with a value of any type.
+pub fn is_intact(file: &[u8]) -> bool {
+    without_checksum(file).is_some()
+}
+
+fn without_checksum(file: &[u8]) -> Option<Vec<u8>> {
     let (checksum, value) = decode::<(u64, Vec<u8>)>(file).next()?.ok()?;
-    (xxh3_64(&value) == checksum).then(|| decode(&value).next()?.ok())?
+    (xxh3_64(&value) == checksum).then_some(value)
 }
 
 /// A file with one checksummed value that changes often. It fits a sector, so neither a kill nor a power cut tears it.

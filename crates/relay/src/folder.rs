@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{self, entries, unless_missing};
+use crate::disk::{self, entries_named, unless_missing};
 use crate::error::Error;
 use crate::event::Id;
 use crate::store::Store;
@@ -85,7 +85,8 @@ pub fn mark(data: &Path, name: &str) -> io::Result<()> {
 }
 
 pub fn unlogged(data: &Path) -> io::Result<Vec<PathBuf>> {
-    entries(&data.join(UNLOGGED))
+    let is_ours = |name: &str| name.ends_with(".jsonl") && !name.starts_with('.');
+    entries_named(&data.join(UNLOGGED), is_ours)
 }
 
 /// The other processes may have acknowledged more, so the store cannot go on under the cluster's name.

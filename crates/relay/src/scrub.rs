@@ -64,6 +64,8 @@ pub fn run(shared: &Shared, go_on: impl Fn() -> io::Result<()>) {
 
 /// It goes round the engine, whose cache would hide damage and be emptied.
 fn read_files(shared: &Shared, go_on: impl Fn() -> io::Result<()>) -> Result<(), Error> {
+    // First, since commits move from there to the tables.
+    shared.store.check_journal()?;
     let (files, mut slice) = (shared.store.tables()?.files(), vec![0; SLICE_BYTES]);
     for listed @ (path, checksum) in &files {
         let mut found = None;

@@ -375,9 +375,7 @@ fn check_skips_the_journal() {
     let byte = std::fs::read(&journal).unwrap()[70_000];
     let file = std::fs::File::options().write(true).open(journal).unwrap();
     file.write_all_at(&[byte ^ 1], 70_000).unwrap();
-    let is_removed =
-        world.owner.start(["relays", "remove", world.relays[1].url()]).wait().success();
-    known_bug("check-skips-the-journal", !is_removed);
+    world.owner.fails(["relays", "remove", world.relays[1].url()], "damaged");
 }
 
 #[test]

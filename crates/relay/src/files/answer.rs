@@ -27,19 +27,16 @@ use crate::relay::Shared;
 type Response = hyper::Response<UnsyncBoxBody<Bytes, io::Error>>;
 
 const OPAQUE: &str = "application/octet-stream";
-const METHODS: &str = "GET, HEAD, PUT, DELETE";
 
 /// On every response. Whatever was uploaded, and under whatever extension it is asked for, no browser runs or shows it.
-const HEADERS: [(&str, &str); 9] = [
+const HEADERS: [(&str, &str); 7] = [
     ("content-security-policy", "default-src 'none'; sandbox"),
     ("x-content-type-options", "nosniff"),
     ("cache-control", "no-store"),
     ("access-control-allow-origin", "*"),
     ("access-control-allow-headers", "Authorization, *"),
-    ("access-control-allow-methods", METHODS),
     ("access-control-expose-headers", "*"),
     ("access-control-max-age", "86400"),
-    ("allow", METHODS),
 ];
 
 /// One request.
@@ -54,7 +51,13 @@ pub struct Exchange<'a> {
 
 impl Exchange<'_> {
     pub async fn answer(&self, request: Request<hyper::body::Incoming>) -> Response {
-        let answer = match (request.method().clone(), Target::of(request.uri().path())) {
+        let target = Target::of(request.uri().path());
+        let methods = match target {
+            Some(Target::File(_)) => "GET, HEAD, PUT, DELETE, OPTIONS",
+            Some(Target::Upload) => "HEAD, PUT, OPTIONS",
+            None => "OPTIONS",
+        };
+        let answer = match (request.method().clone(), target) {
             (Method::OPTIONS, _) => Ok(respond(StatusCode::NO_CONTENT, "text/plain", "")),
             (Method::GET | Method::HEAD, Some(Target::File(hash))) => {
                 self.download(hash, request.headers()).await
@@ -67,7 +70,8 @@ impl Exchange<'_> {
             _ => Err(Denial::Method),
         };
         let mut response = answer.unwrap_or_else(|denial| self.deny(&denial));
-        for (name, value) in HEADERS {
+        let allowed = [("allow", methods), ("access-control-allow-methods", methods)];
+        for (name, value) in HEADERS.into_iter().chain(allowed) {
             response.headers_mut().insert(name, HeaderValue::from_static(value));
         }
         response

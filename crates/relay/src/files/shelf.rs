@@ -13,13 +13,15 @@ use tempfile::NamedTempFile;
 
 use super::Denial;
 use super::limits::{FILE_OVERHEAD_BYTES, FREE_FOR_EVENTS_BYTES};
-use crate::disk::entries;
-use crate::event::{Author, to_hex};
+use crate::disk::entries_named;
+use crate::event::{Author, from_hex, to_hex};
 use crate::limits::USUAL_FREE_BYTES;
 
 pub type Hash = [u8; 32];
 
 const INCOMING: &str = "incoming";
+/// Begins the name of each file there.
+const UNFINISHED: &str = ".tmp";
 
 #[derive(Debug)]
 pub struct Shelf {
@@ -51,7 +53,7 @@ impl Drop for Room {
 impl Shelf {
     /// It is not counted until the first [`Self::sweep`].
     pub fn open(root: PathBuf) -> io::Result<Self> {
-        for unfinished in entries(&root.join(INCOMING))? {
+        for unfinished in entries_named(&root.join(INCOMING), |it| it.starts_with(UNFINISHED))? {
             fs::remove_file(unfinished)?;
         }
         let (stored_bytes, reserved_bytes, changing) = Default::default();
@@ -73,7 +75,7 @@ impl Shelf {
 
     /// The newest copy, and its size. Uploading a file again thus mends one that the disk has damaged.
     pub fn find(&self, hash: &Hash) -> io::Result<Option<(PathBuf, u64)>> {
-        let copies = entries(&self.folder(hash))?.into_iter();
+        let copies = keyed(&self.folder(hash))?.into_iter();
         let copies = copies.filter_map(|path| Some((path.metadata().ok()?, path)));
         let newest = copies.max_by_key(|(about, _)| about.modified().ok());
         Ok(newest.map(|(about, path)| (path, about.len())))
@@ -129,7 +131,7 @@ impl Shelf {
         };
         // One folder that cannot be read or emptied does not keep the others from being swept.
         let mut outcome = Ok(());
-        let mut list = |folder: &Path| entries(folder).map_err(|error| outcome = Err(error));
+        let mut list = |folder: &Path| keyed(folder).map_err(|error| outcome = Err(error));
         for group in groups(&self.root)? {
             for folder in list(&group).unwrap_or_default() {
                 for copy in list(&folder).unwrap_or_default() {
@@ -153,7 +155,11 @@ impl Incoming {
     pub fn begin(room: Room) -> io::Result<Self> {
         let folder = room.0.root.join(INCOMING);
         fs::create_dir_all(&folder)?;
-        Ok(Self { file: NamedTempFile::new_in(folder)?, hasher: Sha256::new(), room })
+        Ok(Self {
+            file: NamedTempFile::with_prefix_in(UNFINISHED, folder)?,
+            hasher: Sha256::new(),
+            room,
+        })
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -172,7 +178,7 @@ impl Incoming {
         let copy = folder.join(to_hex(uploader));
         self.file.as_file().sync_data()?;
         let changing = shelf.changing.lock();
-        let (is_new, replaced) = (entries(&folder)?.is_empty(), cost(&copy));
+        let (is_new, replaced) = (keyed(&folder)?.is_empty(), cost(&copy));
         fs::create_dir_all(&folder)?;
         self.file.persist(&copy)?;
         shelf.stored_bytes.fetch_add(cost(&copy).unwrap_or(0), Ordering::Relaxed);
@@ -190,10 +196,12 @@ fn cost(copy: &Path) -> Option<u64> {
 
 /// The folders under `root` that hold files. If it is a volume of its own it has others too, such as `lost+found`.
 pub fn groups(root: &Path) -> io::Result<Vec<PathBuf>> {
-    let is_group = |name: &str| name.len() == 2 && name.bytes().all(|it| it.is_ascii_hexdigit());
-    let mut found = entries(root)?;
-    found.retain(|path| path.file_name().and_then(|name| name.to_str()).is_some_and(is_group));
-    Ok(found)
+    entries_named(root, |name| from_hex::<1>(name).is_ok())
+}
+
+/// The folders of a group, or the copies of a file.
+fn keyed(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    entries_named(folder, |name| from_hex::<32>(name).is_ok())
 }
 
 #[cfg(test)]
@@ -201,10 +209,31 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_stray_file_is_neither_served_counted_nor_deleted() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Shelf::open(root.path().into()).unwrap().folder(&[1; 32]);
+        let copy = folder.join(to_hex(&[2; 32]));
+        let within = |name| root.path().join(name);
+        let strays = [folder.join(".DS_Store"), within("incoming/scan.pdf"), within("01/a/b.txt")];
+        for (file, age) in strays.iter().map(|it| (it, 0)).chain([(&copy, 1)]) {
+            fs::create_dir_all(file.parent().unwrap()).and_then(|()| fs::write(file, [0])).unwrap();
+            let date = std::time::UNIX_EPOCH + Duration::from_secs(9 - age);
+            File::open(file).unwrap().set_modified(date).unwrap();
+        }
+        let shelf = Shelf::open(root.path().into()).unwrap();
+        shelf.sweep(None).unwrap();
+        assert_eq!(shelf.find(&[1; 32]).unwrap(), Some((copy, 1)));
+        assert_eq!(shelf.stored_bytes(), 1 + FILE_OVERHEAD_BYTES);
+        shelf.sweep(Some(Duration::from_secs(1))).unwrap();
+        assert_eq!(shelf.find(&[1; 32]).unwrap(), None);
+        assert!(strays.iter().all(|stray| stray.exists()));
+    }
+
+    #[test]
     fn lost_and_found_or_a_folder_that_cannot_be_read_does_not_stop_file_expiry() {
         let root = tempfile::tempdir().unwrap();
         let shelf = Shelf::open(root.path().into()).unwrap();
-        let [old, new] = [[1; 32], [2; 32]].map(|hash| shelf.folder(&hash).join("copy"));
+        let [old, new] = [[1; 32], [2; 32]].map(|hash| shelf.folder(&hash).join(to_hex(&hash)));
         for copy in [&old, &new] {
             fs::create_dir_all(copy.parent().unwrap()).and_then(|()| fs::write(copy, [0])).unwrap();
         }

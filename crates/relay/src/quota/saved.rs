@@ -25,15 +25,24 @@ pub struct Saved {
     pub write_keys: BTreeMap<Key, Vec<Key>>,
 }
 
+/// Whether a file is one that a relay wrote.
+pub fn is_saved_in(bytes: &[u8]) -> bool {
+    Saved::parse(bytes).is_some()
+}
+
 impl Saved {
     pub fn read(data: &Path) -> Result<Self, Error> {
         let path = data.join(FILE_NAME);
         let Some(bytes) = unless_missing(fs::read(&path))? else { return Ok(Self::default()) };
         // Staff send their listings again. Only the count of what has been stored is lost, which is no reason to stay down.
-        Ok(checked(&bytes).or_else(|| Self::of_an_earlier_release(&bytes)).unwrap_or_else(|| {
+        Ok(Self::parse(&bytes).unwrap_or_else(|| {
             tracing::warn!(file = %path.display(), "cannot read the quotas; counting from zero");
             Self::default()
         }))
+    }
+
+    fn parse(bytes: &[u8]) -> Option<Self> {
+        checked(bytes).or_else(|| Self::of_an_earlier_release(bytes))
     }
 
     /// That wrote a version and no checksum, and lacked the last two fields.

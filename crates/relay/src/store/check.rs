@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::journal::{self, Commit, Journal};
 use super::stamp::{Reach, Stamp};
-use super::{KEYSPACES, VERSION_FILE};
+use super::{KEYSPACES, VERSION_FILE, strays};
 use crate::disk::{entries, unless_missing};
 use crate::error::Error;
 
@@ -25,14 +25,11 @@ pub fn check(data: &Path, acknowledged: Option<&Stamp>) -> Result<Option<Vec<Jou
     let acknowledged = acknowledged.filter(|stamp| stamp.count > 0);
     let journals = journal::journals(data)?;
     check_order(&journals)?;
-    let commits = || journals.iter().flat_map(|journal| &journal.commits);
-    let last = commits().rev().find_map(|commit| commit.stamp.as_ref());
+    let last = journals.iter().rev().find_map(last_stamp);
     let newest = journals.iter().rfind(|journal| !journal.commits.is_empty());
-    if let (Some(acknowledged), Some(last), Some(newest)) = (acknowledged, last, newest) {
-        if last.count < acknowledged.count {
-            return Err(cut_short(newest));
-        }
-    } else if acknowledged.is_none() {
+    if let Some(acknowledged) = acknowledged {
+        check_reach(&journals, acknowledged)?;
+    } else {
         for journal in &journals {
             let is_older = newest.is_some_and(|newest| journal.number < newest.number);
             if journal.goes_on_after_its_end()? || (is_older && has_a_torn_end(journal)?) {
@@ -42,9 +39,8 @@ pub fn check(data: &Path, acknowledged: Option<&Stamp>) -> Result<Option<Vec<Jou
     }
 
     let list = data.join(KEYSPACES).join(LIST_OF_TABLES);
-    let folder = |reach: &Reach| data.join(KEYSPACES).join(reach.table.to_string());
     let folders = match acknowledged.or(last) {
-        Some(stamp) => stamp.tables.iter().map(folder).collect(),
+        Some(stamp) => stamp.tables.iter().map(|reach| folder(data, reach)).collect(),
         None => flushed_tables(data)?,
     };
     if newest.is_none() && folders.is_empty() {
@@ -58,22 +54,65 @@ pub fn check(data: &Path, acknowledged: Option<&Stamp>) -> Result<Option<Vec<Jou
     }
     folders.iter().chain([&list]).try_for_each(|folder| check_list_of_files(folder))?;
 
-    // What the journal does not reach back to must have been flushed.
-    let needed = match (commits().next().and_then(|first| first.stamp.as_ref()), acknowledged) {
-        (Some(first), _) => Vec::from_iter(first.tables.iter().map(|it| (folder(it), it.before))),
-        (None, Some(stamp)) if last.is_none() => {
-            Vec::from_iter(stamp.tables.iter().map(|it| (folder(it), it.after)))
+    check_flushed(data, &journals, acknowledged, |reach| {
+        let tree =
+            lsm_tree::Config::new(folder(data, reach), Default::default(), Default::default());
+        Ok(tree.open().map_err(fjall::Error::from)?.get_highest_persisted_seqno())
+    })?;
+    Ok(Some(journals))
+}
+
+/// For a store that is open, and had made the commit `acknowledged` before this call. Later ones may be half written.
+pub fn check_running(
+    data: &Path,
+    acknowledged: &Stamp,
+    flushed: impl Fn(&Reach) -> Result<Option<u64>, Error>,
+) -> Result<(), Error> {
+    let mut journals = journal::journals(data)?;
+    // The engine deletes the oldest files once the tables have all of them, perhaps while they were being read.
+    let deleted = journals.iter().rposition(|journal| !journal.path.exists());
+    journals.drain(..deleted.map_or(0, |index| index + 1));
+    check_order(&journals)?;
+    check_reach(&journals, acknowledged)?;
+    check_flushed(data, &journals, Some(acknowledged), flushed)
+}
+
+fn last_stamp(journal: &Journal) -> Option<&Stamp> {
+    journal.commits.iter().rev().find_map(|commit| commit.stamp.as_ref())
+}
+
+fn check_reach(journals: &[Journal], acknowledged: &Stamp) -> Result<(), Error> {
+    match journals.iter().rev().find_map(|journal| Some((journal, last_stamp(journal)?))) {
+        Some((newest, last)) if last.count < acknowledged.count => Err(cut_short(newest)),
+        _ => Ok(()),
+    }
+}
+
+/// What the journal does not reach back to must have been flushed. `flushed` gives a table's highest sequence number on disk.
+fn check_flushed(
+    data: &Path,
+    journals: &[Journal],
+    acknowledged: Option<&Stamp>,
+    flushed: impl Fn(&Reach) -> Result<Option<u64>, Error>,
+) -> Result<(), Error> {
+    let first = journals.iter().flat_map(|journal| &journal.commits).next();
+    let needed = match (first.and_then(|first| first.stamp.as_ref()), acknowledged) {
+        (Some(first), _) => Vec::from_iter(first.tables.iter().map(|it| (it, it.before))),
+        (None, Some(stamp)) if journals.iter().all(|journal| last_stamp(journal).is_none()) => {
+            Vec::from_iter(stamp.tables.iter().map(|it| (it, it.after)))
         }
         (None, _) => vec![],
     };
-    for (folder, needed) in needed.into_iter().filter(|(_, needed)| *needed > 0) {
-        let tree = lsm_tree::Config::new(&folder, Default::default(), Default::default()).open();
-        let flushed = tree.map_err(fjall::Error::from)?.get_highest_persisted_seqno();
-        if flushed.is_none_or(|highest| highest + 1 < needed) {
-            return Err(damaged(&folder, "lacks commits that no journal has"));
+    for (reach, needed) in needed.into_iter().filter(|(_, needed)| *needed > 0) {
+        if flushed(reach)?.is_none_or(|highest| highest + 1 < needed) {
+            return Err(damaged(&folder(data, reach), "lacks commits that no journal has"));
         }
     }
-    Ok(Some(journals))
+    Ok(())
+}
+
+fn folder(data: &Path, reach: &Reach) -> PathBuf {
+    data.join(KEYSPACES).join(reach.table.to_string())
 }
 
 /// The engine's checksum leaves a commit's sequence number out, and nothing of its own joins one file to the next.
@@ -113,7 +152,7 @@ fn has_a_torn_end(journal: &Journal) -> Result<bool, Error> {
 fn flushed_tables(data: &Path) -> Result<Vec<PathBuf>, Error> {
     let mut folders = vec![];
     for folder in entries(&data.join(KEYSPACES))? {
-        if !folder.ends_with(LIST_OF_TABLES) && !entries(&folder.join("tables"))?.is_empty() {
+        if !folder.ends_with(LIST_OF_TABLES) && !strays::table_files(&folder)?.is_empty() {
             folders.push(folder);
         }
     }

@@ -16,7 +16,7 @@ pub const MANIFEST: &str = "manifest";
 /// An empty file that the relay never touches again. A copy that is put back over the folder does.
 pub const ORIGIN: &str = "origin";
 /// Holds a [`Seal`]. It is made when a named store is closed, and deleted before the next commit.
-const STOPPED: &str = "stopped";
+pub const STOPPED: &str = "stopped";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Contents {

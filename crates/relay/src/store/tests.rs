@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use folkmoot_feeds::{Address, Envelope, Incarnation, Key};
@@ -217,6 +218,32 @@ fn an_older_journal_that_is_cut_between_two_commits_is_refused() {
             assert_eq!(folder.fate(&files, "cut"), Fate::Refuses);
         }
     }
+}
+
+#[test]
+fn a_running_store_notices_damage_to_any_commit_of_its_journal_and_nothing_else() {
+    let mut folder = Folder::aged();
+    let store = Store::open(&folder.data).unwrap();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| folder.save(&store.tables().unwrap(), 50));
+        while !writer.is_finished() {
+            store.check_journal().unwrap();
+        }
+    });
+    let newest = journal::journals(&folder.data).unwrap().pop().unwrap();
+    let file = File::options().read(true).write(true).open(&newest.path).unwrap();
+    let flip = |at: u64| {
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, at).and_then(|()| file.write_all_at(&[byte[0] ^ 1], at))
+    };
+    for commit in &newest.commits {
+        flip(commit.start + 40).unwrap();
+        assert!(store.check_journal().unwrap_err().is_damage(), "at {}", commit.start);
+        flip(commit.start + 40).unwrap();
+    }
+    store.check_journal().unwrap();
+    fs::remove_file(&newest.path).unwrap();
+    assert!(store.check_journal().unwrap_err().is_damage());
 }
 
 #[test]

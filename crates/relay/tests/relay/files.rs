@@ -144,6 +144,20 @@ fn a_file_comes_back_whole_or_in_part_and_after_a_restart() {
 }
 
 #[test]
+fn each_endpoint_lists_exactly_the_methods_that_it_takes() {
+    let server = Server::new(FileLimits::DEFAULT);
+    for path in ["upload".into(), hash(b"a")] {
+        let ask = |method: &str| server.ask(&format!("{method} /{path}"), "", b"");
+        let mut taken = vec!["GET", "HEAD", "PUT", "DELETE", "POST", "OPTIONS"];
+        taken.retain(|method| ask(method).status != 405);
+        let head = ask("OPTIONS").head + "\r\n";
+        for name in ["allow", "access-control-allow-methods"] {
+            assert!(head.contains(&format!("\n{name}: {}\r\n", taken.join(", "))), "{head}");
+        }
+    }
+}
+
+#[test]
 fn nothing_that_was_uploaded_is_served_as_a_page() {
     let (server, page) = (Server::new(FileLimits::DEFAULT), b"<script>alert(1)</script>");
     let headers = token(&Keys::generate(), "upload", page) + "Content-Type: text/html\r\n";
