@@ -103,7 +103,7 @@ impl Observed {
             .collect()
     }
 
-    fn latencies(&self, chosen: Chosen<'_>) -> Latencies {
+    pub(super) fn latencies(&self, chosen: Chosen<'_>) -> Latencies {
         let mut all = Latencies::default();
         self.latencies
             .iter()

@@ -2,6 +2,7 @@
 
 mod figures;
 mod overload;
+mod phases;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,6 +13,7 @@ pub use figures::FIGURES;
 pub(crate) use figures::{Lockout, Observed};
 
 use self::figures::{Figures, Second};
+use self::phases::{Phases, phases};
 use crate::promise::Tally;
 use crate::record::Witness;
 use crate::{Finding, Promise, Stage};
@@ -66,6 +68,7 @@ pub struct Report {
     /// The same, for each network class.
     pub figures_by_class: BTreeMap<String, Figures>,
     pub figures_all_members: Figures,
+    pub phases: Phases,
     pub promises: BTreeMap<Promise, Finding>,
     pub limits: BTreeMap<String, Verdict>,
     pub not_run: Vec<String>,
@@ -95,6 +98,7 @@ impl Report {
                 .map(|(name, class)| (name.clone(), of_class(class)))
                 .collect(),
             figures_all_members: observed.figures(stage, witnesses, &|_| true),
+            phases: phases(stage, observed, witnesses),
             promises: tally.into_findings(),
             limits: BTreeMap::new(),
             not_run,
