@@ -125,14 +125,13 @@ def old_quotes(f: Facts) -> Cases:
 
 @check
 def slow_mode_agrees(f: Facts) -> Cases:
-    """The last whole reads of a slow channel have the same saved posts, and all that any follower was shown."""
+    """The last whole reads of a slow channel have every saved post, marked or not."""
     reads = [read for read in f.lines["read"] if read.channel == SLOW and read.final and read.whole]
-    seen = {post[0] for line in reads + f.lines["shown"] for post in line.posts}
-    due = [m for m in f.saved if m.channel == SLOW and m.text in seen and f.survives(m)]
+    due = [m for m in f.saved if m.channel == SLOW and f.survives(m)]
     for read in reads:
         has = {post[0] for post in read.posts}
         lacks = [m.text for m in due if m.text not in has and f.may_read(read.who, m, read.asked, read.t)]
-        yield lacks and f"{at(read)} is not shown {some(lacks)} in #{SLOW}, which others are"
+        yield lacks and f"{at(read)} is not shown {some(lacks)} in #{SLOW}"
 
 
 # The default invite

@@ -9,3 +9,7 @@ Found by a model that tested the programs under load.
 No fix has been tried. `displace` could give it the date of the earliest turn that it still has. But paging allows only for posts that move to an earlier date, so a reader might then be given it on no page.
 
 **Test.** The store's `a_post_that_lost_a_turn_is_listed`, expected to fail.
+
+## Closed by a third verdict
+
+No post loses its turn, so each has the date of its earliest copy. See [the decision](../a-third-verdict.md).

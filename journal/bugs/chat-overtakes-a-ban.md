@@ -34,3 +34,7 @@ The second changes the path of every message, and the pulse does as much for a p
 
 **Tests.** In `hostile::overtaking`: `a_ban_that_waits_for_its_past_holds_its_targets_posts` failed before the fix, and `but_not_for_good_if_that_past_is_withheld` guards it.
 `a_reader_who_was_paused_takes_in_a_ban_before_its_targets_later_posts` failed before the second fix, and with its pauses of 13 to 20 s before the pulse. `but_not_if_she_is_slow_to_read_the_answers` is the expected failure.
+
+## Closed by a third verdict
+
+Chat that has waited 2 s in vain is marked until a quorum answers. See [the decision](../a-third-verdict.md).

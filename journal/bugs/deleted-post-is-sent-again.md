@@ -34,3 +34,7 @@ The fix caused this one, which the same model found. One post was queued offline
 
 Read from the code: `own_posts::search` names one author for each pair of epochs, though only about their sum were ever current together. No fix has been tried.
 `hostile::slow_mode::look_names_every_pair_of_keys` counts those authors, and is expected to fail.
+
+## Closed by a third verdict
+
+Slow mode sends no saved post again, which ends `resent-post-lacks-its-edit`. See [the decision](../a-third-verdict.md).

@@ -46,3 +46,7 @@ In 160 random plays of two devices at 4 s, with lags, restarts, rotations and re
 
 **What is left.** Only the device that saved a post sends it again. If that stops before the rival reaches the relays, the post is hidden until it runs again. A rival that is later than the last look is found only by following or reading that time.
 The expected failure is `a_saved_post_waits_for_its_device`.
+
+## Closed by a third verdict
+
+Slow mode no longer hides a post or sends one again. See [the decision](../a-third-verdict.md).

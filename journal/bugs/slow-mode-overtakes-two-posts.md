@@ -11,3 +11,7 @@ A model that tried to break this saved four posts just before the edit, in the s
 If she then deleted them on another device, they went out again all the same. Dates cannot say which came first, since clocks differ by seconds. That was worse than the bug, and needed no fault.
 
 **Tests.** In `hostile::slow_mode`, `posts_that_are_saved_before` is expected to fail, and `a_new_slow_mode_takes_back` fails with the undone fix.
+
+## Closed by a third verdict
+
+Posts whose author cannot have known of slow mode take no turn, and any further one is only marked. See [the decision](../a-third-verdict.md).

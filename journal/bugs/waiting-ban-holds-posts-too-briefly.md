@@ -25,3 +25,7 @@ A ban with no rotation above it, whose past a quorum says it lacks, holds nothin
 
 **An attempt that failed.** Readers held the target's posts for as long as any sitting staff's ban of it waited. The expected failure then passed, and three tests showed a moderator silencing a member for good with a ban that never counts.
 Until the past comes, a reader gets the same answers in both cases, so any rule shows both posts or holds both. Once it has come, the store [hides what is dated after the ban](post-after-ban-stays.md).
+
+## Closed by a third verdict
+
+A waiting ban marks its target's posts for as long as it waits, and holds none. See [the decision](../a-third-verdict.md).

@@ -11,6 +11,7 @@ const settle = () => new Promise((resolve) => setTimeout(resolve));
 const range = (from: number, to: number) => Array.from({ length: to - from }, (_, i) => from + i);
 const push = (ats: number[]): Push => ({
   event: "posts",
+  marked: [],
   community: "",
   channel: "log",
   new: ats.map(post),

@@ -117,7 +117,9 @@ impl Client {
         let core = &mut self.core;
         match part {
             Part::Intake => {
-                self.idle.release(core).into_iter().for_each(|chat| self.dispatch(chat));
+                let (released, unanswered) = self.idle.release(core);
+                self.reader.marked.note_unanswered(unanswered);
+                released.into_iter().for_each(|chat| self.dispatch(chat));
                 self.take_in_news();
             }
             Part::Net => core.net.drive(&mut core.io),
@@ -254,7 +256,7 @@ impl Client {
             &ignored,
             ends_a_term,
         );
-        self.reader.note_gap(&mut self.core, &self.fold, self.catch_up.believed(&self.fold));
+        self.reader.marked.note_waiting_removals(&mut self.core, &self.fold);
         self.epochs.unjudged = self.catch_up.unjudged_scopes().collect();
         self.epochs.is_likely_current = self.catch_up.has_likely_epoch(&self.core, &self.fold);
         self.epochs.is_recovering =
@@ -335,8 +337,8 @@ impl Client {
 
     fn drive_outbox(&mut self, pass: &mut Pass) {
         let (core, slow_mode) = (&mut self.core, &mut self.outbox.slow_mode);
-        self.reader.own_slow_posts.drain(..).for_each(|post| slow_mode.hear_of(core, post));
-        let beaten = slow_mode.drive(
+        self.reader.own_slow_posts.drain(..).for_each(|post| slow_mode.hear_of(&post));
+        slow_mode.drive(
             core,
             &self.fold,
             &self.keys,
@@ -344,7 +346,6 @@ impl Client {
             &self.following,
             !self.idle.holds_chat(),
         );
-        self.outbox.yield_turns(core, &self.fold, beaten);
         let sought = Some(&self.reader.sought).filter(|_| !self.idle.holds_chat());
         self.outbox.resending.unrecorded.drive(
             core,

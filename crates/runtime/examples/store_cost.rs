@@ -48,7 +48,7 @@ fn message(at_ms: u64) -> Arrival {
         may_be_news: false,
         hidden: None,
         if_undone: None,
-        turn: None,
+        mark: None,
         mentions_our_crowd: false,
     }
 }

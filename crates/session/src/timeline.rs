@@ -39,6 +39,8 @@ pub struct Post {
     /// could have backdated it, so show it with a warning. Such posts are never announced, and never count as unread.
     /// A post also has this mark if its last edit is in doubt.
     pub unverified: bool,
+    /// Why it is in doubt, if it is. Show it folded. It notifies nobody, and does not count as unread.
+    pub mark: Option<crate::api::PostMark>,
     /// It, or the post that it answers, may have been edited or deleted in a part of the channel that this home lacks.
     #[serde(skip)]
     pub unchecked: bool,
@@ -242,6 +244,8 @@ pub struct AbsentMention {
 pub enum Update {
     /// A post that this home had never stored, the member's own included. `live` is false for history.
     Posted { post: Arc<Post>, live: bool },
+    /// The same for a post that has a [`Post::mark`]. If that is lifted, the post comes as [`Update::Posted`].
+    Marked(Arc<Post>),
     /// A post was edited, deleted or reacted to.
     Changed(Arc<Post>),
     /// A post was sent more than once, and has taken the date of an earlier copy that came later.
@@ -295,6 +299,7 @@ impl Post {
             edited: false,
             deleted: false,
             unverified: false,
+            mark: None,
             unchecked: false,
             reactions_unchecked: false,
             reactions: Vec::new(),

@@ -132,7 +132,11 @@ export type Failure = { message: string,
  */
 unconfirmed?: boolean, };
 
-export type Push = { "event": "account", account: Account, } | { "event": "community", community: Community, } | { "event": "layout", community: string, layout: Layout, } | { "event": "conversations", community: string, conversations: Conversations, } | { "event": "unread", community: string, channels: Array<Unread>, } | { "event": "posts", community: string, channel: string, new: Array<Post>, changed: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "direct", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "transfer", transfer: string, done: number, total: number, } | { "event": "stale", community: string, } | { "event": "gap", community: string, } | { "event": "gapsChanged", community: string, channel: string, };
+export type Push = { "event": "account", account: Account, } | { "event": "community", community: Community, } | { "event": "layout", community: string, layout: Layout, } | { "event": "conversations", community: string, conversations: Conversations, } | { "event": "unread", community: string, channels: Array<Unread>, } | { "event": "posts", community: string, channel: string, new: Array<Post>, changed: Array<Post>, 
+/**
+ * New posts that have a `mark`. If that is lifted, the post comes in `new`.
+ */
+marked: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "direct", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "transfer", transfer: string, done: number, total: number, } | { "event": "stale", community: string, } | { "event": "gap", community: string, } | { "event": "gapsChanged", community: string, channel: string, };
 
 export type Account = { "state": "absent" } | { "state": "locked" } | { "state": "ready", name: string, npub: string, protected: boolean, communities: Array<string>, 
 /**
@@ -420,6 +424,10 @@ text: string, edited: boolean, deleted: boolean,
  */
 unverified: boolean, 
 /**
+ * Show it folded, with this reason. It notifies nobody.
+ */
+mark: PostMark | null, 
+/**
  * It, or the post that it quotes, may have been edited or deleted in a part of the channel that this device lacks.
  */
 unchecked: boolean, 
@@ -514,6 +522,8 @@ relays: Array<string>,
 firm: boolean, };
 
 export type GapCause = "unfetched" | "skipped" | "unread" | "noKey" | "unknownAddress" | "buried" | "lost" | "expired" | "uncarried";
+
+export type PostMark = "overSlowMode" | "removalPending" | "unsynced";
 
 export type Replies = { count: number, unread: number, lastAt: number, };
 

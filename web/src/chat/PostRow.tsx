@@ -1,6 +1,6 @@
 import { CircleAlert, Clock, CornerUpRight } from "lucide-react";
 import { memo, use, useState } from "react";
-import type { Change, Delivery, Person, Post, Progress, Quote } from "../api/types";
+import type { Change, Delivery, Person, Post, PostMark, Progress, Quote } from "../api/types";
 import { showProfile } from "../people/Profile";
 import { useTint } from "../roles/hooks";
 import { CommunityId, useAsk, useSeat } from "../state/community";
@@ -20,6 +20,12 @@ import { ThreadLine } from "./Threads";
 
 /** Anyone can add any number, and must not be able to fill the screen that way. */
 const MOST_REACTIONS = 20;
+
+const MARKS: Record<PostMark, string> = {
+  overSlowMode: "Sent faster than slow mode allows",
+  removalPending: "Staff may have removed its author",
+  unsynced: "Checking that its author may still post",
+};
 
 interface Props {
   post: Post;
@@ -58,6 +64,8 @@ export const PostRow = memo(function PostRow(props: Props) {
 function Row({ post, continued, progress, changes, inThread, latestOwn, sought, onIntent }: Props) {
   const [hovered, setHovered] = useState(false);
   const [focused, setFocused] = useState(false);
+  const [unfolded, setUnfolded] = useState(false);
+  const folded = !unfolded && !post.deleted && post.mark;
   const tabIndex = focused ? 0 : -1;
   const mentioned = !post.deleted && post.mentionsMe;
   return (
@@ -96,12 +104,26 @@ function Row({ post, continued, progress, changes, inThread, latestOwn, sought, 
         </Heading>
       )}
       <div className="post-body">
+        {post.mark && !post.deleted && (
+          <p className="progress">
+            <CircleAlert /> {MARKS[post.mark]}
+            <button
+              type="button"
+              className="link"
+              tabIndex={tabIndex}
+              aria-expanded={unfolded}
+              onClick={() => setUnfolded(!unfolded)}
+            >
+              {unfolded ? "Hide" : "Show"}
+            </button>
+          </p>
+        )}
         {post.deleted ? (
           <p className="deleted">Deleted by its author</p>
         ) : (
-          <Markdown text={post.text} mentions={post} edited={post.edited} />
+          !folded && <Markdown text={post.text} mentions={post} edited={post.edited} />
         )}
-        {post.files.length > 0 && <Attachments post={post} />}
+        {post.files.length > 0 && !folded && <Attachments post={post} />}
         {post.reactions.length > 0 && !post.deleted && <Reactions post={post} tabIndex={tabIndex} />}
         {post.replies && !inThread && <ThreadLine post={post} replies={post.replies} />}
         {progress && progress.state !== "saved" && <Waiting id={post.id} progress={progress} />}

@@ -78,6 +78,7 @@ function Entry({ post, onPress, children }: { post: Post; onPress(): void; child
       <span className="help">
         {moment(post.at)}
         {post.unverified && " · date unverified"}
+        {post.mark && " · in doubt"}
         {post.unchecked && " · may have been edited or deleted since"}
       </span>
       <PersonLine person={post.author} />

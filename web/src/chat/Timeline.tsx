@@ -107,7 +107,11 @@ export function Timeline({
       <Unseen channel={channel.id} feed={feed} scroller={scroller} newAfter={readAt} onNewAfter={setReadAt} />
       {!pinned && <Jump feed={feed} />}
       <p className="unseen" aria-live="polite">
-        {pinned && spoken && spoken.author.key !== me && `${spoken.author.name}: ${gist(spoken).slice(0, 300)}`}
+        {pinned &&
+          spoken &&
+          !spoken.mark &&
+          spoken.author.key !== me &&
+          `${spoken.author.name}: ${gist(spoken).slice(0, 300)}`}
       </p>
     </div>
   );

@@ -83,14 +83,18 @@ pub struct Arrival {
     pub hidden: Option<Hidden>,
     /// If it is hidden by a purge or a removal, what `hidden` would be without that.
     pub if_undone: Option<Hidden>,
-    /// For a post in slow mode, the Unix second at which its interval begins. Only its author's earliest in that channel and
-    /// interval counts, by `sent_ms` and then id. That one may come last, and then whatever stores messages drops this one.
-    pub turn: Option<u64>,
+    /// Only a post or an edit has one. If the doubt ends, the message comes again without it.
+    pub mark: Option<PostMark>,
     /// It mentions everyone, or a role that the member had by then, and its author may do that.
     pub mentions_our_crowd: bool,
 }
 
 impl Arrival {
+    /// Whether it is neither hidden nor marked.
+    pub fn is_plain(&self) -> bool {
+        self.hidden.is_none() && self.mark.is_none()
+    }
+
     /// Whether it mentions `me`, who is this client's member, by name or as one of many.
     pub fn mentions(&self, me: folkmoot_protocol::ids::MemberKey) -> bool {
         self.mentions_our_crowd || self.message.content.body.mentions().contains(&me)
@@ -114,8 +118,17 @@ pub enum Hidden {
     TimedOut,
     #[error("only staff could post at the time")]
     StaffOnly,
-    #[error("it broke slow mode")]
-    TooFast,
+}
+
+/// Why a post is folded and notifies nobody. Nothing proves that it must be hidden, so it is kept, and readers may differ.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PostMark {
+    /// Another post of its author's has this interval of slow mode.
+    OverSlowMode,
+    /// Staff have signed a ban or a kick of its author, which cannot be judged until its past has come.
+    RemovalPending,
+    /// It came while the relays had yet to say whether its author may still post.
+    Unsynced,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -30,7 +30,7 @@ impl Outbox {
             |it: &&Intent| it.id == post && it.content.channel == channel && it.acks().is_none();
         let is_deletion = matches!(intent.content.body, Body::Delete { .. });
         if is_deletion {
-            self.slow_mode.note_deleted(core, channel, post);
+            self.slow_mode.note_deleted(channel, post);
         }
         let cancelled =
             self.queued.iter().find(waits).filter(|_| is_deletion).map(|it| it.exposure);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_protocol::ids::MessageId;
-use folkmoot_protocol::message::{Content, Message};
+use folkmoot_protocol::message::Content;
 
 use super::intent::{Intent, Stage, Stored};
 use super::later_refusal;
@@ -52,10 +52,6 @@ impl AtRisk {
     pub fn note_safe(&mut self, intent: &Intent) {
         self.messages.remove(&(intent.content.written_ms, intent.id));
         (self.gets_through, self.offers_in_vain, self.next_offer) = (true, 0, Duration::ZERO);
-    }
-
-    pub fn forget(&mut self, message: &Message) {
-        self.messages.remove(&(message.content.written_ms, message.id));
     }
 
     pub fn dismiss(&mut self, core: &mut Core) {

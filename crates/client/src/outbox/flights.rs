@@ -18,7 +18,6 @@ use super::direct::DirectFlight;
 use super::intent::{Exposure, Intent, Stage, Stored};
 use super::resending::{Sealed, reaches_others};
 use super::{Outbox, current_key};
-use crate::chat::restrictions::turn_of;
 use crate::core::Core;
 use crate::io::Notice;
 use crate::keys::Keys;
@@ -46,8 +45,6 @@ pub struct Flight {
     pub expires: Duration,
     /// How many relays acknowledged it while its date still said when it arrived, and before its write key can have closed.
     pub prompt_acks: usize,
-    /// When enough had to save it.
-    pub acknowledged: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -78,7 +75,6 @@ impl Flight {
             is_repeat: false,
             sealed: core.io.now,
             prompt_acks: 0,
-            acknowledged: None,
         }
     }
 
@@ -277,12 +273,6 @@ impl Outbox {
     fn note_saved(&mut self, core: &mut Core, fold: &Fold, flight: &mut Flight) {
         let (acks, relays) = (core.net.acks(&flight.envelope), core.net.count());
         if flight.intent.acks().is_none() {
-            let acknowledged = *flight.acknowledged.get_or_insert(core.io.now);
-            if flight.direct.is_none()
-                && !self.slow_mode.is_confirmed(core, fold, &flight.message, acknowledged)
-            {
-                return;
-            }
             flight.intent.note_place(flight.prompt_acks >= core.saved_acks());
             let stage = Stage::Saved { acks: acks as u32, relays: relays as u32 };
             let stored = Stored::new(core, fold, &flight.intent, stage);
@@ -299,7 +289,6 @@ impl Outbox {
             let message = flight.message.clone();
             let inside = fold.scopes.contains(&fold.scope_of(message.content.channel));
             let hidden = (!inside).then_some(crate::Hidden::AuthorRemoved);
-            let turn = turn_of(&fold.authority, &message).filter(|_| flight.direct.is_none());
             let arrival = Arrival {
                 at_ms: message.sent_ms,
                 message,
@@ -308,31 +297,16 @@ impl Outbox {
                 may_be_news: false,
                 hidden,
                 if_undone: None,
-                turn,
+                mark: None,
                 mentions_our_crowd: false,
             };
             core.io.emit(Event::Message(arrival));
-            if turn.is_some() {
-                self.slow_mode.watch(core, fold, &flight.message);
-            }
         }
         if let Some(call) = flight.call.take() {
             let field = Field::Call(flight.message.content.channel, flight.message.id);
             core.io.notify(Notice::Call(field, call));
         }
         flight.intent.tell(core, Progress::Saved { acks, relays });
-    }
-
-    /// Drops all that takes a post for saved. Any of it would say so again, or delete the record of the post's next try.
-    pub(super) fn forget_saved(&mut self, core: &mut Core, post: &Message) {
-        for flights in [&mut self.flights, &mut self.lingering] {
-            let its = flights.extract_if(.., |flight| flight.intent.id == post.id);
-            its.for_each(|flight| core.net.withdraw(&flight.envelope));
-        }
-        self.queued.retain(|intent| intent.id != post.id || intent.acks().is_none());
-        self.saved.retain(|saved| saved.message.id != post.id);
-        self.at_risk.forget(post);
-        self.slow_mode.forget(core, post.content.channel, post.id);
     }
 
     /// For a saved message that has reached all the relays that it is going to for now.

@@ -99,7 +99,7 @@ pub struct Intent {
     pub mentioned: Vec<MemberKey>,
     /// It is to be listed after the posts of this Unix millisecond.
     pub after_ms: u64,
-    /// That of its last sealing, unless slow mode gives it its date.
+    /// That of its last sealing.
     pub date: Option<Date>,
     pub sealed: Option<Arc<Sealed>>,
     pub exposure: Exposure,

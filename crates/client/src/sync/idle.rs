@@ -44,16 +44,17 @@ impl Idle {
         !self.waiting.is_empty() || !self.covered.is_empty()
     }
 
-    /// Returns the chat that may now be read. Without a quorum it is read all the same, as an attentive member would.
-    pub fn release(&mut self, core: &mut Core) -> Vec<Incoming> {
-        let mut released = Vec::new();
+    /// Returns the chat that may now be read, and when its sync was sent if that has gone unanswered for too long.
+    pub fn release(&mut self, core: &mut Core) -> (Vec<Incoming>, Option<Duration>) {
+        let (mut released, mut unanswered) = (Vec::new(), None);
         if let Some(at) = self.synced.filter(|_| !self.covered.is_empty()) {
             let answers = core.net.read_since(at).len();
             if answers < core.net.quorum() && !core.io.due(at + SLOWER_RELAYS_WAIT) {
-                return released;
+                return (released, None);
             }
             debug!(answers, messages = self.covered.len(), "reading chat that came while idle");
             released = std::mem::take(&mut self.covered);
+            unanswered = core.awaits_answers(at).then_some(at);
         }
         if !self.waiting.is_empty() && self.synced.is_none_or(|at| core.io.due(at + IDLE_SYNC_GAP))
         {
@@ -61,6 +62,6 @@ impl Idle {
             core.net.sync(&core.io);
             core.io.wake_at(core.io.now + SLOWER_RELAYS_WAIT);
         }
-        released
+        (released, unanswered)
     }
 }

@@ -509,13 +509,26 @@ impl Moot {
     pub fn shown(&self, member: usize) -> Vec<&str> {
         let events = self.members[member].events.iter();
         let shown = events.filter_map(|event| match event {
-            Event::Message(Arrival { message, hidden: None, .. }) => match &message.content.body {
-                Body::Post { text, .. } => Some(text.as_str()),
-                _ => None,
-            },
+            Event::Message(Arrival { message, hidden: None, mark: None, .. }) => {
+                match &message.content.body {
+                    Body::Post { text, .. } => Some(text.as_str()),
+                    _ => None,
+                }
+            }
             _ => None,
         });
         shown.collect()
+    }
+
+    /// The posts that have come marked, each time that they did.
+    pub fn marked(&self, member: usize) -> Vec<(&str, folkmoot_client::PostMark)> {
+        let marked = self.members[member].events.iter().filter_map(|event| match event {
+            Event::Message(Arrival { message, hidden: None, mark, .. }) => {
+                message.content.body.post().map(|post| post.text).zip(*mark)
+            }
+            _ => None,
+        });
+        marked.collect()
     }
 
     /// Sends the stewards a request that no honest client would.

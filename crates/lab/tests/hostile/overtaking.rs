@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Hold, StaffCommand};
+use folkmoot_client::{Hold, PostMark, StaffCommand};
 use folkmoot_protocol::control::{Action, ControlEvent, Draft, Permissions, Rank};
 use folkmoot_protocol::ids::EventId;
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::obstruction::rotation_without_keys;
 
@@ -109,17 +108,13 @@ fn shown_despite_a_waiting_ban(has_a_past: bool) -> Vec<String> {
     assert!(moot.shown(YUL).contains(&"hello"), "nobody else waits for the gap");
     moot.wait(120);
     assert_eq!(moot.fold(YUL).is_banned(moot.key(XAN)), has_a_past);
+    assert_eq!(moot.marked(YUL), [("spam", PostMark::RemovalPending)]);
     moot.shown(YUL).into_iter().map(String::from).collect()
 }
 
 #[test]
-fn a_ban_that_waits_for_its_past_holds_its_targets_posts() {
-    assert_eq!(shown_despite_a_waiting_ban(true), ["hello"]);
-}
-
-#[test]
-fn but_not_for_good_if_that_past_is_withheld() {
-    assert!(shown_despite_a_waiting_ban(false).contains(&"spam".into()));
+fn a_ban_that_waits_for_its_past_marks_its_targets_posts_even_if_that_never_comes() {
+    assert_eq!([true, false].map(shown_despite_a_waiting_ban), [["hello"]; 2]);
 }
 
 /// Meg bans Xan. Gives the ban, and its parent, which no relay has.
@@ -158,9 +153,8 @@ fn a_waiting_ban_holds_its_targets_posts_for_as_long_as_a_rotation_holds_sends()
     }
 }
 
-/// Until the past comes, this is [`but_not_for_good_if_that_past_is_withheld`] to the reader.
 #[test]
-fn a_ban_with_no_rotation_holds_its_targets_posts_until_its_past_comes() {
+fn a_ban_with_no_rotation_marks_its_targets_posts_until_its_past_comes() {
     let shows_spam = [false, true].map(|is_past_late| {
         let mut moot = Moot::on(8, true);
         (OWNER..=XAN).for_each(|member| moot.members[member].running = false);
@@ -178,23 +172,24 @@ fn a_ban_with_no_rotation_holds_its_targets_posts_until_its_past_comes() {
         assert!(moot.fold(YUL).is_banned(moot.key(XAN)));
         moot.shown(YUL).contains(&"spam")
     });
-    assert!(!shows_spam[0]);
-    known_bug("ban-without-a-past-holds-nothing", !shows_spam[1]);
+    assert_eq!(shows_spam, [false; 2]);
 }
 
 #[test]
 fn a_moderator_cannot_silence_a_member_by_adding_a_rotation_to_such_a_ban() {
     let (moot, _) = post_below_a_waiting_rotation(MEG);
-    assert_eq!(moot.shown(YUL), ["spam", "hello"]);
+    assert_eq!(moot.shown(YUL), ["hello"]);
+    assert_eq!(moot.marked(YUL), [("spam", PostMark::RemovalPending)]);
 }
 
 #[test]
-fn what_such_a_ban_held_is_shown_once_the_rotator_or_its_signer_is_demoted() {
-    for demoted in [ANN, MEG] {
+fn what_such_a_ban_has_marked_loses_its_mark_once_its_signer_is_demoted() {
+    for (demoted, shown) in [(ANN, &["hello"][..]), (MEG, &["hello", "spam"])] {
         let (mut moot, _) = post_below_a_waiting_rotation(ANN);
         moot.forge(OWNER, moot.draft(OWNER, Action::Demote { target: moot.key(demoted) }));
         moot.wait(30);
-        assert_eq!(moot.shown(YUL), ["hello", "spam"], "{demoted}");
+        assert_eq!(moot.shown(YUL), shown, "{demoted}");
+        assert_eq!(moot.marked(YUL), [("spam", PostMark::RemovalPending)]);
     }
 }
 
@@ -228,10 +223,10 @@ fn a_reader_who_was_paused_takes_in_a_ban_before_its_targets_later_posts() {
     }
 }
 
-/// Chat waits only 2 s for the relays' answers.
+/// Chat waits only 2 s for the relays' answers, and is then marked until they come.
 #[test]
-fn but_not_if_she_is_slow_to_read_the_answers() {
-    known_bug("chat-overtakes-a-ban", !shows_a_post_from_after_a_ban(13, Duration::from_secs(3)));
+fn and_so_does_one_who_is_slow_to_read_the_answers() {
+    assert!(!shows_a_post_from_after_a_ban(13, Duration::from_secs(3)));
 }
 
 #[test]

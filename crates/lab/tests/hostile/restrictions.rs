@@ -86,7 +86,7 @@ fn a_demotion_keeps_what_staff_said_quickly_in_slow_mode() {
     demote(&mut moot, MEG);
     moot.wait(10);
     say(&mut moot, MEG, "as a member");
-    assert_eq!(read_afresh(&mut moot, ["one", "two", "as a member"]), [MARKED, MARKED, SHOWN]);
+    assert_eq!(read_afresh(&mut moot, ["one", "two", "as a member"]), [SHOWN; 3]);
 }
 
 #[test]
@@ -106,7 +106,9 @@ fn a_restriction_keeps_what_was_said_earlier_in_the_same_second() {
         moot.set(OWNER, field, Setting::Number(number));
         let fold = moot.fold(OWNER);
         assert_eq!(fold.event(fold.edition(field).unwrap().1).unwrap().at(), second);
-        assert_eq!(read_afresh(&mut moot, ["one", "two"]), [MARKED; 2], "{field:?}");
+        let verdict = if matches!(field, Field::ChannelSlowMode(_)) { SHOWN } else { MARKED };
+        assert_eq!(read_afresh(&mut moot, ["one", "two"]), [verdict; 2], "{field:?}");
+        assert_eq!(moot.marked(YUL), []);
     }
 }
 
@@ -435,7 +437,8 @@ fn late_slow_mode_hides_nothing_from_before_then() {
     ["one", "two"].iter().for_each(|text| say(&mut moot, XAN, text));
     moot.restart_with_records(ANN);
     moot.wait(10);
-    assert_eq!(read_afresh(&mut moot, ["one", "two"]), [MARKED; 2]);
+    assert_eq!(read_afresh(&mut moot, ["one", "two"]), [SHOWN; 2]);
+    assert_eq!(moot.marked(YUL), []);
 }
 
 #[test]

@@ -1,11 +1,11 @@
-//! A member's devices keep to slow mode together, and every reader takes the same post of an interval.
+//! A member's devices keep to slow mode together, and readers mark what is over it. No post is hidden or sent twice.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use folkmoot_client::{Arrival, Command, Event, Hidden, Hold, Progress, Setting, StaffCommand};
+use folkmoot_client::{Arrival, Command, Event, Hold, PostMark, Progress, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{MessageId, Scope};
 use folkmoot_protocol::message::Body;
@@ -55,7 +55,7 @@ fn a_second_device_waits_for_its_turn_though_the_key_has_changed() {
 }
 
 #[test]
-fn of_two_posts_that_are_sent_at_once_only_one_is_called_saved_and_the_other_follows() {
+fn two_posts_that_are_sent_at_once_are_both_saved_and_neither_is_marked() {
     for feeds in BOTH_KINDS {
         let (mut moot, phone) = in_slow_mode(feeds);
         for device in [XAN, phone] {
@@ -66,20 +66,22 @@ fn of_two_posts_that_are_sent_at_once_only_one_is_called_saved_and_the_other_fol
         say(&mut moot, XAN, "laptop");
         say(&mut moot, phone, "phone");
         moot.wait(5);
-        let arrived = moot.members[YUL].events.iter().filter(|e| matches!(e, Event::Message(_)));
-        assert_eq!(arrived.count(), 2, "they did not race");
-        let waiting = [XAN, phone].map(|device| outbox(&moot, device)).concat();
-        assert_eq!(waiting, [Progress::Queued(Hold::SlowMode)], "feeds: {feeds}");
-        moot.wait(INTERVAL_S);
+        assert_eq!([XAN, phone].map(|device| outbox(&moot, device)).concat(), [], "{feeds}");
         assert_eq!(BTreeSet::from_iter(moot.shown(YUL)), ["laptop", "phone"].into());
+        say(&mut moot, phone, "next");
+        moot.wait(INTERVAL_S - 10);
+        assert_eq!(outbox(&moot, phone), [Progress::Queued(Hold::SlowMode)]);
+        moot.wait(10);
+        assert_eq!(moot.marked(YUL), []);
+        assert_eq!(read_afresh(&mut moot), (vec!["laptop", "next", "phone"], 0));
     }
 }
 
 #[test]
-fn a_device_that_learns_too_late_of_the_earlier_post_says_so_and_sends_its_own_again() {
+fn a_post_whose_device_could_not_know_of_an_earlier_one_is_marked_and_not_sent_again() {
     let (mut moot, phone) = in_slow_mode(false);
     say(&mut moot, phone, "first");
-    moot.wait(2);
+    moot.wait(5);
     let address = general_address(&mut moot);
     let lies = withhold(&mut moot, move |p| {
         p.member == XAN && p.cause.reads(address) && p.frame.offers_events()
@@ -88,41 +90,25 @@ fn a_device_that_learns_too_late_of_the_earlier_post_says_so_and_sends_its_own_a
     moot.wait(2);
     lies.assert_told();
     assert_eq!((moot.shown(YUL), outbox(&moot, XAN)), (vec!["first"], vec![]));
+    assert_eq!(moot.marked(YUL), [("second", PostMark::OverSlowMode)]);
 
     moot.tamper = Box::new(|passing| vec![passing.frame]);
-    let read_afresh = |moot: &mut Moot| {
-        moot.restart_with_records(XAN);
-        moot.command(XAN, Command::History { channel: moot.general(), until: None, count: 50 });
-        moot.wait(5);
-        moot.members[XAN].client.outbox()
-    };
-    let [(post, progress)] = &read_afresh(&mut moot)[..] else { panic!("she was not told") };
-    assert_eq!((&post.body, progress), (&Body::text("second"), &Progress::Queued(Hold::SlowMode)));
-    moot.wait(INTERVAL_S);
-    assert_eq!(moot.shown(YUL), ["first", "second"]);
-    assert!(read_afresh(&mut moot).is_empty());
+    moot.restart_with_records(XAN);
+    moot.command(XAN, Command::History { channel: moot.general(), until: None, count: 50 });
+    moot.wait(2 * INTERVAL_S);
+    assert_eq!(read_afresh(&mut moot), (vec!["first", "second"], 1));
 }
 
-/// The posts that have a turn, among the envelopes that a new reader finds.
-fn with_a_turn(moot: &mut Moot) -> BTreeSet<String> {
+/// The text of each envelope that a new reader finds, in alphabetical order, and how many of them are marked.
+fn read_afresh(moot: &mut Moot) -> (Vec<&str>, usize) {
     moot.restart(YUL);
     moot.members[YUL].events.clear();
     moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
     moot.wait(5);
-    let mut turns = BTreeMap::<_, BTreeSet<_>>::new();
-    for event in &moot.members[YUL].events {
-        if let Event::Message(Arrival { message, .. }) = event
-            && let Some(post) = message.content.body.post()
-        {
-            let copy = (message.sent_ms, message.id, post.text.to_string());
-            turns.entry(message.sent_ms / 1000 / INTERVAL_S).or_default().insert(copy);
-        }
-    }
-    turns.into_values().filter_map(|mut copies| Some(copies.pop_first()?.2)).collect()
-}
-
-fn all_of<const N: usize>(texts: [&str; N]) -> BTreeSet<String> {
-    texts.map(String::from).into()
+    let (mut texts, marked) = (moot.shown(YUL), moot.marked(YUL));
+    texts.extend(marked.iter().map(|&(text, _)| text));
+    texts.sort_unstable();
+    (texts, marked.len())
 }
 
 fn follow_for_an_interval(moot: &mut Moot, device: usize) {
@@ -148,101 +134,23 @@ fn let_through(moot: &mut Moot, frame: &str) {
 }
 
 #[test]
-fn a_post_that_has_lost_its_turn_keeps_clear_of_the_winners_next_copy() {
-    for feeds in BOTH_KINDS {
-        let (mut moot, phone) = in_slow_mode(feeds);
-        follow_for_an_interval(&mut moot, XAN);
-        moot.wait(INTERVAL_S - 5);
-        let first_copy = stuck_on_the_line(&mut moot, phone, "phone");
-        // The phone never hears of the laptop's post.
-        moot.swallowing = Vec::from_iter(0..moot.relays.len());
-        say(&mut moot, XAN, "laptop");
-        moot.wait(1);
-        moot.swallowing.clear();
-        let_through(&mut moot, &first_copy);
-        moot.wait(1);
-        assert_eq!(outbox(&moot, XAN), [Progress::Queued(Hold::SlowMode)]);
-        moot.wait(5);
-        moot.restart_with_records(phone);
-        moot.wait(3 * INTERVAL_S);
-        assert_eq!(with_a_turn(&mut moot), all_of(["laptop", "phone"]), "feeds: {feeds}");
-    }
-}
-
-/// Gives the frame of the phone's post, which is dated just before one that the laptop has called saved.
-fn saved_ahead_of_a_rival(moot: &mut Moot, phone: usize) -> String {
-    let rival = stuck_on_the_line(moot, phone, "phone");
-    say(moot, XAN, "laptop");
-    moot.wait(1);
-    assert_eq!(outbox(moot, XAN), []);
-    rival
-}
-
-#[test]
-fn a_saved_post_is_sent_again_if_its_rival_comes_late() {
+fn a_saved_post_stays_though_an_earlier_one_comes_late_and_its_device_has_stopped() {
     for (feeds, stops) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut moot, phone) = in_slow_mode(feeds);
-        let rival = saved_ahead_of_a_rival(&mut moot, phone);
+        let rival = stuck_on_the_line(&mut moot, phone, "phone");
+        say(&mut moot, XAN, "laptop");
+        moot.wait(1);
+        assert_eq!(outbox(&moot, XAN), []);
         moot.members[XAN].running = !stops;
-        moot.wait(3);
         let_through(&mut moot, &rival);
-        if stops {
-            moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
-            moot.wait(INTERVAL_S);
-            moot.restart_with_records(XAN);
-        }
-        moot.wait(INTERVAL_S + 10);
-        assert_eq!(with_a_turn(&mut moot), all_of(["laptop", "phone"]), "{feeds}, {stops}");
+        moot.wait(3 * INTERVAL_S);
+        assert_eq!(moot.shown(YUL), ["laptop", "phone"]);
+        assert_eq!(read_afresh(&mut moot), (vec!["laptop", "phone"], 0), "{feeds}, {stops}");
     }
 }
 
 #[test]
-fn a_saved_post_is_sent_again_though_the_device_has_posted_since() {
-    let (mut moot, phone) = in_slow_mode(false);
-    follow_for_an_interval(&mut moot, XAN);
-    let rival = saved_ahead_of_a_rival(&mut moot, phone);
-    say(&mut moot, XAN, "next");
-    moot.wait(INTERVAL_S + 5);
-    let_through(&mut moot, &rival);
-    moot.restart_with_records(XAN);
-    moot.command(XAN, Command::History { channel: moot.general(), until: None, count: 50 });
-    moot.wait(INTERVAL_S + 5);
-    assert_eq!(with_a_turn(&mut moot), all_of(["laptop", "next", "phone"]));
-}
-
-#[test]
-fn a_saved_post_that_yields_while_a_relay_has_yet_to_answer_outlasts_a_restart() {
-    let mut moot = Moot::on(8, true);
-    moot.set(OWNER, Field::ChannelSlowMode(moot.general()), Setting::Number(INTERVAL_S));
-    let phone = moot.second_device(XAN);
-    moot.wait(3 * INTERVAL_S - moot.unix_s() % INTERVAL_S);
-    let rival = stuck_on_the_line(&mut moot, phone, "phone");
-    moot.relay_lag = (3..8).map(|relay| (relay, Duration::from_secs(1))).collect();
-    say(&mut moot, XAN, "laptop");
-    while !outbox(&moot, XAN).is_empty() {
-        moot.tick();
-    }
-    let_through(&mut moot, &rival);
-    moot.wait(10);
-    moot.restart_with_records(XAN);
-    assert_eq!(outbox(&moot, XAN).len(), 1);
-    moot.wait(INTERVAL_S);
-    assert_eq!(with_a_turn(&mut moot), all_of(["laptop", "phone"]));
-}
-
-#[test]
-fn a_saved_post_waits_for_its_device_if_that_stops_before_the_rival_comes() {
-    let (mut moot, phone) = in_slow_mode(true);
-    let rival = saved_ahead_of_a_rival(&mut moot, phone);
-    moot.members[XAN].running = false;
-    let_through(&mut moot, &rival);
-    moot.restart_with_records(phone);
-    moot.wait(3 * INTERVAL_S);
-    known_bug("slow-mode-hides-a-saved-post", with_a_turn(&mut moot).contains("laptop"));
-}
-
-#[test]
-fn posts_that_are_saved_before_their_device_hears_of_slow_mode_each_get_a_turn() {
+fn posts_that_are_saved_before_their_device_hears_of_slow_mode_are_not_marked() {
     let mut moot = Moot::on(3, false);
     moot.wait(INTERVAL_S - moot.unix_s() % INTERVAL_S);
     moot.command(XAN, Command::Typing);
@@ -251,20 +159,32 @@ fn posts_that_are_saved_before_their_device_hears_of_slow_mode_each_get_a_turn()
     moot.set(OWNER, Field::ChannelSlowMode(moot.general()), Setting::Number(INTERVAL_S));
     ["one", "two"].iter().for_each(|text| say(&mut moot, XAN, text));
     moot.wait(1);
-    assert_eq!((moot.shown(YUL), outbox(&moot, XAN)), (vec!["one"], vec![]));
+    assert_eq!((moot.shown(YUL), outbox(&moot, XAN)), (vec!["one", "two"], vec![]));
     moot.tamper = Box::new(|passing| vec![passing.frame]);
     moot.wake(XAN);
+    moot.wait(10);
+    say(&mut moot, XAN, "wiser");
     moot.wait(INTERVAL_S + 10);
-    let is_shown = moot.shown(YUL) == ["one", "two"];
-    let (channel, reader) = (moot.general(), moot.second_device(ANN));
+    assert_eq!((moot.shown(YUL), moot.marked(YUL)), (vec!["one", "two", "wiser"], vec![]));
+    assert_eq!(read_afresh(&mut moot), (vec!["one", "two", "wiser"], 0));
+}
+
+#[test]
+fn a_post_that_overtakes_the_end_of_slow_mode_loses_its_mark() {
+    let (mut moot, _) = in_slow_mode(false);
+    ["one", "two"].iter().for_each(|text| say(&mut moot, XAN, text));
     moot.wait(10);
-    moot.command(reader, Command::History { channel, until: None, count: 10 });
-    moot.wait(10);
-    let marked = moot.members[reader].events.iter().filter(|event| {
-        matches!(event, Event::Message(Arrival { hidden: None | Some(Hidden::Unverified), .. }))
+    let address = general_address(&mut moot);
+    withhold(&mut moot, move |p| {
+        p.member == YUL && !p.cause.reads(address) && p.frame.offers_events()
     });
-    assert!(marked.count() >= 2, "history has both");
-    known_bug("slow-mode-overtakes-two-posts", is_shown);
+    moot.set(OWNER, Field::ChannelSlowMode(moot.general()), Setting::Number(0));
+    moot.wait(3);
+    assert_eq!(moot.marked(YUL), [("two", PostMark::OverSlowMode)]);
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    moot.wake(YUL);
+    moot.wait(10);
+    assert_eq!(moot.shown(YUL), ["one", "two"]);
 }
 
 #[test]
@@ -280,122 +200,21 @@ fn a_new_slow_mode_takes_back_no_post_that_was_saved_just_before_it() {
 }
 
 #[test]
-fn a_look_that_no_relay_answers_confirms_no_post() {
-    let (mut moot, phone) = in_slow_mode(false);
-    let (rival, address) =
-        (stuck_on_the_line(&mut moot, phone, "phone"), general_address(&mut moot));
-    moot.members[XAN].lag = TICK;
-    let mut is_acknowledged = false;
-    moot.tamper = Box::new(move |p| {
-        is_acknowledged |= p.member == XAN && p.frame.is_ok();
-        match is_acknowledged && p.member == XAN && p.cause.reads(address) {
-            true => vec![p.cause.refusal("error: try later")],
-            false => vec![p.frame],
-        }
+fn a_post_waits_until_the_relays_have_answered_its_look() {
+    let (mut moot, _) = in_slow_mode(false);
+    let address = general_address(&mut moot);
+    moot.tamper = Box::new(move |p| match p.member == XAN && p.cause.reads(address) {
+        true => vec![p.cause.refusal("error: try later")],
+        false => vec![p.frame],
     });
     say(&mut moot, XAN, "laptop");
-    moot.wait(1);
-    let_through(&mut moot, &rival);
     moot.wait(25);
-    assert_eq!(outbox(&moot, XAN).len(), 1);
+    assert_eq!(outbox(&moot, XAN), [Progress::Queued(Hold::SlowMode)]);
     moot.tamper = Box::new(|passing| vec![passing.frame]);
     // The relays still have the subscriptions that they were made to refuse.
     moot.wake(XAN);
-    moot.wait(INTERVAL_S);
-    assert_eq!(with_a_turn(&mut moot), all_of(["laptop", "phone"]));
-}
-
-#[test]
-fn a_late_rival_brings_back_no_post_that_was_cancelled_or_deleted() {
-    for is_saved in [false, true] {
-        let (mut moot, phone) = in_slow_mode(true);
-        follow_for_an_interval(&mut moot, XAN);
-        let (rival, channel) = (stuck_on_the_line(&mut moot, phone, "phone"), moot.general());
-        moot.swallowing = Vec::from_iter((0..moot.relays.len()).filter(|_| !is_saved));
-        say(&mut moot, XAN, "laptop");
-        let of = moot.members[XAN].client.outbox()[0].0.id();
-        moot.wait(1);
-        let delete = Command::Amend { channel, body: Body::Delete { of }, mentioned: Vec::new() };
-        moot.command(XAN, if is_saved { delete } else { Command::Cancel(of) });
-        moot.swallowing.clear();
-        let_through(&mut moot, &rival);
-        moot.wait(2 * INTERVAL_S);
-        assert_eq!(with_a_turn(&mut moot), all_of(["phone"]), "saved: {is_saved}");
-    }
-}
-
-#[test]
-fn nor_one_that_another_device_has_deleted() {
-    let is_sent_again = [false, true].map(|is_elsewhere| {
-        let (mut moot, phone) = in_slow_mode(true);
-        let (tablet, channel) = (moot.second_device(XAN), moot.general());
-        follow_for_an_interval(&mut moot, XAN);
-        let rival = stuck_on_the_line(&mut moot, phone, "phone");
-        say(&mut moot, XAN, "laptop");
-        let of = moot.members[XAN].client.outbox()[0].0.id();
-        moot.wait(1);
-        let delete = Command::Amend { channel, body: Body::Delete { of }, mentioned: Vec::new() };
-        moot.command(if is_elsewhere { tablet } else { XAN }, delete);
-        moot.wait(5);
-        let_through(&mut moot, &rival);
-        moot.wait(2 * INTERVAL_S);
-        with_a_turn(&mut moot).contains("laptop")
-    });
-    assert_eq!(is_sent_again, [false, false]);
-}
-
-/// The laptop does not follow the channel, so only a look can find the deletion.
-#[test]
-fn nor_one_whose_deletion_it_has_to_ask_for() {
-    #[derive(Debug, Clone, Copy)]
-    enum Case {
-        Running,
-        DeletedAsItWaits,
-        BackAfterRotations,
-        BackAfterSlowMode,
-    }
-    use Case::*;
-    let play = |feeds, case, is_deleted: bool| {
-        let (mut moot, phone) = in_slow_mode(feeds);
-        let (tablet, channel) = (moot.second_device(XAN), moot.general());
-        moot.wait(5);
-        let rival = stuck_on_the_line(&mut moot, phone, "phone");
-        say(&mut moot, XAN, "laptop");
-        let of = moot.members[XAN].client.outbox()[0].0.id();
-        moot.wait(2);
-        assert_eq!(outbox(&moot, XAN), []);
-        let_through(&mut moot, &rival);
-        if let DeletedAsItWaits | BackAfterSlowMode = case {
-            moot.wait(35);
-            assert_eq!(outbox(&moot, XAN), [Progress::Queued(Hold::SlowMode)]);
-        }
-        moot.members[XAN].running = matches!(case, Running | DeletedAsItWaits);
-        if is_deleted {
-            let body = Body::Delete { of };
-            moot.command(tablet, Command::Amend { channel, body, mentioned: Vec::new() });
-        }
-        moot.wait(2 * INTERVAL_S);
-        match case {
-            Running | DeletedAsItWaits => {}
-            BackAfterRotations => {
-                (0..20).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
-                moot.restart_with_records(XAN);
-            }
-            BackAfterSlowMode => {
-                moot.set(OWNER, Field::ChannelSlowMode(channel), Setting::Number(0));
-                moot.restart_with_records(XAN);
-            }
-        }
-        moot.wait(30);
-        assert_eq!(outbox(&moot, XAN), [], "{case:?}, feeds: {feeds}");
-        with_a_turn(&mut moot).contains("laptop")
-    };
-    for feeds in BOTH_KINDS {
-        for case in [Running, DeletedAsItWaits, BackAfterRotations, BackAfterSlowMode] {
-            let is_sent_again = [false, true].map(|is_deleted| play(feeds, case, is_deleted));
-            assert_eq!(is_sent_again, [true, false], "{case:?}, feeds: {feeds}");
-        }
-    }
+    moot.wait(10);
+    assert_eq!(moot.shown(YUL), ["laptop"]);
 }
 
 #[test]
@@ -407,9 +226,7 @@ fn dating_each_post_before_the_last_gets_only_two_announced() {
         moot.tick();
     }
     moot.wait(2);
-    let is_news = |event: &&Event| matches!(event, Event::Message(post) if post.live && post.hidden.is_none());
-    assert_eq!(moot.members[YUL].events.iter().filter(is_news).count(), 2);
-    assert_eq!(moot.shown(YUL).last(), Some(&"19"));
+    assert_eq!((moot.shown(YUL), moot.marked(YUL).len()), (vec!["0", "1"], 18));
 }
 
 /// Queues a post behind slow mode, and then what `amend` makes of its id.
@@ -589,7 +406,7 @@ fn resent_post_lacks_its_edit() {
         is_shown_without(&moot, follower, &body)
     });
     assert!(!after_a_deletion);
-    known_bug("resent-post-lacks-its-edit", !after_an_edit);
+    assert!(!after_an_edit);
 }
 
 /// Yul queues a post offline in a private channel, and is stopped while both of its keys change in turn.

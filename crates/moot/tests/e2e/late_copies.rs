@@ -83,7 +83,7 @@ fn a_resent_post_does_not_follow_its_answer() {
 }
 
 #[test]
-fn slow_mode_holds_at_a_pages_end() {
+fn slow_mode_marks_a_second_post_and_hides_none() {
     const INTERVAL_S: u64 = 6 * 3_600;
     let left = INTERVAL_S - SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() % INTERVAL_S;
     // Both posts have to lie in one interval.
@@ -94,10 +94,21 @@ fn slow_mode_holds_at_a_pages_end() {
     phone.ok(["recover", &ann.field(["address"], "address")]);
     stage.world.owner.ok(["channel", "set", "general", "--slow-mode", &format!("{interval}s")]);
     let first = stage.intercept(&ann, "first");
-    stage.talk(Duration::from_secs(1));
+    // Any sooner, and the two devices would only have raced.
+    sleep(Duration::from_secs(4));
+    let follower = bo.follow();
     phone.say("second");
     stage.deliver(first);
-    assert_eq!(newest(&bo, "2"), ["talk", "talk"]);
+    follower.prints("overSlowMode");
+    let texts = follower.fields("text");
+    assert_eq!(
+        Vec::from_iter(texts.iter().map(|it| it.trim_end_matches([' ', '.']))),
+        ["second", "first"]
+    );
+    assert_eq!(stage.world.owner.ok(["read", "general"]).matches("(over slow mode)").count(), 1);
+    for reader in [&bo, &stage.world.owner] {
+        assert_eq!(newest(reader, "9"), ["first", "second"]);
+    }
 }
 
 #[test]

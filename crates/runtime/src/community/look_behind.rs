@@ -1,5 +1,4 @@
-//! What lies before a page can change it. A post that was sent twice belongs at its first copy, and under slow mode only an
-//! author's earliest post of an interval is shown.
+//! What lies before a page can change it. A post that was sent twice belongs at its first copy.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -25,11 +24,6 @@ impl Community {
             return Ok(false);
         };
         let mut wanted = Vec::from_iter(page.iter().filter_map(first_copy_seconds).flatten());
-        let near_the_end =
-            page.iter().take_while(|post| post.cursor().second() <= oldest + LOOK_BEHIND_S);
-        let posts = Vec::from_iter(near_the_end.map(|post| (post.author, post.cursor())));
-        let turn = self.read(move |reader| reader.earliest_turn(channel, &posts)).await?;
-        wanted.extend(turn.map(|turn| turn.max(oldest.saturating_sub(LOOK_BEHIND_S))..=oldest));
         wanted.retain(|seconds| *seconds.start() < oldest);
         if wanted.is_empty() {
             return Ok(false);

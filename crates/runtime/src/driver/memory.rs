@@ -38,7 +38,7 @@ impl Storage for Memory {
     fn keep(&mut self, arrival: Arrival) -> Option<Arrival> {
         let (id, second) = (arrival.message.id, arrival.message.content.written_ms / 1000);
         let key = self.hasher.hash_one(id);
-        let new = arrival.hidden.is_none() && self.shown.entry(second).or_default().insert(key);
+        let new = arrival.is_plain() && self.shown.entry(second).or_default().insert(key);
         new.then_some(arrival)
     }
 }

@@ -57,7 +57,7 @@ impl Names {
     /// Call it for each message that is stored, or was already.
     pub fn note(&mut self, archive: &Archive, arrival: &Arrival) -> Result<()> {
         let (Content { author, name, .. }, at_ms) = (&arrival.message.content, time(arrival.at_ms));
-        if arrival.hidden.is_some() {
+        if !arrival.is_plain() {
             return Ok(());
         }
         let (known, stored_ms) = match self.rows.entry(*author) {

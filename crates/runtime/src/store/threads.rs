@@ -50,7 +50,7 @@ impl Archive {
 impl Reader {
     /// Of those that are stored and shown. Nothing if there are none.
     pub(super) fn replies(&self, channel: ChannelId, root: MessageId) -> Result<Option<Replies>> {
-        let sql = "SELECT author, id, at_ms, NOT unverified AND at_ms > ifnull((SELECT read_ms FROM thread_marks WHERE root = ?2), 0)
+        let sql = "SELECT author, id, at_ms, NOT unverified AND mark IS NULL AND at_ms > ifnull((SELECT read_ms FROM thread_marks WHERE root = ?2), 0)
             FROM posts WHERE (channel, thread) = (?1, ?2) AND NOT deleted ORDER BY at_ms DESC";
         let mut statement = self.archive.database.prepare_cached(sql)?;
         let (mut rows, mut replies) =

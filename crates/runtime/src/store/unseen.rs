@@ -85,7 +85,7 @@ impl Archive {
         name: &str,
     ) -> Result<()> {
         let content = &arrival.message.content;
-        if content.author == self.me || self.is_ordinary(arrival)? {
+        if content.author == self.me || arrival.mark.is_some() || self.is_ordinary(arrival)? {
             return Ok(());
         }
         let waits = arrival.hidden.is_some();
@@ -116,7 +116,7 @@ impl Archive {
                 let sql = "INSERT OR IGNORE INTO unseen SELECT ?1, ?2, ?3, ?4, ?7, (SELECT max(serial) FROM amendments)
                     WHERE (?5 OR ?6 > ifnull((SELECT read_ms FROM marks WHERE channel = ?3), 0)) AND NOT EXISTS (
                         SELECT 1 FROM posts WHERE substr(id, 17) = substr(?1, 17) AND id = ?1
-                        AND (mentions_me OR (author, channel) != (?2, ?3))
+                        AND (mentions_me OR mark NOT NULL OR (author, channel) != (?2, ?3))
                     ) AND NOT EXISTS (SELECT 1 FROM amendments WHERE (target, channel, author, kind) = (?1, ?3, ?2, 'delete'))";
                 let (written, at) = (time(of.written_ms(content.written_ms)), time(arrival.at_ms));
                 self.run(
@@ -209,7 +209,7 @@ impl Archive {
     /// Makes a stored post mention this member, if its author has named them in an edit.
     pub(super) fn apply_added_mention(&self, post: MessageId) -> Result<()> {
         let sql = "SELECT serial, at_ms, mentions FROM posts WHERE substr(id, 17) = substr(?1, 17) AND id = ?1
-            AND NOT (mentions_me OR deleted OR unverified) AND EXISTS (SELECT 1 FROM amendments AS a
+            AND NOT (mentions_me OR deleted OR unverified) AND mark IS NULL AND EXISTS (SELECT 1 FROM amendments AS a
                 WHERE (a.target, a.channel, a.author) = (posts.id, posts.channel, posts.author) AND names_me)";
         let mut find = self.database.prepare_cached(sql)?;
         let found =

@@ -75,7 +75,7 @@ impl Archive {
     /// For an app that starts, or has nobody to notify.
     pub(super) fn owe_notices(&self, view: Option<&View>) -> Result<()> {
         let owe = "INSERT OR IGNORE INTO untold SELECT ?1, p.serial FROM told CROSS JOIN posts AS p NOT INDEXED
-            WHERE told.channel = ?1 AND p.serial > told.serial AND live AND NOT unverified AND author != ?2
+            WHERE told.channel = ?1 AND p.serial > told.serial AND live AND NOT unverified AND mark IS NULL AND author != ?2
             AND (mentions_me OR p.channel IN (SELECT unhex(value) FROM json_each(?3)))";
         let conversations = view.iter().flat_map(|view| view.conversations());
         let conversations = Vec::from_iter(conversations.map(|it| it.channel.to_string()));

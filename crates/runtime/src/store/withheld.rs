@@ -1,8 +1,8 @@
-//! Where messages were dropped because their author was removed or restricted. Once that is over, a new device may show them.
+//! Where messages were dropped or marked because their author was removed or restricted, or may be. Once that is over, a new device may show them.
 //!
 //! Their verdict needs more than a row could keep. So only their seconds are noted, and those become a gap.
 
-use folkmoot_client::{Arrival, Cause, Gap, GapChange, Hidden};
+use folkmoot_client::{Arrival, Cause, Gap, GapChange, Hidden, PostMark};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, PublicKey};
 use folkmoot_protocol::message::Body;
 use rusqlite::params;
@@ -20,7 +20,7 @@ pub(super) fn is_withheld(arrival: &Arrival) -> bool {
         Some(Hidden::AuthorRemoved | Hidden::TimedOut | Hidden::StaffOnly) => true,
         // A reaction has no place for a mark.
         Some(Hidden::Unverified) => matches!(arrival.message.content.body, Body::React { .. }),
-        _ => false,
+        _ => arrival.mark == Some(PostMark::RemovalPending),
     }
 }
 

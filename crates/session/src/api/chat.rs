@@ -22,6 +22,8 @@ pub struct Post {
     pub deleted: bool,
     /// Its author had been removed or restricted by the time this device saw it, so they could have backdated it.
     pub unverified: bool,
+    /// Show it folded, with this reason. It notifies nobody.
+    pub mark: Option<PostMark>,
     /// It, or the post that it quotes, may have been edited or deleted in a part of the channel that this device lacks.
     pub unchecked: bool,
     /// Later messages that this device has yet to fetch may add to its reactions, or withdraw some.
@@ -42,6 +44,28 @@ pub struct Post {
     pub reactions: Vec<Reaction>,
     /// For the member's own posts, if this device sent them.
     pub progress: Option<Progress>,
+}
+
+/// Why a post is in doubt. Other devices may have it without the mark.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub enum PostMark {
+    /// Another post of its author's has this interval of slow mode.
+    OverSlowMode,
+    /// Staff have signed a ban or a kick of its author, which cannot be judged until its past has come.
+    RemovalPending,
+    /// It came while the relays had yet to say whether its author may still post.
+    Unsynced,
+}
+
+impl From<folkmoot_client::PostMark> for PostMark {
+    fn from(mark: folkmoot_client::PostMark) -> Self {
+        match mark {
+            folkmoot_client::PostMark::OverSlowMode => Self::OverSlowMode,
+            folkmoot_client::PostMark::RemovalPending => Self::RemovalPending,
+            folkmoot_client::PostMark::Unsynced => Self::Unsynced,
+        }
+    }
 }
 
 /// Those of a thread's replies that this device has. The counts stop at 100.

@@ -34,6 +34,8 @@ pub enum Push {
         channel: Id<ChannelId>,
         new: Vec<Post>,
         changed: Vec<Post>,
+        /// New posts that have a `mark`. If that is lifted, the post comes in `new`.
+        marked: Vec<Post>,
     },
     /// A post in any channel that names this member.
     Mention {

@@ -32,6 +32,16 @@ impl Batch {
         self.channels.is_empty() && self.mentions.is_empty() && self.deliveries.is_empty()
     }
 
+    /// Returns whether there was room.
+    fn keep_new(&mut self, post: Arc<Post>) -> bool {
+        let ChannelNews { new, changed, .. } = self.channels.entry(post.channel).or_default();
+        // Its mark has been lifted since.
+        changed.retain(|earlier| earlier.mark.is_none() || earlier.id != post.id);
+        new.retain(|earlier| earlier.mark.is_none() || earlier.id != post.id);
+        self.is_full |= new.len() + 1 >= MAX_PUSHED_POSTS;
+        keep(new, post)
+    }
+
     /// Returns true if the screen's posts are stale, in a way that pushing this batch will not put right.
     #[must_use]
     pub fn add(&mut self, me: MemberKey, update: Update) -> bool {
@@ -44,10 +54,9 @@ impl Batch {
                 {
                     self.mentions.push(Post::clone(&post));
                 }
-                let new = &mut self.channels.entry(post.channel).or_default().new;
-                self.is_full |= new.len() + 1 >= MAX_PUSHED_POSTS;
-                !keep(new, post)
+                !self.keep_new(post)
             }
+            Update::Marked(post) => !self.keep_new(post),
             Update::Changed(post) | Update::Moved(post) => {
                 if post.adds_mention {
                     self.mentions.push(Post::clone(&post));

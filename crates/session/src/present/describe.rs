@@ -134,6 +134,7 @@ impl Describer {
             edited: post.edited,
             deleted: post.deleted,
             unverified: post.unverified,
+            mark: post.mark,
             unchecked: post.unchecked,
             reactions_unchecked: post.reactions_unchecked,
             mentions: post.mentions.into_iter().map(|key| self.person(key)).collect(),

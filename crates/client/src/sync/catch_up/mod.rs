@@ -196,16 +196,6 @@ impl CatchUp {
         all.into_iter().collect()
     }
 
-    /// The staff whose waiting bans and kicks are believed for now. A rotation that holds all messages may answer any of
-    /// them. One of a private channel does not count, or its signer could silence a member while all else goes on.
-    pub fn believed(&self, fold: &Fold) -> BTreeSet<MemberKey> {
-        if !self.has_unjudged_rotation() {
-            return self.held_up_by.iter().copied().collect();
-        }
-        let signers = fold.authority.waiting().map(|event| event.signer());
-        signers.filter(|&signer| rules::is_staff(&fold.authority, signer)).collect()
-    }
-
     fn has_unjudged_rotation(&self) -> bool {
         self.unjudged_scopes().any(|scope| scope == Scope::Community)
     }
