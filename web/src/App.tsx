@@ -6,6 +6,7 @@ import { ClearedScreen } from "./site/ClearedScreen";
 import { usePreferences } from "./state/preferences";
 import { useRoute } from "./state/route";
 import { useStore } from "./state/store";
+import { useZone } from "./state/time";
 import { dropRepeatedClicks } from "./ui/aim";
 import { Boundary } from "./ui/Boundary";
 import { Button } from "./ui/Button";
@@ -22,6 +23,7 @@ export function App() {
     document.documentElement.dataset.theme = theme;
   }, [theme]);
   useEffect(dropRepeatedClicks, []);
+  useZone();
   return (
     <Boundary fallback={crashed}>
       <Screen />

@@ -17,8 +17,10 @@ import { StrictMode } from "react";
 import { createRoot } from "react-dom/client";
 import { start } from "#start";
 import { App } from "./App";
+import { leaveKeysToInputMethods } from "./ui/composing";
 import { isLauncher, Launcher } from "./welcome/Launcher";
 
+leaveKeysToInputMethods();
 start();
 
 createRoot(document.getElementById("app") as HTMLElement).render(

@@ -23,12 +23,9 @@ pub fn mentions(
     text: &str,
     picked: Vec<MemberKey>,
 ) -> Result<Vec<MemberKey>> {
-    let readers = roster
-        .members
-        .iter()
-        .map(|listed| (listed.member.name.as_str(), listed.member.key))
-        .filter(|(_, key)| view.authority().is_member(channel.scope(), *key));
-    let mut mentions = names::named_in(view, readers, text).mentions;
+    let members = roster.members.iter().map(|it| (it.member.name.as_str(), it.member.key));
+    let can_read = |key| view.authority().is_member(channel.scope(), key);
+    let mut mentions = names::named_in(view, members, can_read, text).mentions;
     mentions.remove(&view.me());
     mentions.extend(picked);
     let mentions = Vec::from_iter(mentions);

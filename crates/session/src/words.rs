@@ -8,10 +8,17 @@ use unicode_normalization::char::{canonical_combining_class, is_combining_mark};
 /// How far back from an `@` a web address is looked for, so that a text full of them takes linear time.
 const ADDRESS_REACH: usize = 256;
 const FENCE: &str = "```";
+/// Marks that make one name of two words, as in `ana-maria`, `ana.m` and `o'neill`.
+const JOINERS: [char; 7] = ['-', '\u{2010}', '.', '\'', '’', '·', '@'];
+/// What may be joined to a person's name and leave it theirs: honorifics, and English's short words.
+const ENDINGS: [(&[char], &[&str]); 2] = [
+    (&['-'], &["san", "sama", "kun", "chan", "senpai", "sensei", "nim", "ssi", "ji"]),
+    (&['\'', '’'], &["s", "d", "ll", "re", "ve"]),
+];
 
 /// Whether a word can end at this character with no space after it: Chinese, Japanese, Thai, Lao, Myanmar and Khmer,
 /// and Korean, which joins particles to its words.
-pub(crate) fn is_unspaced(c: char) -> bool {
+fn is_unspaced(c: char) -> bool {
     matches!(c,
         '\u{0e00}'..='\u{0eff}' // Thai and Lao
         | '\u{1000}'..='\u{109f}' // Myanmar
@@ -23,6 +30,25 @@ pub(crate) fn is_unspaced(c: char) -> bool {
         | '\u{ff66}'..='\u{ff9f}' // Half-width Katakana
         | '\u{20000}'..='\u{3ffff}' // Rare Han
     )
+}
+
+pub(crate) fn in_word(c: char) -> bool {
+    (c.is_alphanumeric() || is_combining_mark(c)) && !is_unspaced(c)
+}
+
+/// Whether the word before this text goes on in it.
+pub(crate) fn goes_on(rest: &str) -> bool {
+    rest.strip_prefix(JOINERS).unwrap_or(rest.trim_start_matches('_')).starts_with(in_word)
+}
+
+/// What follows a person's name, without the ending of `ann-san` or `ann's`.
+pub(crate) fn without_ending(rest: &str) -> &str {
+    let after = ENDINGS.iter().find_map(|(marks, endings)| {
+        let joined = rest.strip_prefix(*marks)?;
+        let (word, after) = joined.split_at(joined.find(|c| !in_word(c)).unwrap_or(joined.len()));
+        endings.contains(&word).then_some(after)
+    });
+    after.unwrap_or(rest)
 }
 
 /// Signs that mean something by themselves, unlike punctuation and Markdown's marks.

@@ -1,8 +1,9 @@
 import { Lock, Pencil, Reply, SendHorizontal, Timer, X } from "lucide-react";
-import { type KeyboardEvent, useCallback, useEffect, useId, useLayoutEffect, useRef, useState } from "react";
+import { type KeyboardEvent, useCallback, useEffect, useEffectEvent, useId, useLayoutEffect, useRef, useState } from "react";
 import { onPush } from "../api/connection";
 import type { Channel, Community, Conversation, Delivery, Person } from "../api/types";
 import { useConversation } from "../direct/conversations";
+import { useMemberRoles } from "../roles/hooks";
 import { useAsk, useCommunity } from "../state/community";
 import { complain } from "../state/overlays";
 import { useStore } from "../state/store";
@@ -63,6 +64,7 @@ export function Composer(props: Props) {
 function Editor({ channel, feed, onIntent }: Props) {
   const ask = useAsk();
   const { id: community, me, permissions } = useCommunity();
+  const roles = useMemberRoles();
   const box = useRef<HTMLTextAreaElement>(null);
   const listId = useId();
   const typedAt = useRef(0);
@@ -75,6 +77,7 @@ function Editor({ channel, feed, onIntent }: Props) {
   const isEmpty = text.trim() === "" && editing === undefined && staged.length === 0;
   const place = `${useConversation(channel.id) ? "@" : "#"}${channel.name}${feed.thread ? ", in this thread" : ""}`;
   const purpose = intent && intent.kind + intent.post.id;
+  /** Where the member is typing, or 0 once the caret has gone elsewhere. */
   const [caret, setCaret] = useState(0);
   const [highlighted, setHighlighted] = useState(0);
   const speakers = useCallback(
@@ -86,7 +89,7 @@ function Editor({ channel, feed, onIntent }: Props) {
         .reverse(),
     [feed, me.key],
   );
-  const { query, choices } = useMentionChoices(channel.id, text.slice(0, caret), speakers);
+  const { query, choices, isCurrent, met } = useMentionChoices(channel.id, text.slice(0, caret), speakers);
   const choice = choices[highlighted % choices.length];
 
   const write = (text: string, people = named) =>
@@ -124,6 +127,17 @@ function Editor({ channel, feed, onIntent }: Props) {
   };
   const complete = (chosen: Person | Crowd) =>
     insert(`${chosen.name} `, query?.length, "key" in chosen ? chosen : undefined);
+  /** The name that was to be completed while the list was still that of its earlier letters. */
+  const awaited = useRef<string>(undefined);
+  const choose = () => {
+    awaited.current = isCurrent ? undefined : query;
+    if (isCurrent && choice) complete(choice);
+  };
+  const chooseLate = useEffectEvent(() => {
+    if (query !== undefined && awaited.current === query) choose();
+    awaited.current = undefined;
+  });
+  useEffect(() => void (isCurrent && chooseLate()), [isCurrent]);
 
   const send = () => {
     // The first of several lines keeps its indentation, as the others do.
@@ -134,7 +148,7 @@ function Editor({ channel, feed, onIntent }: Props) {
     const isBeingChanged = () => [...(useStore.getState().seats[community]?.deliveries.values() ?? [])].some(isUnsaved);
     if (editing && said === edited()?.text && !isBeingChanged()) return onIntent(undefined);
     const answered = intent?.kind === "reply" ? intent.post : undefined;
-    const people = [...stillNamed(named, prose(said)), ...(answered ? [answered.author] : [])];
+    const people = [...stillNamed(named, [...met.values(), ...roles], prose(said)), ...(answered ? [answered.author] : [])];
     const mentions = [...new Set(people.map(({ key }) => key))].filter((key) => key !== me.key);
     const sentAt = performance.now();
     const restore = () => giveBack(feed.draft, text, sentAt, editing ? [] : named);
@@ -186,15 +200,16 @@ function Editor({ channel, feed, onIntent }: Props) {
     if (post) onIntent(editOf(community, post));
   };
 
-  const keyAction = ({ key, shiftKey, altKey }: KeyboardEvent) => {
+  const keyAction = ({ key, shiftKey, altKey, ctrlKey, metaKey }: KeyboardEvent) => {
     if (altKey || shiftKey) return;
     if (choice) {
       if (key === "ArrowDown") return () => setHighlighted(highlighted + 1);
       if (key === "ArrowUp") return () => setHighlighted(highlighted + choices.length - 1);
-      if (key === "Enter" || key === "Tab") return () => complete(choice);
+      if (key === "Enter" || key === "Tab") return choose;
       if (key === "Escape") return () => setCaret(0);
     }
-    if (key === "Enter") return send;
+    // A touch screen's keyboard has no Shift for a new line, so there the button sends.
+    if (key === "Enter") return ctrlKey || metaKey || !matchMedia("(pointer: coarse)").matches ? send : undefined;
     if (key === "Escape") return () => (intent ? onIntent(undefined) : feed.pinned || feed.showNewest());
     if (key === "ArrowUp" && text === "") return editLast;
   };
@@ -259,7 +274,7 @@ function Editor({ channel, feed, onIntent }: Props) {
           aria-controls={choice && listId}
           aria-activedescendant={choice && `${listId}${idOf(choice)}`}
           onKeyDown={(event) => {
-            const action = event.nativeEvent.isComposing ? undefined : keyAction(event);
+            const action = keyAction(event);
             if (action) event.preventDefault();
             action?.();
           }}
@@ -271,6 +286,9 @@ function Editor({ channel, feed, onIntent }: Props) {
             attach(community, feed.draft, files);
           }}
           onBlur={() => setCaret(0)}
+          onSelect={({ currentTarget: { selectionStart, selectionEnd } }) =>
+            setCaret((typedTo) => (selectionStart === typedTo && selectionEnd === typedTo ? typedTo : 0))
+          }
           onChange={({ target }) => {
             write(target.value);
             setCaret(target.selectionStart);
@@ -283,7 +301,7 @@ function Editor({ channel, feed, onIntent }: Props) {
         />
         <AttachButton draft={feed.draft} />
         <EmojiButton label="Add an emoji" onPick={(emoji) => insert(emoji)} />
-        <IconButton icon={SendHorizontal} label="Send" className="send" isDisabled={isEmpty} onPress={send} />
+        <IconButton icon={SendHorizontal} label="Send" className="send" isDisabled={isEmpty} preventFocusOnPress onPress={send} />
       </div>
       {channel.slowModeSeconds > 0 && (
         <p className="slow-mode">

@@ -6,11 +6,10 @@ import { useShallow } from "zustand/shallow";
 import type { Person, Post } from "../api/types";
 import { showProfile } from "../people/Profile";
 import { useSeat } from "../state/community";
+import { folded } from "./fold";
 import { withMessageLinks } from "./links";
 import { type Markup, parse } from "./markup";
-
-/** What is drawn of a long message until the reader asks for the rest, so that nobody can take over the screen. */
-const FOLD = { characters: 2000, lines: 20 };
+import { namedAt } from "./named";
 
 type Mention = Person | { name: string };
 
@@ -23,8 +22,18 @@ function element(node: Markup, mentions: Mention[]): ReactNode {
     case "text":
       return withMessageLinks(node.text, (text) => withMentions(text, mentions));
     case "code":
+      return <code dir="ltr">{node.text}</code>;
     case "pre":
-      return createElement(node.kind, null, node.text);
+      return (
+        <>
+          {node.language && <p className="language">{node.language}</p>}
+          <pre dir="ltr">{node.text}</pre>
+        </>
+      );
+    case "blockquote":
+    case "ul":
+    case "ol":
+      return createElement(node.kind, { dir: "auto" }, draw(node.children, mentions));
     case "break":
       return <br />;
     case "group":
@@ -48,12 +57,9 @@ function element(node: Markup, mentions: Mention[]): ReactNode {
 /** Marks each `@name` of a person or a role that the message really notifies. */
 function withMentions(text: string, mentions: Mention[]): ReactNode {
   if (mentions.length === 0) return text;
-  const longestFirst = mentions.filter(({ name }) => name).sort((a, b) => b.name.length - a.name.length);
   return group(
     text.split(/(?=@)/).map((part) => {
-      const named = longestFirst.find(
-        ({ name }) => part.slice(0, name.length + 1).toLowerCase() === `@${name.toLowerCase()}`,
-      );
+      const [named] = part.startsWith("@") ? namedAt(part.slice(1), mentions) : [];
       if (!named) return part;
       const mention =
         "key" in named ? (
@@ -86,10 +92,12 @@ export const Markdown = memo(function Markdown({
   text,
   mentions: post,
   edited,
+  unfolded,
 }: {
   text: string;
   mentions?: Pick<Post, "mentions" | "mentionsRoles" | "mentionsEveryone">;
   edited?: boolean;
+  unfolded?: boolean;
 }) {
   const [whole, setWhole] = useState(false);
   const roles = useSeat(
@@ -99,12 +107,14 @@ export const Markdown = memo(function Markdown({
   );
   const crowds = [...(roles ?? []), ...(post?.mentionsEveryone ? ["everyone"] : [])];
   const mentions = [...crowds.map((name) => ({ name })), ...(post?.mentions ?? [])];
-  const shown = whole ? text : text.slice(0, FOLD.characters).split("\n", FOLD.lines).join("\n");
+  if (unfolded && !whole) setWhole(true);
+  const tree = parse(text);
+  const head = whole ? undefined : folded(tree);
   return (
     <div className="markdown" dir="auto" data-edited={edited || undefined}>
-      {draw(parse(shown), mentions)}
+      {draw(head ?? tree, mentions)}
       {edited && <span className="edited"> (edited)</span>}
-      {shown.length < text.length && (
+      {head && (
         <button type="button" className="link unfold" onClick={() => setWhole(true)}>
           Show the rest
         </button>

@@ -7,6 +7,7 @@ import { CommunityId, useAsk, useSeat } from "../state/community";
 import { complain } from "../state/overlays";
 import { go } from "../state/route";
 import { dismissDelivery } from "../state/store";
+import { useZone } from "../state/time";
 import { Boundary } from "../ui/Boundary";
 import { moment, number, time } from "../ui/format";
 import { Arms, Name, RoleBadge } from "../ui/Person";
@@ -66,6 +67,7 @@ function Row({ post, continued, progress, changes, inThread, latestOwn, sought, 
   const [focused, setFocused] = useState(false);
   const [unfolded, setUnfolded] = useState(false);
   const folded = !unfolded && !post.deleted && post.mark;
+  useZone();
   const tabIndex = focused ? 0 : -1;
   const mentioned = !post.deleted && post.mentionsMe;
   return (
@@ -121,7 +123,7 @@ function Row({ post, continued, progress, changes, inThread, latestOwn, sought, 
         {post.deleted ? (
           <p className="deleted">Deleted by its author</p>
         ) : (
-          !folded && <Markdown text={post.text} mentions={post} edited={post.edited} />
+          !folded && <Markdown text={post.text} mentions={post} edited={post.edited} unfolded={sought} />
         )}
         {post.files.length > 0 && !folded && <Attachments post={post} />}
         {post.reactions.length > 0 && !post.deleted && <Reactions post={post} tabIndex={tabIndex} />}

@@ -25,6 +25,18 @@ export const parser = markdownIt("zero", { breaks: true, linkify: true, maxNesti
 parser.validateLink = isWebAddress;
 parser.normalizeLinkText = (text) => text;
 
+/** What follows a match that has taken a login, as in `https://guest:tide@files.example`, for the host. */
+const REST_OF_LOGIN = /^(:\w|[^\s/?#]*@)/;
+const stock = markdownIt().linkify;
+for (const scheme of ["http:", "https:"])
+  parser.linkify.add(scheme, {
+    validate(text, at) {
+      const end = at + stock.testSchemaAt(text, scheme, at);
+      const endsInHost = !/[/?#]/.test(text.slice(at + "//".length, end));
+      return endsInHost && REST_OF_LOGIN.test(text.slice(end)) ? 0 : end - at;
+    },
+  });
+
 const lineAt = ({ src, bMarks, tShift, eMarks }: StateBlock, line: number) =>
   src.slice((bMarks[line] ?? 0) + (tShift[line] ?? 0), eMarks[line]);
 

@@ -7,7 +7,8 @@ import { isWebAddress, parser } from "./dialect.ts";
 const TAGS = ["p", "blockquote", "ul", "ol", "em", "strong", "s"] as const;
 
 export type Markup =
-  | { kind: "text" | "code" | "pre"; text: string }
+  | { kind: "text" | "code"; text: string }
+  | { kind: "pre"; text: string; language?: string }
   | { kind: "break" }
   | { kind: (typeof TAGS)[number] | "heading" | "group"; children: Markup[] }
   /** In a numbered list, `marker` is the number as it was typed. */
@@ -26,6 +27,8 @@ export const MAX_MARKS = 2000;
 const MARKS = /[\n\r\\`*_~[\]>#+\-.):@]|\/\//g;
 /** These change the order in which the characters after them are drawn. */
 const STEERING = /[\u202a-\u202e\u2066-\u2069]/;
+const LANGUAGE = /^[a-z][\w+#.-]{0,19}$/i;
+const RIGHT_TO_LEFT = /[\p{scx=Hebr}\p{scx=Arab}\p{scx=Syrc}\p{scx=Thaa}\p{scx=Nkoo}\p{scx=Adlm}]/u;
 
 export function parse(text: string): Markup[] {
   if ((text.match(MARKS)?.length ?? 0) > MAX_MARKS) return [{ kind: "pre", text }];
@@ -72,22 +75,27 @@ function leaf({ type, content, info, markup }: Token): Markup {
   if (type === "softbreak" || type === "hardbreak") return { kind: "break" };
   if (type === "code_inline") return { kind: "code", text: content };
   if (type !== "fence") return { kind: "text", text: content };
-  // The opening line may name a language, but as often it is where a paste begins.
+  if (LANGUAGE.test(info.trim()) && content.trim()) return { kind: "pre", text: content, language: info.trim() };
+  // Anything else on the opening line is where a paste begins.
   const text = info.trim() ? `${info}\n${content}` : content;
   return text.trim() ? { kind: "pre", text } : { kind: "text", text: markup };
 }
 
-const BLOCKS = new Set<Markup["kind"]>(["p", "li", "heading", "pre"]);
+export const BLOCKS = new Set<Markup["kind"]>(["p", "li", "heading", "pre"]);
 
-/** The words alone, for places that show only a line. */
+/** The words alone, for places that show only a line. Each of its lines, and its code, keeps its own direction. */
 export function plain(text: string): string {
+  const isMixed = RIGHT_TO_LEFT.test(text);
   const words = (node: Markup): string => {
-    if (node.kind === "break") return " ";
-    const inside = "text" in node ? node.text : node.children.map(words).join("");
-    if (node.kind === "li" && node.marker) return ` ${node.marker} ${inside} `;
-    return BLOCKS.has(node.kind) ? ` ${inside} ` : inside;
+    if (node.kind === "break") return "\n";
+    let inside = "text" in node ? node.text : node.children.map(words).join("");
+    if (isMixed && (node.kind === "code" || node.kind === "pre")) inside = inside.replace(/.+/g, "\u2066$&\u2069");
+    if (node.kind === "li" && node.marker) return `\n${node.marker} ${inside}\n`;
+    return BLOCKS.has(node.kind) ? `\n${inside}\n` : inside;
   };
-  return parse(text).map(words).join("").replace(/ +/g, " ").trim();
+  const lines = parse(text).map(words).join("").trim().split(/\n+/);
+  const isolated = isMixed && lines.length > 1 ? lines.map((line) => `\u2068${line}\u2069`) : lines;
+  return isolated.join(" ").replace(/ +/g, " ");
 }
 
 /** The text outside code and links, which alone can mention anyone. */

@@ -1,4 +1,5 @@
 import { useEffect, useState, useSyncExternalStore } from "react";
+import { create } from "zustand";
 import { useCommunity } from "./community";
 import { useStore } from "./store";
 
@@ -30,6 +31,14 @@ export function useLongHidden(): boolean {
   const hidden = useSyncExternalStore(onVisibilityChange, () => document.hidden);
   return useSettled(hidden, hidden ? LONG_HIDDEN_MS : 0, false) && hidden;
 }
+
+/** A browser has no event for a change of zone. */
+const ZONE_CHECK_MS = 2000;
+const zone = () => new Date().getTimezoneOffset();
+
+/** Draws its caller again when the device moves to another time zone. */
+export const useZone = create(zone);
+setInterval(() => useZone.setState(zone(), true), ZONE_CHECK_MS);
 
 export function useNow(everyMs: number): number {
   const { clockCorrection } = useCommunity();

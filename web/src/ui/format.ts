@@ -1,8 +1,4 @@
 const numbers = new Intl.NumberFormat();
-const times = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
-const days = new Intl.DateTimeFormat(undefined, { dateStyle: "full" });
-const moments = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
-const instants = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
 
 export const MINUTE = 60;
 export const HOUR = 60 * MINUTE;
@@ -10,6 +6,12 @@ export const DAY = 24 * HOUR;
 
 /** Signers choose their own dates, and `Intl` throws on one that it cannot represent. */
 const valid = (ms: number) => Math.min(ms, 8.64e15);
+
+/** A formatter keeps the zone that it was made in, so it is given the local time as if that were UTC. */
+function local(style: Intl.DateTimeFormatOptions) {
+  const formatter = new Intl.DateTimeFormat(undefined, { ...style, timeZone: "UTC" });
+  return (ms: number) => formatter.format(valid(ms - new Date(valid(ms)).getTimezoneOffset() * MINUTE * 1000));
+}
 
 /** A name as lists filter it: in lower case, and without the accents that people leave out when they type. */
 export const unaccented = (name: string) =>
@@ -21,11 +23,11 @@ export const unaccented = (name: string) =>
 
 export const number = (n: number) => numbers.format(n);
 export const count = (n: number, noun: string) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
-export const time = (ms: number) => times.format(valid(ms));
-export const day = (ms: number) => days.format(valid(ms));
-export const moment = (ms: number) => moments.format(valid(ms));
+export const time = local({ timeStyle: "short" });
+export const day = local({ dateStyle: "full" });
+export const moment = local({ dateStyle: "medium", timeStyle: "short" });
 /** To the second, for a raid, which may be over within a minute. */
-export const instant = (ms: number) => instants.format(valid(ms));
+export const instant = local({ dateStyle: "medium", timeStyle: "medium" });
 export const sameDay = (a: number, b: number) => new Date(a).setHours(0, 0, 0, 0) === new Date(b).setHours(0, 0, 0, 0);
 
 export function duration(seconds: number): string {

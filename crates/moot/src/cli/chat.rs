@@ -206,7 +206,7 @@ async fn post(session: &Session<'_>, text: &str, reply_to: Option<MessageId>) ->
     let (members, view) =
         (session.community.members().await?, session.community.latest_view().await?);
     let accounts = members.iter().map(|member| (member.name.as_str(), member.key));
-    let names::Named { mentions, barred } = names::named_in(&view, accounts, text);
+    let names::Named { mentions, barred } = names::named_in(&view, accounts, |_| true, text);
     for name in barred {
         note(format_args!(
             "warning: @{name} notifies nobody, since that takes permission to moderate"

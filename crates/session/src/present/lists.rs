@@ -30,7 +30,9 @@ pub fn people(
             && channel.is_none_or(|channel| !channel.is_private() || now.view.is_in(channel, key))
             && role.is_none_or(|role| now.view.authority().is_member(role.scope(), key))
     };
-    let found: Vec<_> = all.iter().filter(matches).collect();
+    let mut found: Vec<_> = all.iter().filter(matches).collect();
+    // Or the longer names that contain it could fill the page.
+    found.sort_by_key(|listed| !query.is_empty() && listed.folded != query);
     let groups = found.chunk_by(|a, b| a.role == b.role);
     let page = found.iter().skip(offset).take(limit);
     api::Roster {
