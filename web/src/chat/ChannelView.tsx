@@ -18,10 +18,10 @@ import { IconButton } from "../ui/Button";
 import { Composer } from "./Composer";
 import { amend, type Intent } from "./drafts";
 import { Feed } from "./feed";
+import { Reading, threadMarked } from "./reading";
 import { SearchPanel } from "./SearchPanel";
 import { PinsAndThreads, ThreadBar } from "./Threads";
 import { Timeline } from "./Timeline";
-import { threadMarked } from "./Unseen";
 
 function useFeed(channel: string, thread?: string): Feed {
   const community = use(CommunityId);
@@ -85,12 +85,14 @@ function useFeed(channel: string, thread?: string): Feed {
 
 export function Conversation({ channel, thread }: { channel: Channel; thread?: string }) {
   const feed = useFeed(channel.id, thread);
+  const [community, ask] = [use(CommunityId), useAsk()];
+  const [reading] = useState(() => new Reading(ask, community, channel.id, feed));
   const setIntent = useCallback((intent?: Intent) => amend(feed.draft, { intent }), [feed]);
   return (
     <div className="conversation">
       {thread && <ThreadBar channel={channel} feed={feed} />}
-      <Timeline channel={channel} feed={feed} onIntent={setIntent} />
-      <Composer channel={channel} feed={feed} onIntent={setIntent} />
+      <Timeline channel={channel} feed={feed} reading={reading} onIntent={setIntent} />
+      <Composer channel={channel} feed={feed} reading={reading} onIntent={setIntent} />
     </div>
   );
 }

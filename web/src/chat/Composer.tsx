@@ -16,6 +16,7 @@ import { EmojiButton } from "./EmojiPicker";
 import type { Feed } from "./feed";
 import { prose } from "./markup";
 import { type Crowd, idOf, stillNamed, useMentionChoices } from "./mentions";
+import type { Reading } from "./reading";
 import { AttachButton, DropZone, Outgoing, Tray, useStaged } from "./Tray";
 import { attach, sendInTurn } from "./uploads";
 
@@ -42,6 +43,7 @@ function barrier(
 interface Props {
   channel: Channel;
   feed: Feed;
+  reading: Reading;
   onIntent(intent?: Intent): void;
 }
 
@@ -61,7 +63,7 @@ export function Composer(props: Props) {
   );
 }
 
-function Editor({ channel, feed, onIntent }: Props) {
+function Editor({ channel, feed, reading, onIntent }: Props) {
   const ask = useAsk();
   const { id: community, me, permissions } = useCommunity();
   const roles = useMemberRoles();
@@ -148,7 +150,9 @@ function Editor({ channel, feed, onIntent }: Props) {
     const isBeingChanged = () => [...(useStore.getState().seats[community]?.deliveries.values() ?? [])].some(isUnsaved);
     if (editing && said === edited()?.text && !isBeingChanged()) return onIntent(undefined);
     const answered = intent?.kind === "reply" ? intent.post : undefined;
-    const people = [...stillNamed(named, [...met.values(), ...roles], prose(said)), ...(answered ? [answered.author] : [])];
+    // A reply in a thread answers whoever began it.
+    const addressed = [answered, feed.root].flatMap((post) => post?.author ?? []);
+    const people = [...stillNamed(named, [...met.values(), ...roles], prose(said)), ...addressed];
     const mentions = [...new Set(people.map(({ key }) => key))].filter((key) => key !== me.key);
     const sentAt = performance.now();
     const restore = () => giveBack(feed.draft, text, sentAt, editing ? [] : named);
@@ -179,7 +183,7 @@ function Editor({ channel, feed, onIntent }: Props) {
     if (editing) deliver();
     else sendInTurn({ draft: feed.draft, text: said, send: deliver, giveBack: restore });
     amend(feed.draft, editing ? { intent: undefined } : { intent: undefined, text: "", named: [] });
-    if (!editing && !feed.pinned) feed.showNewest();
+    if (!editing && (!feed.pinned || reading.store.getState().isBehind)) reading.skip();
   };
 
   /** The last message sent may not be in the timeline yet, and the one before must not be taken for it. */
@@ -210,7 +214,7 @@ function Editor({ channel, feed, onIntent }: Props) {
     }
     // A touch screen's keyboard has no Shift for a new line, so there the button sends.
     if (key === "Enter") return ctrlKey || metaKey || !matchMedia("(pointer: coarse)").matches ? send : undefined;
-    if (key === "Escape") return () => (intent ? onIntent(undefined) : feed.pinned || feed.showNewest());
+    if (key === "Escape") return () => (intent ? onIntent(undefined) : reading.skip());
     if (key === "ArrowUp" && text === "") return editLast;
   };
 

@@ -5,6 +5,8 @@ import type { Feed } from "./feed";
 interface Props {
   feed: Feed;
   target?: Cursor;
+  /** The rows that are drawn end at the newest post. The feed may be ahead of them. */
+  atEnd: boolean;
   onPinned(pinned: boolean): void;
   children: ReactNode;
 }
@@ -26,6 +28,7 @@ export class Scroller extends Component<Props> {
   private lastTop = 0;
   /** A link has led to the bottom of a window that is not yet known to be the channel's end. */
   private mayBeNewest = false;
+  private isDrawnToEnd = this.props.atEnd;
 
   private get element() {
     return this.box.current as HTMLDivElement;
@@ -49,7 +52,8 @@ export class Scroller extends Component<Props> {
   }
 
   componentDidUpdate(before: Props, _: unknown, snapshot: Snapshot) {
-    const { target } = this.props;
+    const { target, atEnd } = this.props;
+    this.isDrawnToEnd = atEnd;
     const anchor = snapshot.find(([row]) => row.isConnected);
     if (anchor) {
       const drift = anchor[0].getBoundingClientRect().bottom - anchor[1];
@@ -66,8 +70,7 @@ export class Scroller extends Component<Props> {
       this.mayBeNewest = this.isAtBottom();
     }
     if (this.mayBeNewest) {
-      const { atEnd } = this.props.feed.store.getState();
-      this.props.feed.pinned = atEnd;
+      this.props.feed.pinned = atEnd && this.isAtBottom();
       this.mayBeNewest = !atEnd && target !== undefined && this.isAtBottom();
     }
     this.settle();
@@ -78,7 +81,10 @@ export class Scroller extends Component<Props> {
     return scrollHeight - scrollTop - clientHeight <= AT_BOTTOM_PX;
   }
 
-  postsInView(): Post[] {
+  /** Nothing if a panel, the drawer or a dialog covers them. */
+  postsInView(): Post[] | undefined {
+    const { x, y, width, height } = this.element.getBoundingClientRect();
+    if (!this.element.parentElement?.contains(document.elementFromPoint(x + width / 2, y + height / 2))) return;
     const ids = new Set(this.rowsInView().map((row) => row.dataset.post));
     return this.props.feed.store.getState().posts.filter(({ id }) => ids.has(id));
   }
@@ -96,8 +102,7 @@ export class Scroller extends Component<Props> {
     const { scrollTop, scrollHeight, clientHeight } = this.element;
     const { feed } = this.props;
     const atBottom = this.isAtBottom();
-    if (atBottom && (scrollTop > this.lastTop || scrollHeight <= clientHeight) && feed.store.getState().atEnd)
-      feed.pinned = true;
+    if (atBottom && (scrollTop > this.lastTop || scrollHeight <= clientHeight) && this.isDrawnToEnd) feed.pinned = true;
     if (!atBottom && scrollTop < this.lastTop) feed.pinned = this.mayBeNewest = false;
     this.lastTop = scrollTop;
   }

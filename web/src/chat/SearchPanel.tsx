@@ -5,7 +5,7 @@ import { onPush } from "../api/connection";
 import type { Channel, Gap, Post, Push } from "../api/types";
 import { placeName, useConversation } from "../direct/conversations";
 import { CommunityId, useAsk, useQuery, useSeat } from "../state/community";
-import { complain, roomForPanel, setPanel } from "../state/overlays";
+import { complain } from "../state/overlays";
 import { go } from "../state/route";
 import { useSettled } from "../state/time";
 import { Boundary } from "../ui/Boundary";
@@ -123,10 +123,7 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
                 key={post.id}
                 type="button"
                 className="result"
-                onClick={() => {
-                  if (!roomForPanel()) setPanel(null);
-                  go(community, post.channel, post);
-                }}
+                onClick={() => go(community, post.channel, post)}
               >
                 <span className="help">
                   {placeName(seat, post.channel)} · {moment(post.at)}

@@ -1,11 +1,10 @@
 // What leads to threads and to pinned messages: the line under a thread's first post, and the panel.
 
 import { ArrowLeft, MessagesSquare, Pin } from "lucide-react";
-import { type ReactNode, use, useEffect, useEffectEvent, useRef, useState } from "react";
+import { type ReactNode, use, useEffect, useEffectEvent, useState } from "react";
 import { onPush } from "../api/connection";
-import type { Channel, Cursor, Post, Push, Replies } from "../api/types";
+import type { Channel, Post, Push, Replies } from "../api/types";
 import { CommunityId, useQuery } from "../state/community";
-import { roomForPanel, setPanel } from "../state/overlays";
 import { go, goTo, threadHref } from "../state/route";
 import { Boundary } from "../ui/Boundary";
 import { Button } from "../ui/Button";
@@ -41,16 +40,9 @@ export function ThreadLine({ post, replies }: { post: Post; replies: Replies }) 
 
 export function ThreadBar({ channel, feed }: { channel: Channel; feed: Feed }) {
   const community = use(CommunityId);
-  const root = useRef<Cursor>(undefined);
-  // In a long thread the root slides out of the window.
-  useEffect(
-    () =>
-      feed.store.subscribe(({ posts }) => (root.current = posts.find(({ id }) => id === feed.thread) ?? root.current)),
-    [feed],
-  );
   return (
     <div className="thread-bar">
-      <Button tone="quiet" icon={ArrowLeft} onPress={() => go(community, channel.id, root.current)}>
+      <Button tone="quiet" icon={ArrowLeft} onPress={() => go(community, channel.id, feed.root)}>
         Back to #{channel.name}
       </Button>
       <h2>Thread</h2>
@@ -69,12 +61,8 @@ function useRereading(channel: Channel, reread: () => void, matters: (post: Post
 }
 
 function Entry({ post, onPress, children }: { post: Post; onPress(): void; children?: ReactNode }) {
-  const open = () => {
-    if (!roomForPanel()) setPanel(null);
-    onPress();
-  };
   return (
-    <button type="button" className="result" onClick={open}>
+    <button type="button" className="result" onClick={onPress}>
       <span className="help">
         {moment(post.at)}
         {post.unverified && " · date unverified"}
@@ -90,10 +78,15 @@ function Entry({ post, onPress, children }: { post: Post; onPress(): void; child
   );
 }
 
-function Threads({ channel }: { channel: Channel }) {
-  const community = use(CommunityId);
+export function useThreads(channel: Channel) {
   const query = useQuery("threads", { channel: channel.id, limit: LISTED_THREADS });
   useRereading(channel, query.retry, ({ thread, replies }) => thread !== null || replies !== null);
+  return query;
+}
+
+function Threads({ channel }: { channel: Channel }) {
+  const community = use(CommunityId);
+  const query = useThreads(channel);
   return (
     <Loaded query={query}>
       {(threads) =>

@@ -17,6 +17,7 @@ import type { Feed, FeedState } from "./feed";
 import { GapNote } from "./GapNote";
 import { gist } from "./markup";
 import { PendingRow, PostRow } from "./PostRow";
+import type { Reading } from "./reading";
 import { Scroller } from "./Scroller";
 import { Unseen } from "./Unseen";
 
@@ -34,10 +35,12 @@ const continues = (before: Post | undefined, post: Post) =>
 export function Timeline({
   channel,
   feed,
+  reading,
   onIntent,
 }: {
   channel: Channel;
   feed: Feed;
+  reading: Reading;
   onIntent(intent: Intent): void;
 }) {
   // All but the count of missed posts, which would redraw every row with each batch.
@@ -48,9 +51,7 @@ export function Timeline({
   const { posts, atEnd, target } = state;
   const me = useSeat((seat) => seat.community.me.key);
   const deliveries = useSeat((seat) => seat.deliveries);
-  const [readAt, setReadAt] = useState(
-    useSeat((seat) => (feed.thread ? undefined : seat.unread.get(channel.id)?.readAt)),
-  );
+  const firstNew = useFeed(reading.store, () => reading.firstNew(posts, state.hasOlder));
   const [pinned, setPinned] = useState(true);
   const newest = posts.at(-1);
   const scroller = useRef<Scroller>(null);
@@ -68,19 +69,15 @@ export function Timeline({
     return own.length > 0 ? own : undefined;
   };
   const latestOwn = posts.findLast((post) => post.author.key === me);
-  const firstNew =
-    readAt === undefined
-      ? undefined
-      : posts.find((post, i) => post.at > readAt && post.author.key !== me && (i > 0 || !state.hasOlder));
 
   return (
     <div className="timeline-frame">
-      <Scroller ref={scroller} feed={feed} target={target} onPinned={setPinned}>
+      <Scroller ref={scroller} feed={feed} target={target} atEnd={atEnd} onPinned={setPinned}>
         <Beginning channel={channel} feed={feed} state={state} />
         {posts.map((post, i) => {
           const before = posts[i - 1];
           const newDay = !before || !sameDay(before.at, post.at);
-          const news = post === firstNew && (!before || before.at <= (readAt ?? 0));
+          const news = post === firstNew;
           return (
             <Fragment key={post.id}>
               {newDay && <p className="divider">{day(post.at)}</p>}
@@ -104,8 +101,8 @@ export function Timeline({
           ))}
       </Scroller>
       <GapNote feed={feed} state={state} />
-      <Unseen channel={channel.id} feed={feed} scroller={scroller} newAfter={readAt} onNewAfter={setReadAt} />
-      {!pinned && <Jump feed={feed} />}
+      <Unseen channel={channel} feed={feed} reading={reading} scroller={scroller} />
+      {!pinned && <Jump feed={feed} reading={reading} />}
       <p className="unseen" aria-live="polite">
         {pinned &&
           spoken &&
@@ -117,11 +114,11 @@ export function Timeline({
   );
 }
 
-function Jump({ feed }: { feed: Feed }) {
+function Jump({ feed, reading }: { feed: Feed; reading: Reading }) {
   const missed = useFeed(feed.store, (state) => state.missed);
   return (
     <div className="jump">
-      <Button tone="primary" icon={ArrowDown} onPress={() => feed.showNewest()}>
+      <Button tone="primary" icon={ArrowDown} onPress={() => reading.skip()}>
         {missed > 0 ? count(missed, "new message") : "Jump to newest"}
       </Button>
     </div>

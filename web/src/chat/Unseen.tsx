@@ -1,76 +1,47 @@
-// Marking as read what the member has had on screen, and leading them to what they have not.
+// Tells `Reading` what is on screen, and leads the member to what has not been.
 
-import { ArrowUp, AtSign } from "lucide-react";
-import { type RefObject, use, useEffect, useState } from "react";
-import type { Cursor } from "../api/types";
-import { CommunityId, useAsk, useSeat } from "../state/community";
-import { go } from "../state/route";
+import { ArrowUp, AtSign, Check, MessagesSquare } from "lucide-react";
+import { type RefObject, use, useEffect } from "react";
+import { useStore as useReading } from "zustand";
+import { useShallow } from "zustand/shallow";
+import type { Channel } from "../api/types";
+import { useConversation } from "../direct/conversations";
+import { CommunityId, useSeat } from "../state/community";
+import { go, goTo, threadHref } from "../state/route";
 import { useStore } from "../state/store";
 import { Button } from "../ui/Button";
 import { count } from "../ui/format";
 import type { Feed } from "./feed";
+import type { Reading } from "./reading";
 import type { Scroller } from "./Scroller";
+import { useThreads } from "./Threads";
 
 const LOOK_MS = 500;
-const LOWEST_ID = "0".repeat(40);
-
-/** Leaving a thread marks it. A page that was read before that is stored would still count its replies as new. */
-export let threadMarked: Promise<unknown> = Promise.resolve();
 
 interface Props {
-  channel: string;
+  channel: Channel;
   feed: Feed;
+  reading: Reading;
   scroller: RefObject<Scroller | null>;
-  /** Whatever others posted after this was unread when the member came to the channel, or came back to the window. */
-  newAfter?: number;
-  onNewAfter(at: number): void;
 }
 
-export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props) {
-  const ask = useAsk();
+export function Unseen({ channel, feed, reading, scroller }: Props) {
   const community = use(CommunityId);
-  const me = useSeat((seat) => seat.community.me.key);
-  const unread = useSeat((seat) => seat.unread.get(channel));
-  /** Set while the first unread post is above the screen, and has not been on it. */
-  const [isAbove, setAbove] = useState(false);
-  const [hidden, setHidden] = useState<Cursor>();
+  const unread = useSeat((seat) => seat.unread.get(channel.id));
+  const link = useStore((store) => store.link);
+  const hasThreads = useConversation(channel.id) === undefined && !feed.thread;
+  const isBehind = useReading(reading.store, (state) => state.isBehind);
+  const mention = useReading(reading.store, ({ seen }) =>
+    seen.length > 0 && !seen.includes(unread?.firstMention?.id ?? "") ? unread?.firstMention : undefined,
+  );
 
+  // biome-ignore lint/correctness/useExhaustiveDependencies: it is the change that matters
   useEffect(() => {
-    let marked = "";
-    let hasReached = false;
-    // A mark at a channel's end covers all above it. It waits until the member writes or leaves, since she may yet go up.
-    let putOff: (() => void) | undefined;
-    const look = () => {
-      const unread = useStore.getState().seats[community]?.unread.get(channel);
-      if (!document.hasFocus()) return unread && !feed.thread && onNewAfter(unread.readAt);
-      const seen = scroller.current?.postsInView() ?? [];
-      const [first, last] = [seen[0], seen.at(-1)];
-      const { posts, hasOlder, loading, partial } = feed.store.getState();
-      const mention = unread?.firstMention ?? undefined;
-      setHidden(seen.some(({ id }) => id === mention?.id) ? undefined : mention);
-      if (first && newAfter !== undefined && !loading) {
-        const before = posts[posts.findIndex(({ id }) => id === first.id) - 1];
-        hasReached ||= before ? before.at <= newAfter : first.at <= newAfter || !hasOlder;
-        setAbove(!hasReached);
-      }
-      // A post can arrive among those on screen, so the same dates may have to be marked again.
-      const view = JSON.stringify([seen.map(({ id }) => id), unread]);
-      if (view === marked || (!last && (loading || partial))) return;
-      const mark = () => {
-        marked = view;
-        const shown = { channel, ...feed.part, from: first?.at ?? 0, at: last?.at ?? 0 };
-        const marking = ask("markRead", shown).catch(() => (marked = ""));
-        if (feed.thread) threadMarked = marking;
-      };
-      const isGlance =
-        feed.pinned &&
-        !hasReached &&
-        first &&
-        first.at > (newAfter ?? Infinity) &&
-        !seen.some(({ mentionsMe, author }) => mentionsMe || author.key === me);
-      putOff = isGlance ? mark : undefined;
-      if (!isGlance) mark();
-    };
+    // A failure means that the connection has gone, and the next one asks again.
+    if (link === "open") reading.fetchMark().catch(console.warn);
+  }, [reading, link, unread?.readAt]);
+  useEffect(() => {
+    const look = () => reading.look(document.hasFocus() ? scroller.current?.postsInView() : undefined);
     // What the device had is on screen only until the relays' page pushes it off.
     const isSettled = () => !(feed.pinned && feed.store.getState().loading);
     const timer = setInterval(() => isSettled() && look(), LOOK_MS);
@@ -79,27 +50,53 @@ export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props)
     const listening = new AbortController();
     for (const kind of ["pointerdown", "keydown"])
       addEventListener(kind, look, { capture: true, signal: listening.signal });
-    const leave = () => feed.pinned && putOff?.();
-    addEventListener("pagehide", leave, { signal: listening.signal });
     return () => {
       clearInterval(timer);
       listening.abort();
-      leave();
     };
-  }, [ask, community, me, channel, feed, scroller, newAfter, onNewAfter]);
+  }, [feed, reading, scroller]);
 
   return (
     <div className="jump unseen-posts">
-      {isAbove && newAfter !== undefined && (
-        <Button icon={ArrowUp} onPress={() => feed.show({ at: newAfter + 1, id: LOWEST_ID })}>
-          First unread
-        </Button>
+      {isBehind && (
+        <>
+          <Button icon={ArrowUp} onPress={() => reading.showFirstUnread()}>
+            First unread
+          </Button>
+          <Button icon={Check} onPress={() => reading.markAll()}>
+            Mark as read
+          </Button>
+        </>
       )}
-      {hidden && unread && unread.mentions > 0 && (
-        <Button tone="primary" icon={AtSign} onPress={() => go(community, channel, hidden)}>
+      {mention && unread && unread.mentions > 0 ? (
+        <Button tone="primary" icon={AtSign} onPress={() => go(community, channel.id, mention)}>
           {count(unread.mentions, "unseen mention")}
         </Button>
+      ) : (
+        hasThreads && <Answered channel={channel} reading={reading} />
       )}
     </div>
+  );
+}
+
+/** Leads to the threads off screen that have new replies: the member's own, and those that made the channel unread. */
+function Answered({ channel, reading }: Pick<Props, "channel" | "reading">) {
+  const community = use(CommunityId);
+  const me = useSeat((seat) => seat.community.me.key);
+  const threads = useThreads(channel).data ?? [];
+  const roots = useReading(
+    reading.store,
+    useShallow(({ seen, newAfter = Infinity }) =>
+      threads
+        .filter(({ post, replies }) => replies.unread > 0 && (replies.lastAt > newAfter || post.author.key === me))
+        .flatMap(({ root }) => (seen.length === 0 || seen.includes(root) ? [] : root)),
+    ),
+  );
+  const oldest = roots.at(-1);
+  if (!oldest) return null;
+  return (
+    <Button icon={MessagesSquare} onPress={() => goTo(threadHref(community, channel.id, oldest))}>
+      New replies in {count(roots.length, "thread")}
+    </Button>
   );
 }

@@ -2,7 +2,7 @@ import { MessageCircle, Plus } from "lucide-react";
 import { use, useState } from "react";
 import { PeopleList } from "../people/PeopleList";
 import { CommunityId, useAsk, useCommunity, useSeat } from "../state/community";
-import { complain, openDialog, setDrawer } from "../state/overlays";
+import { complain, openDialog, uncover } from "../state/overlays";
 import { href } from "../state/route";
 import { IconButton } from "../ui/Button";
 import { SearchField } from "../ui/Form";
@@ -13,7 +13,6 @@ import { DIRECT_PAGE, writeTo } from "./conversations";
 
 /** Beyond the last used, the sidebar has only those with something unread. */
 const RECENT = 5;
-const closeDrawer = () => setDrawer(false);
 
 export function DirectList({ current }: { current?: string }) {
   const id = use(CommunityId);
@@ -28,7 +27,7 @@ export function DirectList({ current }: { current?: string }) {
           className="nav-link"
           href={href(id, DIRECT_PAGE)}
           aria-current={current === DIRECT_PAGE ? "page" : undefined}
-          onClick={closeDrawer}
+          onClick={uncover}
         >
           <MessageCircle /> <span>Direct messages</span>
           <Count of={all.filter(({ state }) => state === "request").length} label="requests" />
@@ -45,7 +44,7 @@ export function DirectList({ current }: { current?: string }) {
               href={href(id, channel)}
               aria-current={channel === current ? "page" : undefined}
               data-unread={news !== undefined}
-              onClick={closeDrawer}
+              onClick={uncover}
             >
               <PersonLine person={person} />
               <Count of={news?.mentions ?? 0} label="unread" />

@@ -2,7 +2,7 @@ import { ChevronRight, Hash, Lock, Megaphone } from "lucide-react";
 import { use, useCallback, useEffect, useMemo } from "react";
 import type { Channel } from "../api/types";
 import { CommunityId, useChannels, useUnread } from "../state/community";
-import { setDrawer } from "../state/overlays";
+import { uncover } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
 import { go, href } from "../state/route";
 import { Count } from "../ui/States";
@@ -80,7 +80,7 @@ export function ChannelList({ current }: { current?: string }) {
             tabIndex={tabIndex}
             aria-current={row.id === current ? "page" : undefined}
             data-unread={news !== undefined}
-            onClick={() => setDrawer(false)}
+            onClick={uncover}
           >
             <Icon /> <bdi>{row.name}</bdi>
             {news && <span className="unseen">, unread</span>}

@@ -24,7 +24,7 @@ const SHORTCUTS = [
   ["Alt ↑ ↓", "Previous or next channel; with Shift, unread ones only"],
   ["↑", "In an empty message box, edit your last message"],
   ["Shift Tab", "From the message box to the messages; then ↑ ↓ to move and Tab for actions"],
-  ["Esc", "Cancel a reply, or return to the newest message"],
+  ["Esc", "Cancel a reply, or go to the newest message and mark the rest as read"],
 ];
 
 function ProtectDialog() {

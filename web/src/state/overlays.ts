@@ -21,7 +21,7 @@ const TOAST_MS = { good: 4000, trouble: 9000 };
 let nextToast = 0;
 
 const wide = matchMedia("(min-width: 1100px)");
-export const roomForPanel = () => wide.matches;
+const roomForPanel = () => wide.matches;
 
 export const useOverlays = create<Overlays>(() => ({
   dialog: null,
@@ -35,8 +35,13 @@ export const closeDialog = () => openDialog(null);
 export const setDrawer = (drawer: boolean) => useOverlays.setState({ drawer });
 export const setPanel = (panel: Overlays["panel"]) => useOverlays.setState({ panel });
 
-// In a narrow window a panel would cover the conversation.
-wide.addEventListener("change", () => wide.matches || setPanel(null));
+/** In a narrow window the drawer and a panel cover the conversation. */
+export function uncover() {
+  setDrawer(false);
+  if (!roomForPanel()) setPanel(null);
+}
+
+wide.addEventListener("change", uncover);
 
 export function toast(text: string, tone: Toast["tone"] = "good") {
   const id = nextToast++;

@@ -2,7 +2,7 @@
 
 import { create } from "zustand";
 import type { Cursor } from "../api/types";
-import { setDrawer } from "./overlays";
+import { uncover } from "./overlays";
 
 interface Route {
   community?: string;
@@ -27,7 +27,12 @@ function read(): Route {
 
 export const useRoute = create<Route>(read);
 
-addEventListener("hashchange", () => useRoute.setState(read(), true));
+addEventListener("hashchange", () => {
+  const route = read();
+  // One who has only chosen a community has yet to choose a channel.
+  if (route.place) uncover();
+  useRoute.setState(route, true);
+});
 
 export function href(community: string, place?: string, post?: Cursor): string {
   return ["#", community, place, post?.at, post?.id].filter((part) => part !== undefined).join("/");
@@ -53,7 +58,7 @@ export function go(community: string, place?: string, post?: Cursor) {
 }
 
 export function goTo(target: string) {
-  setDrawer(false);
+  uncover();
   if (target === location.hash) useRoute.setState(read(), true);
   else location.hash = target;
 }

@@ -43,6 +43,9 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
                 async move { Ok(json!(seat.mark_read(channel.0, part, shown).await?)) }.boxed()
             );
         }
+        ChatCall::MarkSeen { post, .. } => {
+            return Ok(async move { Ok(json!(seat.mark_seen(post.id.0).await?)) }.boxed());
+        }
         ChatCall::Place { record, transfer } => {
             let file = Uploaded::parse(&record)?;
             let place =

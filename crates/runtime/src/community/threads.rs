@@ -55,6 +55,16 @@ impl Community {
         self.0.dispatch.store.message_writer.store(Job::PartRead(channel, part, shown)).await
     }
 
+    /// Has a mention count as read, and leaves its channel's mark where it is.
+    pub async fn mark_seen(&self, post: MessageId) -> Result<()> {
+        self.0.dispatch.store.message_writer.store(Job::Seen(post)).await
+    }
+
+    /// The Unix millisecond up to which the member has read a thread.
+    pub async fn thread_mark(&self, channel: ChannelId, root: MessageId) -> Result<u64> {
+        self.read(move |reader| reader.thread_mark(channel, root)).await
+    }
+
     /// A page of a thread, with its root. It reads the thread's own address, and not the whole channel.
     pub(super) async fn thread_history<F: Future>(
         &self,

@@ -76,6 +76,14 @@ impl Reader {
         Ok(replies)
     }
 
+    /// As in [`Self::replies`], whoever has answered has read what came before.
+    pub fn thread_mark(&self, channel: ChannelId, root: MessageId) -> Result<u64> {
+        let sql = "SELECT max(ifnull((SELECT read_ms FROM thread_marks WHERE root = ?2), 0), ifnull(max(at_ms), 0))
+            FROM posts WHERE (channel, thread, author) = (?1, ?2, ?3)";
+        let values = params![channel.0, root.0, self.archive.me.0];
+        Ok(self.archive.database.query_row(sql, values, |row| row.get(0))?)
+    }
+
     /// The roots of a channel's threads, the one with the latest reply first.
     pub fn threads(&self, channel: ChannelId, limit: usize) -> Result<Vec<(MessageId, Replies)>> {
         let sql = "SELECT thread FROM posts WHERE channel = ? AND thread NOT NULL GROUP BY thread ORDER BY max(at_ms) DESC";

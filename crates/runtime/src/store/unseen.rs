@@ -221,6 +221,10 @@ impl Archive {
         self.run("UPDATE unseen SET at_ms = ? WHERE id = ?", params![at_ms, post.0]).map(drop)
     }
 
+    pub(super) fn note_seen(&self, post: MessageId) -> Result<()> {
+        self.run("DELETE FROM unseen WHERE id = ?", [post.0]).map(drop)
+    }
+
     /// The member has been shown the posts of these Unix milliseconds. Earlier ones are read too, except for mentions.
     pub(super) fn note_read(&self, channel: ChannelId, shown: &RangeInclusive<u64>) -> Result<()> {
         let (from, until) = (time(*shown.start()), time(*shown.end()));

@@ -118,6 +118,11 @@ pub enum ChatCall {
         /// Only the posts that are in no thread.
         without_threads: Option<bool>,
     },
+    /// A post has been on screen, but not all that came before it. Its mention is read, and the mark stays.
+    MarkSeen {
+        channel: Id<ChannelId>,
+        post: Cursor,
+    },
     Typing,
     Send {
         channel: Id<ChannelId>,
@@ -214,6 +219,11 @@ pub enum ReadCall {
     Threads {
         channel: Id<ChannelId>,
         limit: usize,
+    },
+    /// The date up to which the member has read a channel, or a thread of it, on any device.
+    ReadMark {
+        channel: Id<ChannelId>,
+        thread: Option<Id<MessageId>>,
     },
     /// It fetches any that this device lacks.
     Pins {
