@@ -13,3 +13,5 @@
 **Cost.** A channel stays unread while she only watches its end.
 
 Closing the tab counts as leaving (`watched-channel-stays-unread`, found by a model that tested this fix). The site's last tab takes its client with it, so there the mark may not be stored.
+
+**Later.** Leaving no longer marks anything: see [who decides what is read](../who-decides-what-is-read.md).

@@ -11,3 +11,5 @@ Found by a model that ran a community by the manual alone.
 **Test.** `names::tests` and `label::tests` in `folkmoot-session`.
 
 **Cost.** Twins that exist already must be named with the start of their ids.
+
+**Later.** `@ana-maria` still mentioned ana, and so did `@ana.maria`, and `@Ana Maria` in a private channel that Ana Maria is not in. Now a hyphen, a dot, an apostrophe or an `@` before a letter continues a name, but for a short list of honorifics and English endings (`words::without_ending`). Names are matched among all members, and only then cut down to the channel's readers. The app follows the same rule in `chat/named.ts`. The two-word name of someone who has left, or never joined, is still read as its first word: nothing tells it from a name and a word.

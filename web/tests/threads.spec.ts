@@ -28,11 +28,11 @@ test("a thread has its own view, draft and unread mark, and keeps a mention unti
   await expect(line).toContainText("2 new");
   await expect(ada.post("I am")).toBeHidden();
   await ada.say("Something else");
-  await expect(ada.button("1 unseen mention")).toBeVisible();
+  await expect(ada.button("2 unseen mentions")).toBeVisible();
   await listThreads(ada);
   await expect(ada.page.getByRole("complementary", { name: "Pins and threads" })).toContainText("Who is rowing");
   await ada.inspect("threads");
-  await ada.button("1 unseen mention").click();
+  await ada.button("2 unseen mentions").click();
   await expect(ada.post("I am")).toBeVisible();
   await expect(ada.post("Something else")).toBeHidden();
   await expect(ada.channel("general")).not.toContainText("mention");

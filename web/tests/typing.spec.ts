@@ -113,6 +113,7 @@ test("Enter completes the name that was typed, and sends only what is finished",
     await complete();
     await ada.box.press("Backspace");
     await ada.box.pressSequentially("-sophie is away");
+    await expect(ada.box).toHaveValue("@Ann-sophie is away");
     expect(await mentioned("away")).toEqual([]);
   });
   await test.step("the list closes when the caret leaves", async () => {

@@ -167,13 +167,111 @@ test("a second offline edit goes on from the first", async ({ world }) => {
   await expect(box).toHaveValue("Friday at five");
 });
 
-test("watched-channel-stays-unread", async ({ world }) => {
+const write100 = async (author: Member, word: string, mentionAt: number[] = []) => {
+  for (let n = 1; n <= 100; n++) await author.bot.say(`${word} ${n}.${mentionAt.includes(n) ? " @Bede" : ""}`, "log");
+  await expect
+    .poll(async () => (await author.bot.call("search", { text: `${word} 100`, limit: 1 }))[0]?.progress?.state)
+    .toBe("saved");
+};
+
+/** Long enough for the page to have marked whatever it was going to. */
+const linger = (member: Member) => member.page.waitForTimeout(1500);
+
+test("a member's place is kept until she has read on from it, or has chosen to skip", async ({ world }) => {
   const [ada, bede] = await withLog(world);
-  for (let n = 1; n <= 60; n++) await ada.bot.say(`Entry ${n}.`, "log");
-  await expect(bede.channel("log")).toHaveAttribute("data-unread", "true");
+  const isPlaceKept = async (firstUnread: string) => {
+    await expect(bede.button("First unread")).toBeVisible();
+    await linger(bede);
+    await bede.page.reload();
+    await bede.button("First unread").click();
+    await expect(bede.page.locator(".divider.news + article")).toContainText(firstUnread);
+  };
+  const isAllRead = () => expect.poll(() => bede.bot.unread).toEqual([]);
   await bede.channel("log").click();
-  await expect(bede.post("Entry 60.")).toBeInViewport();
-  await expect(bede.button("First unread")).toBeVisible();
-  const leave = () => bede.page.evaluate(() => dispatchEvent(new Event("pagehide")));
-  await expect.poll(() => leave().then(() => bede.bot.unread)).toEqual([]);
+
+  await test.step("what goes by while she watches is read", async () => {
+    await expect(bede.text("This is where #log begins")).toBeVisible();
+    await linger(bede);
+    await write100(ada, "Live");
+    await expect(bede.post("Live 100.")).toBeInViewport();
+    await linger(bede);
+    await isAllRead();
+  });
+  await test.step("she closes the tab at the end of the channel", async () => {
+    await bede.client.kill();
+    await write100(ada, "Away");
+    await bede.restart();
+    await isPlaceKept("Away 1.");
+    await bede.button("Jump to newest").click();
+    await expect(bede.post("Away 100.")).toBeInViewport();
+    await linger(bede);
+    await isAllRead();
+  });
+  await test.step("she starts offline, and writes", async () => {
+    await bede.client.kill();
+    await write100(ada, "Offline");
+    await ada.client.kill();
+    await Promise.all(world.relays.map((relay) => relay.kill()));
+    await bede.restart();
+    await bede.say("Is anybody there?");
+    await expect(bede.post("anybody")).toContainText("Queued");
+    await Promise.all(world.relays.map((relay) => relay.start()));
+    await expect(bede.post("anybody")).toContainText("Saved on");
+    await isPlaceKept("Offline 1.");
+    await bede.channel("general").click();
+    await bede.channel("log").click();
+    await bede.button("Mark as read").click();
+    await isAllRead();
+    await expect(bede.button("First unread")).toBeHidden();
+  });
+});
+
+test("a jump reads only what it leads to, and nothing is read under a panel", async ({ world }) => {
+  const [ada, bede] = await withLog(world);
+  await write100(ada, "Entry", [20, 68]);
+  await write100(ada, "Later", [100]);
+  await expect(bede.channel("log")).toContainText("3");
+  await bede.channel("log").click();
+  await bede.button("2 unseen mentions").click();
+  await expect(bede.post("Entry 20.")).toBeInViewport();
+  await bede.button("1 unseen mention").click();
+  await linger(bede);
+  await expect(bede.post("Entry 68.")).toBeInViewport();
+  await expect.poll(() => bede.bot.unread).toMatchObject([{ mentions: 0 }]);
+  await bede.button("First unread").click();
+  await expect(bede.page.locator(".divider.news + article")).toContainText("Entry 1.");
+
+  await bede.page.setViewportSize({ width: 390, height: 780 });
+  await bede.button("Members").click();
+  await bede.button("Communities and channels").click();
+  await bede.channel("general").click();
+  await expect(bede.page.getByRole("list", { name: "Members" })).toBeHidden();
+  await bede.button("Members").click();
+  await ada.bot.say("Under the panel, @Bede");
+  await expect(bede.post("Under the panel")).toBeAttached();
+  await linger(bede);
+  const mentions = () => bede.bot.unread.reduce((sum, { mentions }) => sum + mentions, 0);
+  expect(mentions()).toBe(1);
+  await bede.button("Members").click();
+  await expect.poll(mentions).toBe(0);
+});
+
+test("replies under an older post are led to, from the first that is unread", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  const channel = ada.bot.channel("general");
+  const thread = await bede.bot.say("Who is rowing?");
+  await expect(ada.post("Who is rowing?")).toBeVisible();
+  await linger(bede);
+  for (let n = 1; n <= 40; n++) await bede.bot.say(`Entry ${n}.`);
+  for (let n = 1; n <= 70; n++) await ada.bot.call("send", { channel, thread, text: `Reply ${n}.`, mentions: [] });
+  await expect.poll(async () => (await bede.bot.call("threads", { channel, limit: 1 }))[0]?.replies.unread).toBe(70);
+  await bede.button("New replies in 1 thread").click();
+  await expect(bede.page.locator(".divider.news + article")).toContainText("Reply 1.");
+  await expect(bede.post("Reply 1.")).toBeInViewport();
+
+  await ada.actOn("Who is rowing?", "Reply in a thread");
+  await expect(ada.post("Reply 70.")).toBeVisible();
+  await linger(ada);
+  await ada.say("So am I");
+  await expect.poll(() => bede.bot.mentions.map(({ text }) => text)).toEqual(["So am I"]);
 });

@@ -28,7 +28,7 @@ thread: string | null,
 /**
  * Only the posts that are in no thread.
  */
-withoutThreads: boolean | null, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, 
+withoutThreads: boolean | null, } | { "method": "markSeen", channel: string, post: Cursor, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, 
 /**
  * The root of the thread to post in.
  */
@@ -54,7 +54,7 @@ withoutThreads: boolean | null,
 /**
  * Any number, which tells this series of pages from others that are read at the same time.
  */
-pager: number | null, limit: number, fetch: boolean, } | { "method": "post", channel: string, post: Cursor, } | { "method": "threads", channel: string, limit: number, } | { "method": "pins", channel: string, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "exportIndex", channel: string | null, } | { "method": "exportPage", channel: string, after: Cursor | null, files: boolean, } | { "method": "members", channel: string | null, 
+pager: number | null, limit: number, fetch: boolean, } | { "method": "post", channel: string, post: Cursor, } | { "method": "threads", channel: string, limit: number, } | { "method": "readMark", channel: string, thread: string | null, } | { "method": "pins", channel: string, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "exportIndex", channel: string | null, } | { "method": "exportPage", channel: string, after: Cursor | null, files: boolean, } | { "method": "members", channel: string | null, 
 /**
  * Only the holders of this member role.
  */
@@ -364,7 +364,15 @@ export type Member = { present: boolean, banned: boolean,
 /**
  * A ban hides all that they posted.
  */
-purged: boolean, joinedAt: number | null, invite: string | null, timedOutUntil: number | null, key: string, name: string, rank: number, 
+purged: boolean, 
+/**
+ * They were last put out by a ban, which has been lifted.
+ */
+pardoned: boolean, joinedAt: number | null, 
+/**
+ * Set if they have joined more than once.
+ */
+firstJoinedAt: number | null, invite: string | null, timedOutUntil: number | null, key: string, name: string, rank: number, 
 /**
  * The name of the staff role that they hold now.
  */

@@ -16,7 +16,7 @@ import { useStore } from "../state/store";
 import { nowIn, useLongHidden } from "../state/time";
 import { IconButton } from "../ui/Button";
 import { Composer } from "./Composer";
-import { amend, type Intent } from "./drafts";
+import { type Intent, intend } from "./drafts";
 import { Feed } from "./feed";
 import { Reading, threadMarked } from "./reading";
 import { SearchPanel } from "./SearchPanel";
@@ -87,7 +87,7 @@ export function Conversation({ channel, thread }: { channel: Channel; thread?: s
   const feed = useFeed(channel.id, thread);
   const [community, ask] = [use(CommunityId), useAsk()];
   const [reading] = useState(() => new Reading(ask, community, channel.id, feed));
-  const setIntent = useCallback((intent?: Intent) => amend(feed.draft, { intent }), [feed]);
+  const setIntent = useCallback((intent?: Intent) => intend(feed.draft, intent), [feed]);
   return (
     <div className="conversation">
       {thread && <ThreadBar channel={channel} feed={feed} />}

@@ -1,5 +1,14 @@
 import { Lock, Pencil, Reply, SendHorizontal, Timer, X } from "lucide-react";
-import { type KeyboardEvent, useCallback, useEffect, useEffectEvent, useId, useLayoutEffect, useRef, useState } from "react";
+import {
+  type KeyboardEvent,
+  useCallback,
+  useEffect,
+  useEffectEvent,
+  useId,
+  useLayoutEffect,
+  useRef,
+  useState,
+} from "react";
 import { onPush } from "../api/connection";
 import type { Channel, Community, Conversation, Delivery, Person } from "../api/types";
 import { useConversation } from "../direct/conversations";
@@ -71,7 +80,7 @@ function Editor({ channel, feed, reading, onIntent }: Props) {
   const listId = useId();
   const typedAt = useRef(0);
   const lastSent = useRef<Promise<Editable | undefined>>(undefined);
-  const { intent, named, text: unsent } = useChannelDraft(feed.draft);
+  const { intent, shelved, named, text: unsent } = useChannelDraft(feed.draft);
   const editing = intent?.kind === "edit" ? intent.post : undefined;
   const text = editing?.text ?? unsent;
   const staged = useStaged(feed.draft);
@@ -95,7 +104,9 @@ function Editor({ channel, feed, reading, onIntent }: Props) {
   const choice = choices[highlighted % choices.length];
 
   const write = (text: string, people = named) =>
-    editing ? onIntent({ kind: "edit", post: { id: editing.id, text } }) : amend(feed.draft, { text, named: people });
+    editing
+      ? onIntent({ kind: "edit", post: { id: editing.id, text }, isChanged: true })
+      : amend(feed.draft, { text, named: people });
 
   useEffect(() => {
     // On a phone, focus would raise the keyboard over the channel just opened.
@@ -122,7 +133,10 @@ function Editor({ channel, feed, reading, onIntent }: Props) {
   /** Replaces `back` characters before the caret. */
   const insert = (addition: string, back = 0, person?: Person) => {
     const area = box.current as HTMLTextAreaElement;
-    area.setRangeText(addition, area.selectionStart - back, area.selectionEnd, "end");
+    const before = area.value.slice(0, area.selectionStart - back) + addition;
+    // React does not notice `setRangeText`, and would then ignore the Backspace that undoes it.
+    area.value = before + area.value.slice(area.selectionEnd);
+    area.setSelectionRange(before.length, before.length);
     write(area.value, person ? [...named, person] : named);
     setCaret(area.selectionStart);
     if (document.activeElement !== area) requestAnimationFrame(() => area.focus());
@@ -155,7 +169,10 @@ function Editor({ channel, feed, reading, onIntent }: Props) {
     const people = [...stillNamed(named, [...met.values(), ...roles], prose(said)), ...addressed];
     const mentions = [...new Set(people.map(({ key }) => key))].filter((key) => key !== me.key);
     const sentAt = performance.now();
-    const restore = () => giveBack(feed.draft, text, sentAt, editing ? [] : named);
+    const restore = () => {
+      giveBack(feed.draft, text, sentAt, editing ? [] : named);
+      if (answered) onIntent(intent);
+    };
     const deliver = (files?: string[], unplaced?: string[]) => {
       const sent = editing
         ? ask("edit", { channel: channel.id, post: editing.id, text: said })
@@ -180,9 +197,10 @@ function Editor({ channel, feed, reading, onIntent }: Props) {
       });
       return sent;
     };
+    onIntent(undefined);
+    if (!editing) amend(feed.draft, { text: "", named: [] });
     if (editing) deliver();
     else sendInTurn({ draft: feed.draft, text: said, send: deliver, giveBack: restore });
-    amend(feed.draft, editing ? { intent: undefined } : { intent: undefined, text: "", named: [] });
     if (!editing && (!feed.pinned || reading.store.getState().isBehind)) reading.skip();
   };
 
@@ -260,11 +278,12 @@ function Editor({ channel, feed, reading, onIntent }: Props) {
             <span>
               {editing ? "Editing your message" : "Replying to "}
               {intent.kind === "reply" && <Name person={intent.post.author} />}
+              {shelved?.some(({ kind }) => kind === "edit") && <span className="help"> · Your edit is kept</span>}
             </span>
             <IconButton icon={X} label="Cancel" onPress={() => onIntent(undefined)} />
           </p>
         )}
-        {!editing && <Tray files={staged} />}
+        <Tray files={staged} />
         <textarea
           ref={box}
           rows={1}
@@ -305,7 +324,14 @@ function Editor({ channel, feed, reading, onIntent }: Props) {
         />
         <AttachButton draft={feed.draft} />
         <EmojiButton label="Add an emoji" onPick={(emoji) => insert(emoji)} />
-        <IconButton icon={SendHorizontal} label="Send" className="send" isDisabled={isEmpty} preventFocusOnPress onPress={send} />
+        <IconButton
+          icon={SendHorizontal}
+          label="Send"
+          className="send"
+          isDisabled={isEmpty}
+          preventFocusOnPress
+          onPress={send}
+        />
       </div>
       {channel.slowModeSeconds > 0 && (
         <p className="slow-mode">

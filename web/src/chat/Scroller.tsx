@@ -7,6 +7,8 @@ interface Props {
   target?: Cursor;
   /** The rows that are drawn end at the newest post. The feed may be ahead of them. */
   atEnd: boolean;
+  /** The time by the community's relays. */
+  now(): number;
   onPinned(pinned: boolean): void;
   children: ReactNode;
 }
@@ -26,8 +28,8 @@ export class Scroller extends Component<Props> {
   private readonly box = createRef<HTMLDivElement>();
   private resizes?: ResizeObserver;
   private lastTop = 0;
-  /** A link has led to the bottom of a window that is not yet known to be the channel's end. */
-  private mayBeNewest = false;
+  /** A link has led, at that time, to the bottom of a window whose last post is not yet known to be the newest. */
+  private mayBeNewest?: { lastAt: number; ledAt: number };
   private isDrawnToEnd = this.props.atEnd;
 
   private get element() {
@@ -67,11 +69,13 @@ export class Scroller extends Component<Props> {
       const row = this.element.querySelector<HTMLElement>(`[data-post="${CSS.escape(id)}"]`);
       row?.scrollIntoView({ block: "center" });
       row?.focus({ preventScroll: true });
-      this.mayBeNewest = this.isAtBottom();
+      this.mayBeNewest = this.isAtBottom() ? { lastAt: posts.at(-1)?.at ?? 0, ledAt: this.props.now() } : undefined;
     }
     if (this.mayBeNewest) {
-      this.props.feed.pinned = atEnd && this.isAtBottom();
-      this.mayBeNewest = !atEnd && target !== undefined && this.isAtBottom();
+      const { lastAt, ledAt } = this.mayBeNewest;
+      const wasNewest = !this.props.feed.store.getState().posts.some(({ at }) => lastAt < at && at < ledAt);
+      if (target) this.props.feed.pinned = atEnd && wasNewest;
+      if (atEnd || !target || !wasNewest) this.mayBeNewest = undefined;
     }
     this.settle();
   }
@@ -103,7 +107,7 @@ export class Scroller extends Component<Props> {
     const { feed } = this.props;
     const atBottom = this.isAtBottom();
     if (atBottom && (scrollTop > this.lastTop || scrollHeight <= clientHeight) && this.isDrawnToEnd) feed.pinned = true;
-    if (!atBottom && scrollTop < this.lastTop) feed.pinned = this.mayBeNewest = false;
+    if (!atBottom && scrollTop < this.lastTop) [feed.pinned, this.mayBeNewest] = [false, undefined];
     this.lastTop = scrollTop;
   }
 

@@ -7,7 +7,7 @@ import { placeName, useConversation } from "../direct/conversations";
 import { CommunityId, useAsk, useQuery, useSeat } from "../state/community";
 import { complain } from "../state/overlays";
 import { go } from "../state/route";
-import { useSettled } from "../state/time";
+import { useLongHidden, useSettled } from "../state/time";
 import { Boundary } from "../ui/Boundary";
 import { Button } from "../ui/Button";
 import { SearchField, Segments } from "../ui/Form";
@@ -19,8 +19,8 @@ import { plain } from "./markup";
 import { unshowable } from "./PostRow";
 
 const PAGE = 30;
-/** How often the results are brought up to date while history is being fetched. */
-const AGAIN_MS = 3000;
+/** How often the results are brought up to date. Only the open channel's edits and deletions are pushed. */
+const AGAIN_MS = 4000;
 const EXCERPT = { before: 80, length: 280 };
 
 /** Outlives the panel, which is drawn anew when a result leads to another channel. */
@@ -61,7 +61,7 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
   const seat = useSeat((seat) => seat);
   const [limit, setLimit] = useState(PAGE);
   const [fetching, setFetching] = useState<{ stop: AbortController; progress?: Backfill }>();
-  const results = useQuery("search", { text, channel, limit }, fetching && AGAIN_MS);
+  const results = useQuery("search", { text, channel, limit }, useLongHidden() ? undefined : AGAIN_MS);
   // The words may change during a long fetch.
   const latest = useRef({ text, limit, found: results.data });
   latest.current = { text, limit, found: results.data };
@@ -119,12 +119,7 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
         ) : (
           <div className="results">
             {posts.map((post) => (
-              <button
-                key={post.id}
-                type="button"
-                className="result"
-                onClick={() => go(community, post.channel, post)}
-              >
+              <button key={post.id} type="button" className="result" onClick={() => go(community, post.channel, post)}>
                 <span className="help">
                   {placeName(seat, post.channel)} · {moment(post.at)}
                   {post.unchecked && " · may have been edited or deleted since"}

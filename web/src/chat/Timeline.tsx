@@ -8,7 +8,7 @@ import { InviteDialog } from "../manage/InviteDialog";
 import { channelIcon } from "../shell/ChannelList";
 import { may, useCommunity, useSeat } from "../state/community";
 import { openDialog } from "../state/overlays";
-import { useSettled } from "../state/time";
+import { nowIn, useSettled } from "../state/time";
 import { Button } from "../ui/Button";
 import { count, day, sameDay } from "../ui/format";
 import { Failed, Loading } from "../ui/States";
@@ -50,6 +50,7 @@ export function Timeline({
   );
   const { posts, atEnd, target } = state;
   const me = useSeat((seat) => seat.community.me.key);
+  const community = useSeat((seat) => seat.community.id);
   const deliveries = useSeat((seat) => seat.deliveries);
   const firstNew = useFeed(reading.store, () => reading.firstNew(posts, state.hasOlder));
   const [pinned, setPinned] = useState(true);
@@ -72,7 +73,14 @@ export function Timeline({
 
   return (
     <div className="timeline-frame">
-      <Scroller ref={scroller} feed={feed} target={target} atEnd={atEnd} onPinned={setPinned}>
+      <Scroller
+        ref={scroller}
+        feed={feed}
+        target={target}
+        atEnd={atEnd}
+        now={() => nowIn(community)}
+        onPinned={setPinned}
+      >
         <Beginning channel={channel} feed={feed} state={state} />
         {posts.map((post, i) => {
           const before = posts[i - 1];

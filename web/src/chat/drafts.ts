@@ -1,4 +1,4 @@
-// What has been typed in each channel and not sent. It outlasts a reload, and ends with the tab.
+// What has been typed in each channel and not sent. It outlasts the tab.
 
 import { create } from "zustand";
 import type { Person, Post } from "../api/types";
@@ -8,7 +8,8 @@ import { useStore } from "../state/store";
 
 export type Editable = Pick<Post, "id" | "text">;
 /** An edit holds its own text, so that it never replaces what was being written. */
-export type Intent = { kind: "reply"; post: Pick<Post, "id" | "author"> } | { kind: "edit"; post: Editable };
+export type Intent =
+  { kind: "reply"; post: Pick<Post, "id" | "author"> } | { kind: "edit"; post: Editable; isChanged?: boolean };
 
 /** An edit goes on from the last one that waits to be sent. */
 export function editOf(community: string, { id, text }: Editable): Intent {
@@ -24,42 +25,65 @@ export interface Draft {
   /** Who each completed `@name` meant. */
   named: Person[];
   intent?: Intent;
+  /** Those that it has interrupted, which come back in turn. */
+  shelved?: Intent[];
   /** The words of the messages that were sent, and that only this page has. */
   waiting?: string;
 }
 
 const EMPTY: Draft = { text: "", named: [] };
 
-const STORED_AS = "sealed-drafts";
-
-/** Earlier versions stored them in the clear. */
-function takeBare(): Record<string, Draft> {
-  const bare = sessionStorage.getItem("drafts");
-  sessionStorage.removeItem("drafts");
-  return bare ? JSON.parse(bare).state : {};
-}
+type Drafts = Record<string, Draft>;
 
 const joined = (...texts: string[]) => texts.filter(Boolean).join("\n");
+const intentsOf = ({ intent, shelved = [] }: Draft) => [...shelved, ...(intent ? [intent] : [])];
+const withIntents = (all: Intent[]) => ({ intent: all.at(-1), shelved: all.slice(0, -1) });
+const isBlank = ({ text, intent, waiting }: Draft) => text === "" && !intent && waiting === undefined;
 
 /** A page's files end with it, so only the words of its waiting messages come back. */
-function revive(drafts: Record<string, Draft>): Record<string, Draft> {
-  for (const [channel, { waiting, ...draft }] of Object.entries(drafts)) {
-    if (waiting === undefined) continue;
-    drafts[channel] = { ...draft, text: joined(waiting, draft.text) };
-    complain("A message was not sent before the page closed. Any words are back in the box. Attach its files again");
+function adopt(own: Drafts, left: Drafts): Drafts {
+  const all = { ...own };
+  for (const [channel, draft] of Object.entries(left)) {
+    if (isBlank(draft)) continue;
+    const since = own[channel] ?? EMPTY;
+    all[channel] = {
+      ...since,
+      ...withIntents([...intentsOf(draft), ...intentsOf(since)]),
+      text: joined(draft.waiting ?? "", draft.text, since.text),
+      named: [...draft.named, ...since.named],
+    };
+    if (draft.waiting !== undefined)
+      complain("A message was not sent before the page closed. Any words are back in the box. Attach its files again");
   }
-  return drafts;
+  return all;
 }
 
-const useDrafts = create<Record<string, Draft>>(() => ({}));
-keepSealed(STORED_AS, useDrafts, takeBare, revive);
+const useDrafts = create<Drafts>(() => ({}));
+keepSealed("sealed-drafts", useDrafts, adopt);
 
 export const useChannelDraft = (channel: string) => useDrafts((drafts) => drafts[channel] ?? EMPTY);
 
 const draftIn = (channel: string) => useDrafts.getState()[channel] ?? EMPTY;
 
+function keepOnly(isKept: (channel: string, draft: Draft) => boolean, drafts = useDrafts.getState()) {
+  useDrafts.setState(Object.fromEntries(Object.entries(drafts).filter((entry) => isKept(...entry))), true);
+}
+
 export function amend(channel: string, change: Partial<Draft>) {
-  useDrafts.setState({ [channel]: { ...draftIn(channel), ...change } });
+  keepOnly((_, draft) => !isBlank(draft), { ...useDrafts.getState(), [channel]: { ...draftIn(channel), ...change } });
+}
+
+/** Deletes those of these channels, and of their threads. */
+export const dropDrafts = (channels: string[]) => keepOnly((name) => !channels.some((id) => name.startsWith(id)));
+
+/** Begins a reply or an edit, or without one ends the present one. An edit that was under way waits behind it. */
+export function intend(channel: string, next?: Intent) {
+  const all = intentsOf(draftIn(channel));
+  if (!next) return amend(channel, withIntents(all.slice(0, -1)));
+  const isReplaced = ({ kind, post }: Intent) => kind === next.kind && (kind === "reply" || post.id === next.post.id);
+  const worthKeeping = all.filter((intent) => intent.kind === "reply" || intent.isChanged);
+  const resumed = next.kind === "edit" && !next.isChanged ? worthKeeping.find(isReplaced) : undefined;
+  amend(channel, withIntents([...worthKeeping.filter((intent) => !isReplaced(intent)), resumed ?? next]));
 }
 
 export function noteWaiting(channel: string, texts: string[]) {
@@ -81,10 +105,9 @@ export function giveBack(channel: string, text: string, sentAt: number, named: P
   amend(channel, { text: joined(wordsOf(all), typed), named: [...named, ...since.named] });
 }
 
-/** For a tab that is leaving this origin, which others may serve next. */
-export function takeDrafts(): string[] {
-  sessionStorage.removeItem(STORED_AS);
+/** For a tab that cannot go on. */
+export function draftTexts(): string[] {
   return Object.values(useDrafts.getState())
-    .flatMap(({ text, intent }) => (intent?.kind === "edit" ? [text, intent.post.text] : text))
+    .flatMap((draft) => [draft.text, ...intentsOf(draft).flatMap((it) => (it.kind === "edit" ? it.post.text : []))])
     .filter((text) => text.trim());
 }

@@ -5,9 +5,8 @@ import type { Cursor, GapCause, Post } from "../api/types";
 import type { Ask } from "../state/community";
 import { type Seat, useStore } from "../state/store";
 import { nowIn } from "../state/time";
-import type { Feed } from "./feed";
+import { type Feed, LOWEST_ID } from "./feed";
 
-const LOWEST_ID = "0".repeat(40);
 /** What lies in such a gap will yet be fetched, and would be born read if the mark had passed it. */
 const WILL_BE_FILLED: GapCause[] = ["unfetched", "skipped", "unread"];
 

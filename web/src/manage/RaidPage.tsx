@@ -14,7 +14,7 @@ import { PersonLine } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
 import { VirtualList } from "../ui/VirtualList";
 import { Arrivals, STEPS } from "./Arrivals";
-import { ANY_INVITE, ANY_TIME, useRaidChoice, WHOLE_SPAN } from "./raidChoice";
+import { ANY_INVITE, ANY_TIME, onChart, useRaidChoice, WHOLE_SPAN } from "./raidChoice";
 import { Section } from "./Section";
 
 const SPANS = [10 * MINUTE, HOUR, DAY, 30 * DAY].map(
@@ -56,19 +56,26 @@ export function RaidPage() {
 }
 
 function Selection({ onBanned }: { onBanned(): void }) {
-  const [{ span, invite, window, ...choice }, change] = useRaidChoice();
+  const [{ span, invite, ...choice }, change] = useRaidChoice();
   const [spared, added] = [new Set(choice.spared), new Set(choice.added)];
   // A raider can pick an open role.
   const given = new Set(useMemberRoles().flatMap(({ id, open }) => (open ? [] : id)));
   const hasRole = ({ roles }: Member) => roles.some((role) => given.has(role));
-  const isChosen = (member: Member) => (hasRole(member) ? added.has(member.key) : !spared.has(member.key));
   const invites = useQuery("invites", {}).data ?? [];
   // The chart ends on a whole step, so that it moves on only now and then.
   const stepMs = (span * 1000) / STEPS;
   const now = useNow(1000);
   const end = Math.ceil(now / stepMs) * stepMs;
   const start = span === ANY_TIME ? null : end - span * 1000;
+  const window = onChart(choice.window, start);
   const since = window.since ?? start;
+  /** Why they are left out unless they are ticked. */
+  const excuse = (member: Member) => {
+    if (hasRole(member)) return "Has a role";
+    if (member.pardoned) return "Ban was lifted";
+    if ((member.firstJoinedAt ?? Infinity) < (since ?? 0)) return "A member before";
+  };
+  const isChosen = (member: Member) => (excuse(member) ? added.has(member.key) : !spared.has(member.key));
   // A disk that is behind also keeps a member from being caught up, but holds nothing and has no part in the time.
   const { caughtUp, hold } = useCommunity();
   const isClockUnchecked = start !== null && !caughtUp && hold !== null;
@@ -89,7 +96,7 @@ function Selection({ onBanned }: { onBanned(): void }) {
   return (
     <Section
       title="Pick out the raiders"
-      about="Choose everyone who joined in a stretch of time, by one invite, or both, even if they have left. Staff are left out, and so is anyone with a role that only staff can give, unless you tick them."
+      about="Choose everyone who joined in a stretch of time, by one invite, or both, even if they have left. Staff are left out. Unless you tick them, so is anyone who was a member before, whose ban was lifted, or who has a role that only staff can give."
     >
       <div className="card padded">
         <div className="pair">
@@ -135,7 +142,7 @@ function Selection({ onBanned }: { onBanned(): void }) {
                         >
                           <PersonLine person={member} />
                         </Checkbox>
-                        {hasRole(member) && <span className="chip">Has a role</span>}
+                        {excuse(member) && <span className="chip">{excuse(member)}</span>}
                         {!member.present && <span className="chip">No longer a member</span>}
                         <span className="help end wide-only">{instant(member.joinedAt ?? 0)}</span>
                       </div>

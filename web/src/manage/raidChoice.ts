@@ -10,6 +10,12 @@ export const ANY_TIME = 0;
 export const ANY_INVITE = "any";
 export const WHOLE_SPAN: Window = { since: null, until: null };
 
+/** The part of a window that the chart still shows. Nobody must be chosen by a time that cannot be seen. */
+export function onChart({ since, until }: Window, start: number | null): Window {
+  const isShown = (at: number | null) => at !== null && start !== null && at > start;
+  return { since: isShown(since) ? since : null, until: isShown(until) ? until : null };
+}
+
 interface Choice {
   /** How many seconds the chart goes back. */
   span: number;
@@ -17,7 +23,7 @@ interface Choice {
   invite: string;
   /** The keys of those who were unticked. */
   spared: string[];
-  /** The keys of those who were ticked, though staff have given them a role. */
+  /** The keys of those who were ticked, though they would be left out. */
   added?: string[];
 }
 

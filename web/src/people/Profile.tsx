@@ -57,9 +57,15 @@ function Profile({ person, within }: { person: Person; within?: Channel }) {
                   </dd>
                 </>
               )}
-              {member.joinedAt !== null && (
+              {member.firstJoinedAt !== null && (
                 <>
                   <dt>Joined</dt>
+                  <dd>{moment(member.firstJoinedAt)}</dd>
+                </>
+              )}
+              {member.joinedAt !== null && (
+                <>
+                  <dt>{member.firstJoinedAt === null ? "Joined" : "Came back"}</dt>
                   <dd>
                     {moment(member.joinedAt)}
                     {member.invite && `, by invite ${short(member.invite)}`}

@@ -1,7 +1,8 @@
 import { useState } from "react";
 import { call } from "../api/connection";
+import { dropDrafts } from "../chat/drafts";
 import { ensureNoneWaits } from "../chat/uploads";
-import { useAsk, useCommunity } from "../state/community";
+import { useAsk, useCommunity, useSeat } from "../state/community";
 import { FormDialog } from "../ui/Overlay";
 
 export function LeaveDialog() {
@@ -23,11 +24,16 @@ export function ForgetDialog() {
   // Taking a request back passes through "leaving", which must not change what the dialog says.
   const [was] = useState({ asking: joining?.waiting, leaving: membership === "leaving" });
   const [force, setForce] = useState(false);
+  const { layout, conversations } = useSeat((seat) => seat);
+  const places = [...layout.channels.map(({ id }) => id), ...conversations.all.map(({ channel }) => channel)];
   const forget = () =>
-    call("forget", { target: id, force }).catch((error) => {
-      setForce(true);
-      throw error;
-    });
+    call("forget", { target: id, force }).then(
+      () => dropDrafts(places),
+      (error) => {
+        setForce(true);
+        throw error;
+      },
+    );
   return (
     <FormDialog
       title={`Remove ${name || "this community"}?`}

@@ -27,12 +27,27 @@ const SHORTCUTS = [
   ["Esc", "Cancel a reply, or go to the newest message and mark the rest as read"],
 ];
 
+/** Puts back the passphrase, or the lack of one, that a cancelled change has replaced. */
+async function restorePassphrase({ passphrase, current }: { passphrase?: string; current: string }) {
+  await call("protect", { passphrase: current || null, current: passphrase });
+  toast(current ? "Cancelled. Your passphrase is as it was." : "Cancelled. No passphrase is set.");
+}
+
 function ProtectDialog() {
   const { fields, checked } = usePassphrases(
     "Folkmoot will ask for it when it starts. Several random words work well.",
   );
+  const protect = async (isOpen: () => boolean) => {
+    await call("protect", checked());
+    if (isOpen()) toast("Your passphrase is set.");
+  };
   return (
-    <FormDialog title="Set a passphrase" submit="Set passphrase" onSubmit={async () => call("protect", checked())}>
+    <FormDialog
+      title="Set a passphrase"
+      submit="Set passphrase"
+      onSubmit={protect}
+      undo={() => restorePassphrase(checked())}
+    >
       {fields}
     </FormDialog>
   );
@@ -41,7 +56,12 @@ function ProtectDialog() {
 function UnprotectDialog() {
   const [current, setCurrent] = useState("");
   return (
-    <FormDialog title="Stop asking for a passphrase" submit="Stop asking" onSubmit={() => call("protect", { current })}>
+    <FormDialog
+      title="Stop asking for a passphrase"
+      submit="Stop asking"
+      onSubmit={() => call("protect", { current })}
+      undo={() => restorePassphrase({ current })}
+    >
       <p>Anyone who can read your files on this computer will then be able to read your key.</p>
       <CurrentPassphrase value={current} onChange={setCurrent} />
     </FormDialog>

@@ -1,17 +1,16 @@
 import { Download } from "lucide-react";
-import { useEffect } from "react";
 import { Button } from "../ui/Button";
 
-function save(href: string) {
+/** Downloads the backup that the worker has made. */
+export function download(href: string) {
   const [day] = new Date().toISOString().split("T");
   Object.assign(document.createElement("a"), { href, download: `folkmoot-backup-${day}.json` }).click();
 }
 
-/** Downloads the backup that the worker has made. A page is not told whether that worked, so it can be repeated. */
+/** A page is not told whether a download worked, so it can be repeated. */
 export function BackupDownload({ address }: { address: string }) {
-  useEffect(() => save(address), [address]);
   return (
-    <Button icon={Download} onPress={() => save(address)}>
+    <Button icon={Download} onPress={() => download(address)}>
       Download again
     </Button>
   );

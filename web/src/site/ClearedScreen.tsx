@@ -1,5 +1,5 @@
 import { useState } from "react";
-import { takeDrafts } from "../chat/drafts";
+import { draftTexts } from "../chat/drafts";
 import { waitingTexts } from "../chat/uploads";
 import { useStore } from "../state/store";
 import { BackupForm } from "../welcome/Backup";
@@ -8,7 +8,7 @@ import { Welcome } from "../welcome/Welcome";
 function unsentTexts() {
   const deliveries = Object.values(useStore.getState().seats).flatMap((seat) => [...seat.deliveries.values()]);
   const queued = deliveries.filter(({ progress }) => progress.state !== "saved").map(({ text }) => text);
-  return [...queued, ...waitingTexts(), ...takeDrafts()].filter(Boolean).join("\n\n");
+  return [...queued, ...waitingTexts(), ...draftTexts()].filter(Boolean).join("\n\n");
 }
 
 export function ClearedScreen() {

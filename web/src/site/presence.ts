@@ -17,7 +17,18 @@ export async function isHomeThere(): Promise<boolean> {
 export const watchHome = () => setInterval(isHomeThere, LOOK_MS);
 
 /** These promise nothing, so they are spared the look. */
-const HARMLESS = new Set(["backup", "posts", "post", "members", "markRead", "markSeen", "readMark", "typing", "follow", "unfollow"]);
+const HARMLESS = new Set([
+  "backup",
+  "posts",
+  "post",
+  "members",
+  "markRead",
+  "markSeen",
+  "readMark",
+  "typing",
+  "follow",
+  "unfollow",
+]);
 
 /** The reply to a call, if it cannot be taken. */
 export async function refusal(call: string): Promise<string | undefined> {

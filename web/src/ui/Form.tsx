@@ -1,7 +1,7 @@
 import { Check, ChevronDown, Search } from "lucide-react";
-import { type FormEvent, type ReactNode, useState } from "react";
+import { type FormEvent, type ReactNode, useEffect, useRef, useState } from "react";
 import * as Aria from "react-aria-components";
-import { messageOf } from "../state/overlays";
+import { complain, messageOf } from "../state/overlays";
 import { Button, type Tone } from "./Button";
 
 export interface FormProps {
@@ -10,20 +10,38 @@ export interface FormProps {
   disabled?: boolean;
   /** What goes beside the submit button. */
   beside?: ReactNode;
-  onSubmit(): Promise<unknown>;
+  /** What takes the place of that while the work is under way. */
+  meanwhile?: ReactNode;
+  /** `isOpen` says whether the member is still at the form. */
+  onSubmit(isOpen: () => boolean): Promise<unknown>;
   children?: ReactNode;
 }
 
-/** A form that waits for its work, and shows why it failed. */
-export function Form({ submit, tone = "primary", disabled, beside, onSubmit, children }: FormProps) {
+/** A form that waits for its work, and shows why it failed, even if it has been closed meanwhile. */
+export function Form({
+  submit,
+  tone = "primary",
+  disabled,
+  beside,
+  meanwhile = beside,
+  onSubmit,
+  children,
+}: FormProps) {
   const [state, setState] = useState<{ working?: boolean; error?: string }>({});
+  const isOpen = useRef(true);
+  useEffect(() => {
+    isOpen.current = true;
+    return () => {
+      isOpen.current = false;
+    };
+  }, []);
   const run = (event: FormEvent) => {
     event.preventDefault();
     if (state.working || disabled) return;
     setState({ working: true });
-    onSubmit().then(
+    onSubmit(() => isOpen.current).then(
       () => setState({}),
-      (error) => setState({ error: messageOf(error) }),
+      (error) => (isOpen.current ? setState({ error: messageOf(error) }) : complain(error)),
     );
   };
   return (
@@ -35,7 +53,7 @@ export function Form({ submit, tone = "primary", disabled, beside, onSubmit, chi
         </p>
       )}
       <div className="form-actions">
-        {beside}
+        {state.working ? meanwhile : beside}
         <Button type="submit" tone={tone} isPending={state.working} isDisabled={disabled}>
           {submit}
         </Button>

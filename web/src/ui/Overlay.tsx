@@ -29,21 +29,29 @@ export function Dialog({ title, children }: { title: ReactNode; children: ReactN
   );
 }
 
+interface FormDialogProps extends FormProps {
+  title: ReactNode;
+  /** Takes the work back, if it was cancelled while under way. Without this the dialog does not offer to cancel it then. */
+  undo?(): Promise<unknown>;
+}
+
 /** A dialog that closes once its form has done its work. */
-export function FormDialog({ title, onSubmit, ...form }: FormProps & { title: ReactNode }) {
-  const cancel = (
+export function FormDialog({ title, onSubmit, undo, ...form }: FormDialogProps) {
+  const closing = (label: string) => (
     <Button tone="quiet" slot="close">
-      Cancel
+      {label}
     </Button>
   );
-  const submit = async () => {
+  const submit = async (isOpen: () => boolean) => {
     const mine = useOverlays.getState().dialog;
-    await onSubmit();
+    await onSubmit(isOpen);
     if (useOverlays.getState().dialog === mine) closeDialog();
+    else await undo?.();
   };
+  const beside = form.beside || closing("Cancel");
   return (
     <Dialog title={title}>
-      <Form {...form} beside={form.beside || cancel} onSubmit={submit} />
+      <Form {...form} beside={beside} meanwhile={undo ? beside : closing("Let it finish")} onSubmit={submit} />
     </Dialog>
   );
 }

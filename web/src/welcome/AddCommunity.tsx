@@ -18,8 +18,6 @@ const WAYS = [
 
 const IN_REACH_OF_A_PAGE = /^wss:|^ws:\/\/(127\.0\.0\.1|localhost)([:/]|$)/;
 
-const ON_THIS_MACHINE = /^https?:\/\/(127\.0\.0\.1|\[::1\]|([^/]*\.)?localhost)[:/]/;
-
 export function AddCommunity() {
   const [way, setWay] = useState<(typeof WAYS)[number][0]>("join");
   return (
@@ -106,7 +104,7 @@ function CreateForm() {
   const create = async () => {
     const community = await call("create", { name: values.name.trim(), relays: words(values.relays) });
     const appUrl = siteAddress();
-    if (appUrl && !ON_THIS_MACHINE.test(appUrl)) call("configure", { change: { appUrl } }, community).catch(complain);
+    if (appUrl) call("configure", { change: { appUrl } }, community).catch(complain);
     enter(community);
   };
   const help = (

@@ -1,9 +1,9 @@
 import { type ReactNode, useState } from "react";
 import { call } from "../api/connection";
 import type { Backup, BackupSaved } from "../api/types";
-import { BackupDownload } from "../site/BackupDownload";
+import { BackupDownload, download } from "../site/BackupDownload";
 import { isSite } from "../site/mode";
-import { closeDialog, complain, messageOf } from "../state/overlays";
+import { closeDialog, complain, messageOf, toast } from "../state/overlays";
 import { prefer } from "../state/preferences";
 import { useStore } from "../state/store";
 import { Button, CopyButton } from "../ui/Button";
@@ -74,14 +74,26 @@ export function BackupForm({ beside, onDone }: { beside?: ReactNode; onDone(): v
   const [saved, setSaved] = useState<BackupSaved>();
   if (saved) return <Saved saved={saved} onDone={onDone} />;
 
-  const save = async () => {
-    const saved = await call("backup", checked());
+  const handOver = async (isOpen: () => boolean) => {
+    const passphrases = checked();
+    const saved = await call("backup", passphrases);
     // The backup is made, and must be handed over whatever becomes of this.
-    if (protect)
-      await call("protect", checked()).catch((error) => complain(`No passphrase was set. ${messageOf(error)}`));
+    if (protect && isOpen())
+      await call("protect", passphrases).then(
+        () => isOpen() || toast("Folkmoot will ask for the backup’s passphrase when it starts."),
+        (error) => complain(`No passphrase was set. ${messageOf(error)}`),
+      );
+    if (isSite) download(saved.file);
     const { account } = useStore.getState();
     if (account?.state === "ready") prefer({ keySaved: account.npub });
-    setSaved(saved);
+    if (isOpen()) setSaved(saved);
+    else toast(`Your backup is ${isSite ? "among your downloads" : `at ${saved.file}`}.`);
+  };
+  // The client counts the backup as saved, so the page must stay to hand it over.
+  const save = (isOpen: () => boolean) => {
+    const stay = (event: Event) => event.preventDefault();
+    addEventListener("beforeunload", stay);
+    return handOver(isOpen).finally(() => removeEventListener("beforeunload", stay));
   };
   return (
     <Form submit="Save backup" beside={beside} onSubmit={save}>

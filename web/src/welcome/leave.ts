@@ -2,7 +2,7 @@
 // So the tab goes to a page that is in the browser's memory, and that no reload can fetch from anywhere.
 
 import { LOST } from "../api/connection";
-import { takeDrafts } from "../chat/drafts";
+import { draftTexts } from "../chat/drafts";
 import { waitingTexts } from "../chat/uploads";
 
 export function leave() {
@@ -15,7 +15,7 @@ export function leave() {
   // It may only have been slow, or the computer asleep.
   add("p", "If “moot app” is still running, open the link that it printed. If not, run it again for a new link.");
   add("p", "Do not go back to the old address.");
-  const drafts = [...waitingTexts().filter(Boolean), ...takeDrafts()];
+  const drafts = [...waitingTexts().filter(Boolean), ...draftTexts()];
   if (drafts.length > 0) add("h2", "What you had typed and not sent");
   for (const text of drafts) add("pre", text);
   const html = `<!doctype html>${page.documentElement.outerHTML}`;

@@ -58,7 +58,7 @@ test("passphrase-leaves-the-bare-key and unsent-words-lie-bare-on-disk", async (
   await saveBackup(bede, "ebb and flow and ebb");
   await bede.submit("Done");
   await bede.box.pressSequentially("swordfish");
-  expect(await bede.page.evaluate(() => JSON.stringify(sessionStorage))).not.toContain("swordfish");
+  expect(await bede.page.evaluate(() => JSON.stringify([sessionStorage, localStorage]))).not.toContain("swordfish");
   await profile.close();
   const files = readdirSync(folder, { recursive: true, withFileTypes: true }).filter((file) => file.isFile());
   const isBare = (path: string) => /nsec1\w{58}|swordfish/.test(readFileSync(path, "latin1").replaceAll("\0", ""));

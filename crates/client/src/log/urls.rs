@@ -25,9 +25,16 @@ impl View {
     }
 }
 
+/// Only there does a browser let the app run without TLS.
+fn is_on_loopback(url: &str) -> bool {
+    let host = url.strip_prefix("http://").and_then(|rest| rest.split([':', '/']).next());
+    matches!(host, Some("127.0.0.1" | "localhost"))
+}
+
 /// The URLs in the value of [`Field::FileServers`] or [`Field::AppUrl`].
 pub fn parse(field: Field, text: &str) -> Result<Vec<String>, Refusal> {
     let (schemes, most): (&[_], _) = match field {
+        Field::AppUrl if is_on_loopback(text) => (&["http://"], 1),
         Field::AppUrl => (&["https://"], 1),
         _ => (&["https://", "http://"], MAX_FILE_SERVERS),
     };
@@ -67,10 +74,13 @@ mod tests {
         let servers = "https://a.example/blobs\nhttp://127.0.0.1:7447";
         assert_eq!(parse(Field::FileServers, servers).unwrap().len(), 2);
         assert_eq!(parse(Field::AppUrl, ""), Ok(Vec::new()));
+        assert!(parse(Field::AppUrl, "http://127.0.0.1:8080/chat/").is_ok());
         let long = format!("https://{}", "a".repeat(MAX_URL_BYTES));
         for bad in [
             "javascript:alert(1)",
             "http://a.example",
+            "http://localhost.a.example",
+            "http://localhost:1@a.example",
             "https://",
             "https://a.example@b.example",
             "https://a.example/#x",

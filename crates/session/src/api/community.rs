@@ -248,7 +248,11 @@ pub struct Member {
     pub banned: bool,
     /// A ban hides all that they posted.
     pub purged: bool,
+    /// They were last put out by a ban, which has been lifted.
+    pub pardoned: bool,
     pub joined_at: Option<u64>,
+    /// Set if they have joined more than once.
+    pub first_joined_at: Option<u64>,
     pub invite: Option<Id<InviteId>>,
     pub timed_out_until: Option<u64>,
 }

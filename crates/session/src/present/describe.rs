@@ -84,12 +84,17 @@ impl Describer {
 
     pub fn member(&self, member: &Member) -> api::Member {
         let log = self.view.authority();
+        let first_at = log.admissions(Scope::Community, member.key).first().map(|event| event.at());
+        let last_removal = log.removals(Scope::Community, member.key).pop();
         api::Member {
             person: self
                 .named(member.key, self.roster.name_of(member.key).unwrap_or(&member.name).into()),
             present: log.is_member(Scope::Community, member.key),
             banned: log.is_banned(member.key),
             purged: self.view.is_purged(member.key),
+            pardoned: !log.is_banned(member.key)
+                && last_removal.is_some_and(|removal| removal.event.action().is_ban()),
+            first_joined_at: first_at.filter(|&at| at < member.joined_at).map(to_ms),
             joined_at: (member.joined_at > 0).then(|| to_ms(member.joined_at)),
             invite: member.invite.map(Id),
             timed_out_until: member.timed_out_until.map(to_ms),
