@@ -5,6 +5,7 @@ mod cli;
 mod demo;
 #[cfg(test)]
 mod manual;
+mod owner;
 mod relay;
 mod suspension;
 mod web_app;
@@ -12,11 +13,11 @@ mod web_app;
 use std::process::ExitCode;
 
 use clap::Parser;
-use folkmoot_runtime::Error;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use crate::cli::{Incomplete, Options, Queued};
+use crate::cli::Options;
+use crate::owner::Life;
 
 /// A relay frees on one thread what another allocated, at which the system's allocator is slow.
 #[global_allocator]
@@ -47,12 +48,25 @@ enum Command {
     Demo(demo::Args),
 }
 
-/// The work is safely queued, but no relay quorum has it yet. 1 is any other failure, and 2 is wrong usage.
-const QUEUED: u8 = 3;
-/// An answer was printed, but it may be out of date or lack something.
-const INCOMPLETE: u8 = 4;
-/// A message was given up after it may have gone out, or the disk failed after the client had the command.
-const UNCONFIRMED: u8 = 5;
+impl Command {
+    /// Nothing if it opens no community of a home that others may use.
+    fn life(&self) -> Option<Life> {
+        match self {
+            Self::App(_) => Some(Life::App),
+            Self::Member(command) => command.life(),
+            Self::Relay(_) | Self::Demo(_) => None,
+        }
+    }
+
+    async fn run(self, options: &Options) -> anyhow::Result<()> {
+        match self {
+            Self::App(args) => app::run(args, options).await,
+            Self::Member(command) => command.run(options).await,
+            Self::Relay(args) => relay::run(*args, options).await,
+            Self::Demo(args) => demo::run(args, options).await,
+        }
+    }
+}
 
 fn main() -> ExitCode {
     let Moot { command, options } = Moot::parse();
@@ -72,10 +86,10 @@ fn main() -> ExitCode {
         .with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr()))
         .log_internal_errors(false)
         .init();
-    if matches!(command, Command::App(_) | Command::Member(_))
+    if command.life().is_some()
         && let Err(error) = suspension::defer()
     {
-        tracing::debug!("Ctrl-Z will not wait for writes: {error}");
+        tracing::debug!("Ctrl-Z will not give up the home: {error}");
     }
     run(command, options)
 }
@@ -84,23 +98,15 @@ fn main() -> ExitCode {
 async fn run(command: Command, options: Options) -> ExitCode {
     // Under `ulimit -f` a write then fails as on a full disk, instead of killing the process.
     let _too_large = signal(SignalKind::from_raw(SIGXFSZ));
-    let result = match command {
-        Command::App(args) => app::run(args, &options).await,
-        Command::Member(command) => command.run(&options).await,
-        Command::Relay(args) => relay::run(*args, &options).await,
-        Command::Demo(args) => demo::run(args, &options).await,
-    };
-    let Err(error) = result else { return ExitCode::SUCCESS };
-    options.report(&error);
-    if error.is::<Queued>() {
-        ExitCode::from(QUEUED)
-    } else if error.is::<Incomplete>() {
-        ExitCode::from(INCOMPLETE)
-    } else if let Some(Error::Unconfirmed { .. } | Error::Undecided(_)) = error.downcast_ref() {
-        ExitCode::from(UNCONFIRMED)
-    } else {
-        ExitCode::FAILURE
-    }
+    ExitCode::from(match command.life() {
+        Some(life) => owner::run(&options, life).await,
+        None => owner::end(&options.ending(&command.run(&options).await)),
+    })
+}
+
+/// No lock here guards anything that a panic could leave half changed.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
 }
 
 const SIGXFSZ: i32 = 25;

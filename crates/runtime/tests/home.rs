@@ -160,31 +160,6 @@ async fn damaged_page_is_not_named() -> Result<()> {
     Ok(())
 }
 
-/// Earlier releases take up whatever is filed under a seat that is not negative.
-#[tokio::test]
-async fn old_program_takes_the_outbox() -> Result<()> {
-    let folder = tempfile::tempdir().unwrap();
-    let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
-    let home = Home::create(folder.path().join("home"), "Ana", Identity::generate(), None)?;
-    let owner = home.found("Commons", vec![relay.url()], Duty::Member).await?;
-    let (id, general) = (owner.id(), names::channel(&owner.view().await?, "general")?.id);
-    relay.stop();
-    owner.send(general, Body::text("queued")).await?;
-    owner.close().await?;
-    let path = home.dir().join("communities").join(id.to_string()).join("state.db");
-    let database = rusqlite::Connection::open(path)?;
-    assert!(!database.prepare("SELECT 1 FROM records WHERE seat >= 0")?.exists([])?);
-    for (release, seat, taken) in
-        [("an earlier", 0, 1), ("an earlier", 1, 1), ("a later", -1_i64 << 48, 0)]
-    {
-        database.execute("UPDATE records SET seat = ? WHERE seat < -2", [seat])?;
-        let heir = home.connect(id, Duty::Member).await?;
-        assert_eq!(heir.outbox().await?.len(), taken, "of the work of {release} release");
-        heir.close().await?;
-    }
-    Ok(())
-}
-
 #[test]
 fn homes_under_an_empty_passphrase_or_a_byte_order_mark_still_open() {
     use nostr::nips::nip19::ToBech32;

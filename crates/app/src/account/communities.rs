@@ -60,6 +60,8 @@ impl Account {
     /// Call it with the turn.
     pub(super) async fn reread_home(&self) -> Result<()> {
         self.reread_profile().await?;
+        // A command has opened it by another link.
+        lock(&self.seats).retain(|seat| !seat.community.has_stopped());
         let mut known = Vec::from_iter(self.seats().iter().map(|seat| seat.community.id()));
         known.extend(lock(&self.unopened).keys());
         let home = self.home()?;

@@ -1,6 +1,5 @@
 //! Writing: messages, replies, reactions, edits and deletions.
 
-use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -18,6 +17,7 @@ use serde_json::{Value, json};
 use super::files::{Attach, discard};
 use super::output::{count, note};
 use super::{Queued, Session};
+use crate::owner::caller::{self, Input};
 
 /// Editors on Windows begin a file with it.
 const BYTE_ORDER_MARK: char = '\u{feff}';
@@ -168,12 +168,12 @@ fn read_text(text: String) -> Result<String> {
         |name: &str| name.starts_with(char::is_lowercase) && !name.contains(char::is_whitespace);
     ensure!(
         !text.strip_prefix("--").is_some_and(is_name)
-            || std::env::args_os().any(|word| word == "--"),
+            || caller::arguments().iter().any(|word| word == "--"),
         "there is no option {text}. To send it as text, put -- before it"
     );
     let text = match text.as_str() {
         "-" => {
-            let input = io::read_to_string(io::stdin()).context("cannot read standard input")?;
+            let input = caller::read(Input::All(u64::MAX)).context("cannot read standard input")?;
             input.trim_start_matches(BYTE_ORDER_MARK).trim_end().into()
         }
         _ => text,
@@ -225,10 +225,10 @@ async fn post_with(
 ) -> Result<Body> {
     // A shell turns `--file *.txt` into `--file a.txt b.txt`.
     if let Some(path) = text.as_deref().filter(|text| *text != "-").map(Path::new) {
-        let is_attached =
-            attach.files.iter().any(|file| file.canonicalize().ok() == path.canonicalize().ok());
+        let real = |path| caller::path(path).canonicalize().ok();
+        let is_attached = attach.files.iter().any(|file| real(file) == real(path));
         ensure!(
-            attach.files.is_empty() || is_attached || !path.exists(),
+            attach.files.is_empty() || is_attached || !caller::path(path).exists(),
             "{} is a file too. Give --file before each file, or to post its name as text, give - and write it to standard input",
             path.display()
         );
@@ -248,8 +248,13 @@ async fn send(
 ) -> Result<Vec<Value>> {
     let total = bodies.len();
     let queue = bodies.into_iter().map(|body| session.community.send_tracked(channel, body));
+    caller::act().await;
+    let accepted = join_all(queue).await;
+    if let Some(Ok(last)) = accepted.last().filter(|_| accepted.iter().all(Result::is_ok)) {
+        caller::queued(Some(last.id)).await;
+    }
     let (mut saved, mut failed, mut queued) = (Vec::new(), Vec::new(), None);
-    for (place, accepted) in numbers.into_iter().zip(join_all(queue).await) {
+    for (place, accepted) in numbers.into_iter().zip(accepted) {
         let outcome = match accepted {
             Ok(_) if queued.is_some() => continue,
             Ok(sent) => await_saved(session, sent).await,

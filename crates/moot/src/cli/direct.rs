@@ -41,6 +41,7 @@ impl Args {
             None => return list(session).await,
             Some(Change::Requests { switch }) => {
                 let on = switch == Switch::On;
+                crate::owner::caller::act().await;
                 session.community.command(Order::TakeRequests(on)).await?;
                 let done =
                     if on { "Any member may write to you." } else { "You get no new requests." };
@@ -70,6 +71,7 @@ impl Args {
             let has_all = |status: &Status| !status.has_backlog || status.hold.is_some();
             session.until(session.patience(), has_all).await?;
         }
+        crate::owner::caller::act().await;
         session.community.decide(peer, stance).await?;
         let label = session.community.describe(peer).await?;
         session.options.show(json!({ "key": peer }), format_args!("{done} {label}."));

@@ -16,8 +16,11 @@ use super::Session;
 use super::output::{count, note};
 use super::search::{Only, backfill};
 use super::session::EXPLAIN;
+use crate::owner::caller;
 
 const DOWNLOADS_AT_ONCE: usize = 4;
+/// What the guest remembers once the folder is this export's. If it is run again, it replaces what is there.
+const BEGUN: &str = "begun";
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -33,10 +36,12 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
-        let (community, folder) = (&session.community, &self.folder);
+        let (community, folder) = (&session.community, &caller::path(&self.folder));
         let only = self.only.find(session).await?;
         let index_path = place(folder, "index.json")?;
-        ensure!(fs::read_dir(folder)?.next().is_none(), "{} is not empty", folder.display());
+        let is_ours = is_resumed() || fs::read_dir(folder)?.next().is_none();
+        ensure!(is_ours, "{} is not empty", self.folder.display());
+        caller::remember_now(BEGUN, true);
         let view = community.latest_view().await?;
         let index = community.export_index(only).await?;
         session.doubt_topics(&view, index.channels.iter().map(|channel| channel.id.0));
@@ -48,7 +53,8 @@ impl Args {
             }
             let path = place(folder, &channel.path)?;
             let about = || format!("cannot write {}", path.display());
-            let (mut file, mut after) = (File::create_new(&path).with_context(about)?, None);
+            let file = if is_resumed() { File::create(&path) } else { File::create_new(&path) };
+            let (mut file, mut after) = (file.with_context(about)?, None);
             loop {
                 let page = community.export_page(channel.id.0, after, !self.no_files).await?;
                 file.write_all(page.lines.as_bytes()).with_context(about)?;
@@ -75,10 +81,14 @@ impl Args {
                 "Wrote {} and {} to {}.",
                 count(posts, "message"),
                 count(files, "file"),
-                folder.display()
+                self.folder.display()
             ),
         )
     }
+}
+
+fn is_resumed() -> bool {
+    caller::recall(BEGUN) == Some(true)
 }
 
 /// Makes the folders for a file of the export, which only this user can enter.
@@ -111,7 +121,7 @@ async fn save(session: &Session<'_>, folder: &Path, file: &ExportedFile) -> Resu
         Some(attachment) => match session.community.download(attachment, |_| ()).await {
             Err(Error::Files(error)) => error.to_string(),
             contents => {
-                contents?.save(place(folder, &file.path)?, false).await?;
+                contents?.save(place(folder, &file.path)?, is_resumed()).await?;
                 return Ok(true);
             }
         },

@@ -1,6 +1,5 @@
 //! Files: uploading those of a message, downloading them, and the community's servers.
 
-use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Mutex;
@@ -16,12 +15,13 @@ use folkmoot_session::link::MessageLink;
 use folkmoot_session::status::FILES_GIVEN_UP;
 use futures_util::TryStreamExt;
 use futures_util::future::{join_all, join3};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use super::output::{count, note};
+use super::output::{count, note, noted};
 use super::session::EXPLAIN;
 use super::{Session, chat};
+use crate::owner::caller;
 
 /// How long a finished command stays to delete and to carry files.
 const TENDING: Duration = Duration::from_secs(5);
@@ -82,7 +82,7 @@ impl Attach {
             "a message can have at most {MAX_ATTACHMENTS} files"
         );
         let about = |path: &Path| format!("cannot send {}", path.display());
-        let open = |path: &PathBuf| match NewFile::open(path) {
+        let open = |path: &PathBuf| match NewFile::open(caller::path(path)) {
             Err(Error::File { error, .. }) => Err(error).context(about(path)),
             opened => opened.context(about(path)),
         };
@@ -145,36 +145,40 @@ async fn download(
         None => &post.files,
     };
     let is_output = ["-", "/dev/stdout", "/dev/fd/1"].map(Path::new).contains(&to);
+    let place = caller::path(to);
     let is_folder =
-        !is_output && (to.is_dir() || to.as_os_str().as_encoded_bytes().ends_with(b"/"));
+        !is_output && (place.is_dir() || to.as_os_str().as_encoded_bytes().ends_with(b"/"));
     ensure!(
         is_folder || files.len() == 1,
         "{has}: give --to a folder, or choose one with --number"
     );
-    let is_shown = session.options.json || io::stdout().is_terminal();
+    let is_shown = session.options.json || caller::streams().is_output_a_terminal;
     ensure!(!is_output || !is_shown, "--to - needs a pipe or a redirection, and no --json");
-    ensure!(to.exists() || !to.is_symlink(), "{} is a link that leads nowhere", to.display());
+    ensure!(place.exists() || !place.is_symlink(), "{} is a link that leads nowhere", to.display());
     if is_folder {
-        std::fs::create_dir_all(to).with_context(|| format!("cannot make {}", to.display()))?;
+        std::fs::create_dir_all(&place).with_context(|| format!("cannot make {}", to.display()))?;
     }
     if post.unverified {
         note("warning: its author had been removed or restricted when this message was fetched");
     }
-    let (mut saved, mut lines) = (Vec::new(), Vec::new());
-    for file in files {
+    // If it is run again, it must not save any of them twice.
+    let (mut saved, mut lines): (Vec<Value>, Vec<String>) =
+        caller::recall("saved").unwrap_or_default();
+    for file in &files[saved.len().min(files.len())..] {
         let contents = session.community.download(file, progress("downloading", &file.name)).await;
         let contents = contents.with_context(|| format!("cannot download {}", file.name))?;
         let path = if is_output {
             return print(&contents).await;
         } else if is_folder {
-            save_beside_others(&contents, to, &file.name).await?
+            to.join(save_beside_others(&contents, &place, &file.name).await?)
         } else {
-            contents.save(to, true).await.map(|()| to.into())?
+            contents.save(&place, true).await.map(|()| to.into())?
         };
         lines.push(format!("{} ({})", path.display(), size(contents.size())));
         saved.push(
             json!({ "name": file.name, "path": path.to_string_lossy(), "size": contents.size() }),
         );
+        caller::remember_now("saved", (&saved, &lines));
     }
     session.options.show(json!({ "files": saved }), lines.join("\n"));
     Ok(())
@@ -183,19 +187,19 @@ async fn download(
 async fn print(contents: &Spool) -> Result<()> {
     let mut blocks = pin!(contents.blocks());
     while let Some(block) = blocks.try_next().await? {
-        io::stdout().write_all(&block)?;
+        caller::print_bytes(&block)?;
     }
-    Ok(io::stdout().flush()?)
+    Ok(())
 }
 
-/// A name that someone else chose never replaces a file.
-async fn save_beside_others(contents: &Spool, folder: &Path, name: &str) -> Result<PathBuf> {
+/// A name that someone else chose never replaces a file. Gives the one that it has used.
+async fn save_beside_others(contents: &Spool, folder: &Path, name: &str) -> Result<String> {
     let later = (2..).map(|number| fit(name, &format!(" ({number})")));
-    let mut paths = [name.into()].into_iter().chain(later).map(|name: String| folder.join(name));
-    let path =
-        paths.find(|path| path.symlink_metadata().is_err()).expect("there is no last number");
-    contents.save(&path, false).await?;
-    Ok(path)
+    let is_free = |name: &String| folder.join(name).symlink_metadata().is_err();
+    let name =
+        [name.into()].into_iter().chain(later).find(is_free).expect("there is no last number");
+    contents.save(folder.join(&name), false).await?;
+    Ok(name)
 }
 
 async fn servers(session: &Session<'_>, change: Option<Change>) -> Result<()> {
@@ -205,6 +209,7 @@ async fn servers(session: &Session<'_>, change: Option<Change>) -> Result<()> {
             community.status().await?.caught_up,
             "too few relays are in reach to know of every file"
         );
+        caller::begin().await;
         let Copied { checked, copied, lost, gave_up } = match change {
             Change::Set { urls, anyway } => community.set_file_servers(urls, anyway).await?,
             Change::Copy { anyway: true } => community.copy_files_anyway().await?,
@@ -273,13 +278,13 @@ pub async fn tend(session: &Session<'_>) {
 
 /// Says nothing of a transfer that is quick.
 fn progress(doing: &'static str, name: &str) -> impl Watcher + use<> {
-    let (name, told) = (name.to_owned(), Mutex::new(Instant::now()));
+    let (name, told, note) = (name.to_owned(), Mutex::new(Instant::now()), caller::notes());
     move |Transferred { done, total }| {
         if let Ok(mut told) = told.lock()
             && told.elapsed() >= EXPLAIN
         {
             *told = Instant::now();
-            note(format_args!("{doing} {name}: {}%", done * 100 / total));
+            note(noted(format_args!("{doing} {name}: {}%", done * 100 / total)));
         }
     }
 }

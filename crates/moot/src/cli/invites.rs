@@ -116,6 +116,8 @@ impl Command {
                     needs_approval: approval,
                     withholds_history: no_history,
                 };
+                // Without its link an invite is of no use, so it never counts as queued until that is shown.
+                crate::owner::caller::act().await;
                 let give_up = session.wait(session.patience(), pending::<()>());
                 let NewInvite { invite, is_saved } =
                     session.community.invite(terms, give_up).await?;

@@ -27,9 +27,13 @@ mod steward;
 mod threads;
 mod time;
 
+use folkmoot_runtime::Duty;
+
 pub use self::options::Options;
+pub use self::output::note;
 use self::session::Session;
 pub use self::session::{Incomplete, Queued};
+use crate::owner::{Life, caller};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -81,15 +85,30 @@ pub enum Inside {
 }
 
 impl Command {
+    /// Nothing if it needs only the identity.
+    pub fn life(&self) -> Option<Life> {
+        match self {
+            Self::Identity(_) => None,
+            Self::Inside(Inside::Read(read::Command::Read { follow: true, .. }))
+            | Self::Steward => Some(Life::Resident),
+            Self::Communities(_) | Self::Inside(_) => Some(Life::Short),
+        }
+    }
+
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        let duty = if self.life() == Some(Life::Resident) { Duty::Steward } else { Duty::StandIn };
         match self {
             Self::Identity(command) => command.run(options),
             Self::Communities(command) => command.run(options).await,
             Self::Inside(command) => {
-                Session::open(options, &options.open_home()?)
-                    .await?
-                    .run(async |session| command.run(session).await)
-                    .await
+                let work = async |session: &Session<'_>| {
+                    tokio::select! {
+                        biased;
+                        result = command.run(session) => result,
+                        () = caller::interrupted() => Ok(()),
+                    }
+                };
+                Session::open(options, &options.open_home()?, duty).await?.run(work).await
             }
             Self::Steward => steward::run(options).await,
         }

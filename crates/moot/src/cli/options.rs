@@ -1,15 +1,16 @@
 //! What every command takes, and finding the home and the community that they name.
 
-use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use folkmoot_runtime::{Error, Home};
+use folkmoot_runtime::{Error, Home, Identity};
 use folkmoot_session::names::{self, Listing};
 
 use super::time;
+use crate::owner::Credentials;
+use crate::owner::caller::{self, Input};
 
 const PASSPHRASE_VARIABLE: &str = "MOOT_PASSPHRASE";
 
@@ -53,7 +54,7 @@ impl Options {
             return Ok(passphrase);
         }
         ensure!(
-            io::stdin().is_terminal(),
+            caller::streams().is_input_a_terminal,
             "{}: set {PASSPHRASE_VARIABLE} or pass --passphrase-file",
             Error::Locked
         );
@@ -62,6 +63,9 @@ impl Options {
 
     pub fn open_home(&self) -> Result<Home> {
         let folder = self.home_dir();
+        if let Some(Credentials::Key(key)) = caller::credentials() {
+            return Ok(Home::on_behalf_of(&folder, Identity::import(&key, None)?)?);
+        }
         match Home::open(&folder, None) {
             Err(Error::Locked) => Ok(Home::open(&folder, Some(&self.passphrase()?))?),
             Err(Error::NoIdentity) => {
@@ -92,12 +96,9 @@ impl Options {
 
 /// From the terminal without echo, or else one line of standard input.
 pub fn ask_secret(prompt: &str) -> Result<String> {
-    if io::stdin().is_terminal() {
-        return Ok(rpassword::prompt_password(format!("{prompt}: "))?);
+    if caller::streams().is_input_a_terminal {
+        return Ok(caller::read(Input::Secret(prompt.into()))?);
     }
-    io::stdin()
-        .lines()
-        .next()
-        .transpose()?
-        .with_context(|| format!("{prompt} is missing from standard input"))
+    let line = caller::read(Input::Line)?.lines().next().map(str::to_owned);
+    line.with_context(|| format!("{prompt} is missing from standard input"))
 }

@@ -28,6 +28,9 @@ pub struct Args {
 impl Args {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         let community = &session.community;
+        if self.cancel.is_some() || self.dismiss {
+            crate::owner::caller::act().await;
+        }
         // Before the relays have been read, since the queue goes out as soon as they have.
         if let Some(id) = self.cancel {
             cancel(community, &id).await?;
@@ -90,10 +93,7 @@ impl Args {
         }
         let others = community.unsent().await?.saturating_sub(listed);
         if others > 0 {
-            session.doubt(format!(
-                "not listed: {} already signed, or in another process's hands",
-                count(others, "item")
-            ));
+            session.doubt(format!("not listed: {} already signed", count(others, "item")));
         }
         let dismissals = given_up.into_iter().map(Order::Dismiss).chain([Order::DismissAtRisk]);
         if self.dismiss

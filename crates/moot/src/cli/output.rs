@@ -1,61 +1,83 @@
 //! Results go to standard output, as text or JSON. Progress and errors go to standard error.
 
 use std::fmt::Display;
-use std::fs::File;
-use std::io::{self, IsTerminal, Write};
-use std::os::fd::AsFd;
 
+use folkmoot_runtime::Error;
 use serde::Serialize;
 use serde_json::json;
 
 use super::{Incomplete, Options, Queued};
+use crate::owner::{Ending, caller};
+
+const FAILED: u8 = 1;
+const WRONG_USAGE: u8 = 2;
+/// The work is safely queued, but no relay quorum has it yet.
+const QUEUED: u8 = 3;
+/// An answer was printed, but it may be out of date or lack something.
+const INCOMPLETE: u8 = 4;
+/// A message was given up after it may have gone out, or the disk or the home's owner failed after the client had the command.
+const UNCONFIRMED: u8 = 5;
+/// As Rust has it.
+const PANICKED: u8 = 101;
 
 impl Options {
-    /// Prints one result. Nobody is listening once the pipe has closed, so that ends the program.
+    /// Prints one result. Nobody is listening once the pipe has closed, so that ends the command.
     pub fn show(&self, json: impl Serialize, text: impl Display) {
-        let line = if self.json { json!(json).to_string() } else { harmless(&text.to_string()) };
-        if !line.is_empty()
-            && let Err(error) = writeln!(io::stdout().lock(), "{line}")
-        {
-            if error.kind() != io::ErrorKind::BrokenPipe {
-                note(format_args!(
-                    "error: cannot print the result, though what was done stays done: {error}"
-                ));
-            }
-            std::process::exit(BROKEN_PIPE);
+        let line = self.line(json, text);
+        if !line.is_empty() {
+            caller::print(line);
         }
     }
 
-    pub fn report(&self, error: &anyhow::Error) {
-        let (prefix, json) = if let Some(Queued { id, reason }) = error.downcast_ref() {
-            ("", json!({ "state": "queued", "id": id, "reason": reason }))
+    /// What [`Self::show`] prints.
+    pub fn line(&self, json: impl Serialize, text: impl Display) -> String {
+        let line = if self.json { json!(json).to_string() } else { harmless(&text.to_string()) };
+        if line.is_empty() { line } else { line + "\n" }
+    }
+
+    pub fn ending(&self, result: &anyhow::Result<()>) -> Ending {
+        let Err(error) = result else { return Ending::default() };
+        let (code, json) = if let Some(Queued { id, reason }) = error.downcast_ref() {
+            (QUEUED, json!({ "state": "queued", "id": id, "reason": reason }))
         } else if let Some(Incomplete { reasons, partial }) = error.downcast_ref() {
-            ("", json!({ "incomplete": reasons, "partial": partial }))
-        } else if let Some(folkmoot_runtime::Error::Unconfirmed { id, reason }) =
-            error.downcast_ref()
-        {
-            ("", json!({ "state": "unconfirmed", "id": id, "reason": reason }))
-        } else if let Some(folkmoot_runtime::Error::Undecided(reason)) = error.downcast_ref() {
-            ("", json!({ "state": "unconfirmed", "id": null, "reason": reason }))
+            (INCOMPLETE, json!({ "incomplete": reasons, "partial": partial }))
+        } else if let Some(Error::Unconfirmed { id, reason }) = error.downcast_ref() {
+            (UNCONFIRMED, json!({ "state": "unconfirmed", "id": id, "reason": reason }))
+        } else if let Some(Error::Undecided(reason)) = error.downcast_ref() {
+            (UNCONFIRMED, json!({ "state": "unconfirmed", "id": null, "reason": reason }))
         } else {
-            ("error: ", json!({ "error": format!("{error:#}") }))
+            (FAILED, json!({ "error": format!("{error:#}") }))
         };
-        note(format_args!("{prefix}{error:#}"));
-        self.show(json, "");
+        let prefix = if code == FAILED { "error: " } else { "" };
+        let errors = noted(format_args!("{prefix}{error:#}"));
+        Ending { code, output: self.line(json, ""), errors }
     }
 }
 
-/// What a shell reports for a program killed by SIGPIPE.
-const BROKEN_PIPE: i32 = 141;
+impl Ending {
+    pub fn of_wrong_usage(error: &clap::Error) -> Self {
+        Self { code: WRONG_USAGE, errors: error.to_string(), ..Self::default() }
+    }
+
+    pub fn of_a_panic() -> Self {
+        let errors = noted("error: the command has crashed, and may have taken effect");
+        Self { code: PANICKED, errors, ..Self::default() }
+    }
+}
 
 /// Whether results go to a terminal or a file. A pipe's reader may drop any part of them.
 pub fn is_output_kept() -> bool {
-    let file = io::stdout().as_fd().try_clone_to_owned().map(File::from);
-    io::stdout().is_terminal() || file.and_then(|file| file.metadata()).is_ok_and(|it| it.is_file())
+    let streams = caller::streams();
+    streams.is_output_a_terminal || streams.is_output_a_file
 }
 
 pub fn note(text: impl Display) {
-    _ = writeln!(io::stderr().lock(), "{}", harmless(&text.to_string()));
+    caller::notes()(noted(text));
+}
+
+/// What [`note`] prints.
+pub fn noted(text: impl Display) -> String {
+    harmless(&text.to_string()) + "\n"
 }
 
 /// Strangers write names and messages, and must not get to steer the terminal or reverse a line.

@@ -1,7 +1,5 @@
 //! Who owns the community, and changing that with the recovery key.
 
-use std::io::{self, IsTerminal};
-
 use anyhow::{Context, Result, bail, ensure};
 use folkmoot_client::{Command as Order, Fallout, Status, Succession, Theft, View};
 use folkmoot_protocol::recovery::Paper;
@@ -10,6 +8,7 @@ use serde_json::json;
 
 use super::Session;
 use super::output::{count, note};
+use crate::owner::caller::{self, Input};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Change {
@@ -63,7 +62,7 @@ pub async fn run(session: &Session<'_>, change: Option<Change>) -> Result<()> {
     };
     let view = community.latest_view().await?;
     let paper = match view.authority().recovery_key() {
-        Some(_) => Some(tokio::task::spawn_blocking(ask_for_paper).await??),
+        Some(_) => Some(ask_for_paper()?),
         None => None,
     };
     succeed(session, Succession { paper, heir, theft }, dry_run).await
@@ -78,6 +77,8 @@ pub fn advice(paper: &Paper) -> String {
 }
 
 pub async fn forget(session: &Session<'_>) -> Result<()> {
+    // This returns only if the key has been printed.
+    caller::act().await;
     session.community.command(Order::ForgetRecoveryKey).await?;
     Ok(())
 }
@@ -99,10 +100,10 @@ async fn show(session: &Session<'_>) -> Result<()> {
 }
 
 pub fn ask_for_paper() -> Result<Paper> {
-    let text = match io::stdin().is_terminal() {
-        true => rpassword::prompt_password("Recovery key: ")?,
-        false => io::read_to_string(io::Read::take(io::stdin(), 1_000))?,
-    };
+    let text = caller::read(match caller::streams().is_input_a_terminal {
+        true => Input::Secret("Recovery key".into()),
+        false => Input::All(1_000),
+    })?;
     ensure!(!text.trim().is_empty(), "give the recovery key on standard input");
     Ok(text.parse()?)
 }
@@ -121,6 +122,7 @@ async fn succeed(session: &Session<'_>, succession: Succession, dry_run: bool) -
     }
     // They were about relays that may be a thief's.
     session.take_doubts();
+    caller::act().await;
     let Some(saved) = session.wait(session.patience(), community.succeed(succession)).await? else {
         let queued = session.queued().await?;
         let is_signed = community.latest_view().await?.authority().succession()

@@ -1,6 +1,5 @@
 //! Listing the community's relays, and moving it to others.
 
-use std::io::{self, IsTerminal};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -13,6 +12,7 @@ use tokio::time::timeout;
 use super::Session;
 use super::files::warn_if_given_up;
 use super::output::note;
+use crate::owner::caller::{self, Input};
 
 /// How long a change may be between two of its steps before it is taken to be stuck.
 const RECONNECTING: Duration = Duration::from_secs(5);
@@ -168,12 +168,12 @@ async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool, take: boo
         );
     }
     if !yes {
-        confirm().await?;
+        confirm()?;
     }
     let is_copied = if is_owner {
         finish(session, community.rescue(relays)).await?
     } else {
-        let paper = tokio::task::spawn_blocking(super::owner::ask_for_paper).await??;
+        let paper = super::owner::ask_for_paper()?;
         let is_copied = finish(session, community.rescue_as_heir(paper, relays)).await?;
         super::owner::take_office(session).await?;
         is_copied
@@ -195,11 +195,10 @@ async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool, take: boo
     Ok(())
 }
 
-async fn confirm() -> Result<()> {
-    ensure!(io::stdin().is_terminal(), "nothing was changed; add --yes to accept this");
+fn confirm() -> Result<()> {
+    ensure!(caller::streams().is_input_a_terminal, "nothing was changed; add --yes to accept this");
     note("Type \"move\" to accept this:");
-    let answer = tokio::task::spawn_blocking(|| io::stdin().lines().next().transpose()).await??;
-    ensure!(answer.is_some_and(|answer| answer.trim() == "move"), "nothing was changed");
+    ensure!(caller::read(Input::Line)?.trim() == "move", "nothing was changed");
     Ok(())
 }
 
@@ -217,6 +216,7 @@ async fn fill<T>(
     new: &[String],
     change: impl Future<Output = folkmoot_runtime::Result<T>>,
 ) -> Result<T> {
+    caller::begin().await;
     let mut change = pin!(change);
     loop {
         if let Some(done) = session.wait(session.patience(), &mut change).await? {

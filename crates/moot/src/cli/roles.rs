@@ -216,6 +216,7 @@ pub async fn give(session: &Session<'_>, role: &str, who: &[String]) -> Result<(
 }
 
 async fn pick(session: &Session<'_>, role: MemberRole, on: bool) -> Result<()> {
+    crate::owner::caller::begin().await;
     let answer = session.wait(session.patience(), session.community.pick_role(role.id, on)).await?;
     if answer.transpose()?.is_none() {
         let mut reason =

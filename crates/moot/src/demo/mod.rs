@@ -77,6 +77,7 @@ async fn play(
     let urls = try_join_all(relays.iter_mut().map(url_of)).await?;
 
     let home = Home::create(folder.join("owner"), "demo-owner", Identity::generate(), None)?;
+    crate::owner::serve(home.dir()).await?;
     let (community, invite) = found(&home, urls.clone()).await?;
     let site = match &args.site {
         Some(folder) => Some(Site::open(folder, &community).await?),

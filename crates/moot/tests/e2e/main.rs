@@ -17,6 +17,7 @@ mod moved_at_random;
 mod moved_files;
 mod moved_history;
 mod names;
+mod one_owner;
 mod operating;
 mod owner;
 mod passphrases;

@@ -373,13 +373,3 @@ fn a_process_that_is_suspended_in_a_write_holds_up_no_other() {
     drop(suspended);
     assert_eq!(world.owner.read(), ["new"]);
 }
-
-#[test]
-fn a_running_program_of_the_last_release_can_go_on_storing() {
-    let world = World::on(Kind::Ours, 1);
-    let folder = std::fs::read_dir(world.owner.home.join("communities")).unwrap().next().unwrap();
-    let archive = rusqlite::Connection::open(folder.unwrap().path().join("messages.db")).unwrap();
-    archive.prepare("SELECT * FROM gaps").unwrap();
-    let its_statement = archive.prepare("INSERT INTO gaps VALUES (?, ?, ?, ?)");
-    known_bug::known_bug("old-app-stops-after-an-upgrade", its_statement.is_ok());
-}

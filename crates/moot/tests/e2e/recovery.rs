@@ -77,11 +77,14 @@ fn one_identity_works_on_two_devices_at_once() {
 }
 
 #[test]
-fn commands_share_a_home_with_each_other_and_with_a_steward_even_a_frozen_one() {
+fn commands_share_a_home_with_each_other_and_with_a_steward_even_a_suspended_one() {
     let mut world = World::new();
     let olive = world.owner.clone();
     let [ana, _] = world.admit(["ana", "spam"]);
-    let (steward, follower) = (olive.steward(), ana.follow());
+    let mut job = Command::new(env!("CARGO_BIN_EXE_moot"));
+    std::os::unix::process::CommandExt::process_group(&mut job, 0);
+    let (steward, follower) = (olive.start_with(job, ["steward"]), ana.follow());
+    steward.prints("ready");
     together(0..12, |number| olive.say(&format!("together {number}")));
     assert_eq!(olive.read().len(), 12);
 
@@ -92,7 +95,8 @@ fn commands_share_a_home_with_each_other_and_with_a_steward_even_a_frozen_one() 
     follower.prints("left behind");
 
     until("the steward has finished", || olive.status()["queued"] == 0);
-    steward.signal(Signal::STOP);
+    steward.signal(Signal::TSTP);
+    until("it has stopped", || steward.is_stopped());
     olive.say("past the frozen steward");
     assert_eq!(olive.json(["ban", "spam"])["locked_out"], true);
     steward.signal(Signal::CONT);

@@ -100,7 +100,8 @@ impl Community {
             && !status.has_backlog
             && !lock(&self.0.dispatch.waiting).are_relays_silent
             && !self.0.dispatch.store.message_writer.has_overflowed();
-        let follows = lock(&self.0.dispatch.waiting).follows.clone();
+        let mut follows = lock(&self.0.dispatch.waiting).follows.clone();
+        follows.retain(|&channel, _| self.relies_on_following(channel));
         let stored = self.read(move |reader| {
             let gaps = |id| {
                 let mut gaps = reader.archive.gaps(id, stream)?;

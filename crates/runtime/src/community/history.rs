@@ -77,7 +77,7 @@ impl Community {
         let (channel, dispatch) = (pager.channel, &self.0.dispatch);
         // What has come and could not be stored would be a hole in a span that is known to be whole.
         if dispatch.store.message_writer.flush().await.is_err() {
-            lock(&dispatch.asked).remove(&channel);
+            lock(&self.0.asked).remove(&channel);
         }
         let correction_ms = self.clock_correction_ms().await?;
         let mut source = Channel { community: self, id: channel, pager, correction_ms, give_up };
@@ -160,7 +160,7 @@ impl<F: Future, G: FnMut(Option<u64>) -> F> Source for Channel<'_, '_, G> {
     }
 
     fn asked<T>(&self, with: impl FnOnce(&mut Asked) -> T) -> T {
-        with(lock(&self.community.0.dispatch.asked).entry(self.id).or_default())
+        with(lock(&self.community.0.asked).entry(self.id).or_default())
     }
 
     async fn gaps(&mut self) -> Result<Gaps> {

@@ -174,7 +174,7 @@ impl Community {
     /// A process that was killed may have left some. They are listed first, so that none is taken which is written meanwhile.
     async fn remove_leftover_parcels(&self) -> Result<()> {
         let folder = self.0.folder.clone();
-        let names = blocking(move || disk::unattended(&folder)).await?;
+        let names = blocking(move || disk::files(&folder)).await?;
         let has_packed = !lock(&self.0.dispatch.parcels.unplaced).is_empty();
         if names.is_empty() || has_packed || self.unsent().await? > 0 {
             return Ok(());

@@ -14,14 +14,16 @@ use crate::driver::Stopped;
 pub struct Updates {
     receiver: broadcast::Receiver<Update>,
     closed: watch::Receiver<Option<Result<()>>>,
+    has_left: watch::Receiver<bool>,
 }
 
 impl Updates {
     pub(super) fn new(
         receiver: broadcast::Receiver<Update>,
         closed: watch::Receiver<Option<Result<()>>>,
+        has_left: watch::Receiver<bool>,
     ) -> Self {
-        Self { receiver, closed }
+        Self { receiver, closed, has_left }
     }
 
     /// Nothing once the community has been closed. Safe to cancel.
@@ -34,6 +36,7 @@ impl Updates {
                 Err(RecvError::Closed) => None,
             },
             _ = self.closed.wait_for(Option::is_some) => None,
+            Ok(_) = self.has_left.wait_for(|has_left| *has_left) => None,
         }
     }
 }

@@ -21,6 +21,11 @@ use super::websocket::Stream;
 /// curl's, for any proxy that is not reached by TLS.
 const USUAL_PORT: u16 = 1080;
 
+/// The variables for each kind of relay. The first that is set counts.
+const PLAIN: [&str; 3] = ["ws_proxy", "http_proxy", "all_proxy"];
+const SECURE: [&str; 3] = ["wss_proxy", "https_proxy", "all_proxy"];
+const EXEMPT: &str = "no_proxy";
+
 static PROXIES: OnceLock<Proxies> = OnceLock::new();
 
 /// Each is an error for the member to read, if its variable names no proxy.
@@ -32,6 +37,21 @@ struct Proxies {
 /// Has this process reach 127.0.0.1 without a proxy, for relays that it runs itself. Call it before any connection is made.
 pub fn reach_loopback_directly() {
     PROXIES.get_or_init(|| Proxies::new(variable, "127.0.0.1"));
+}
+
+/// The variables that decide which proxies this process uses, with their values. Nothing if they name none.
+pub fn named_proxies() -> Vec<(String, String)> {
+    let set = |names: &[&str]| {
+        let spellings = names.iter().flat_map(|name| [name.to_string(), name.to_uppercase()]);
+        let values = spellings.filter_map(|name| Some((name.to_lowercase(), variable(&name)?)));
+        Vec::from_iter(values.filter(|(_, value)| !value.trim().is_empty()))
+    };
+    let mut named = [set(&PLAIN), set(&SECURE)].concat();
+    if !named.is_empty() {
+        named.extend(set(&[EXEMPT]));
+    }
+    named.dedup();
+    named
 }
 
 /// The proxy through which a relay must be reached, if there is one.
@@ -56,7 +76,7 @@ impl Proxies {
                 (!value.is_empty() && !is_forged).then_some((name, value))
             })
         };
-        let exempt = format!("{} {also_exempt}", first(&["no_proxy"]).unwrap_or_default().1);
+        let exempt = format!("{} {also_exempt}", first(&[EXEMPT]).unwrap_or_default().1);
         let matcher = |names: &[&str]| {
             let (name, value) = first(names).unwrap_or_default();
             let built = Matcher::builder().all(value).no(exempt.replace(' ', ",")).build_strict();
@@ -64,10 +84,7 @@ impl Proxies {
                 format!("{name} must be a proxy's address, such as socks5h://127.0.0.1:9050")
             })
         };
-        Self {
-            plain: matcher(&["ws_proxy", "http_proxy", "all_proxy"]),
-            secure: matcher(&["wss_proxy", "https_proxy", "all_proxy"]),
-        }
+        Self { plain: matcher(&PLAIN), secure: matcher(&SECURE) }
     }
 
     fn of(&self, relay: &Place<'_>) -> Result<Option<Proxy>, DialError> {

@@ -1,86 +1,90 @@
-//! How the processes on one home know of each other. The kernel releases these locks however a process ends.
+//! The lock that makes one process the owner of a home. The kernel releases it however the process ends.
 
 use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use super::files::{names_in, open_file};
 use crate::{Error, Result};
 
-fn try_lock(path: &Path) -> Result<Option<File>> {
-    let file = open_file(path).map_err(Error::at(path))?;
-    match file.try_lock() {
-        Ok(()) => Ok(Some(file)),
-        Err(TryLockError::WouldBlock) => Ok(None),
-        Err(TryLockError::Error(error)) => Err(Error::at(path)(error)),
-    }
-}
+/// The same for every path that leads to one home, and different for a copy of it.
+pub(crate) type LockId = (u64, u64);
 
-/// A number that no other running process has for this community. Unsent work is filed under it.
 #[derive(Debug)]
-pub(crate) struct Seat {
-    pub number: u32,
-    _lock: File,
+pub(crate) struct Lock {
+    pub id: LockId,
+    path: PathBuf,
+    file: File,
 }
 
-impl Seat {
-    fn path(folder: &Path, number: u32) -> PathBuf {
-        folder.join(format!("seat-{number}.lock"))
+impl Lock {
+    pub fn open(path: PathBuf) -> Result<Self> {
+        let file = open_file(&path).map_err(Error::at(&path))?;
+        let metadata = file.metadata().map_err(Error::at(&path))?;
+        Ok(Self { id: (metadata.dev(), metadata.ino()), path, file })
     }
 
-    /// Takes the lowest vacant seat.
-    pub fn take(folder: &Path) -> Result<Self> {
-        let mut seats = (0..).filter_map(|number| Self::if_vacant(folder, number).transpose());
-        seats.next().unwrap_or(Err(Error::InUse))
-    }
-
-    pub fn if_vacant(folder: &Path, number: u32) -> Result<Option<Self>> {
-        Ok(try_lock(&Self::path(folder, number))?.map(|lock| Self { number, _lock: lock }))
-    }
-
-    /// Whether a process other than the caller's has a seat.
-    pub fn has_company(folder: &Path) -> Result<bool> {
-        let mut taken = 0;
-        for number in Self::used(folder) {
-            taken += usize::from(Self::if_vacant(folder, number)?.is_none());
+    /// Holds it until this is dropped, or fails with [`Error::Owned`].
+    pub fn take(&self) -> Result<()> {
+        match self.file.try_lock() {
+            Ok(()) => Ok(()),
+            Err(TryLockError::WouldBlock) => Err(Error::Owned(Holder(self.path.clone()))),
+            Err(TryLockError::Error(error)) => Err(Error::at(&self.path)(error)),
         }
-        Ok(taken > 1)
     }
+}
 
-    fn used(folder: &Path) -> impl Iterator<Item = u32> {
-        (0..).take_while(|&number| Self::path(folder, number).exists())
+/// Whoever has locked this file. It is looked up when it is shown.
+#[derive(Debug, Clone)]
+pub struct Holder(PathBuf);
+
+impl Holder {
+    fn name(&self) -> Option<String> {
+        let locked = self.0.metadata().ok()?;
+        let holds = |process: &Path, descriptor: &String| {
+            let file = process.join("fd").join(descriptor);
+            fs::read_link(&file).is_ok_and(|it| it.file_name() == self.0.file_name())
+                && file
+                    .metadata()
+                    .is_ok_and(|it| (it.dev(), it.ino()) == (locked.dev(), locked.ino()))
+                && fs::read_to_string(process.join("fdinfo").join(descriptor))
+                    .is_ok_and(|info| info.contains("FLOCK"))
+        };
+        names_in(Path::new("/proc")).ok()?.iter().find_map(|id| {
+            let process = Path::new("/proc").join(id.parse::<u32>().ok()?.to_string());
+            names_in(&process.join("fd")).ok()?.iter().find(|it| holds(&process, it))?;
+            let program = fs::read_to_string(process.join("comm")).ok()?;
+            Some(format!("process {id} ({})", program.trim_end()))
+        })
     }
+}
 
-    /// Deletes a community's files, unless a process has it open.
-    pub fn remove_all(folder: &Path) -> Result<()> {
-        let held =
-            Self::used(folder).map(|number| Self::if_vacant(folder, number)?.ok_or(Error::InUse));
-        let _held = held.collect::<Result<Vec<_>>>()?;
-        // Left by a crash without `state.db`, they would be in no list, and could not be forgotten.
-        for name in names_in(folder).map_err(Error::at(folder))? {
-            if name.starts_with("messages.db") {
-                fs::remove_file(folder.join(name)).map_err(Error::at(folder))?;
-            }
+impl std::fmt::Display for Holder {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.name().unwrap_or_else(|| "another program".into()))
+    }
+}
+
+/// Earlier releases knew no owner. Each of their processes locks a numbered file in the folder of a community that it has open,
+/// and its databases must not be upgraded under it.
+pub(crate) fn refuse_earlier_programs(community: &Path) -> Result<()> {
+    let paths = (0..).map(|number| community.join(format!("seat-{number}.lock")));
+    for path in paths.take_while(|path| path.exists()) {
+        match Lock::open(path)?.take() {
+            Err(Error::Owned(holder)) => return Err(Error::EarlierProgram(holder)),
+            taken => taken?,
         }
-        fs::remove_dir_all(folder).map_err(Error::at(folder))
     }
+    Ok(())
 }
 
-/// Says that a process which means to stay online is doing this member's steward work.
-#[derive(Debug)]
-pub(crate) struct Stewardship {
-    _lock: File,
-}
-
-impl Stewardship {
-    const FILE: &str = "steward.lock";
-
-    pub fn claim(folder: &Path) -> Result<Self> {
-        let path = folder.join(Self::FILE);
-        let lock = open_file(&path).and_then(|file| file.lock_shared().map(|()| file));
-        Ok(Self { _lock: lock.map_err(Error::at(path))? })
+/// Deletes the files of a community that is not open.
+pub(crate) fn remove_community(folder: &Path) -> Result<()> {
+    // Left by a crash without `state.db`, they would be in no list, and could not be forgotten.
+    for name in names_in(folder).map_err(Error::at(folder))? {
+        if name.starts_with("messages.db") {
+            fs::remove_file(folder.join(name)).map_err(Error::at(folder))?;
+        }
     }
-
-    pub fn is_claimed(folder: &Path) -> Result<bool> {
-        Ok(try_lock(&folder.join(Self::FILE))?.is_none())
-    }
+    fs::remove_dir_all(folder).map_err(Error::at(folder))
 }

@@ -6,7 +6,7 @@ use folkmoot_protocol::file::{Blob, sealed_size};
 use rusqlite::{OptionalExtension, params};
 
 use super::files::{Database, open_database};
-use super::{Seat, exists, make_room, names_in, remove_file};
+use super::{exists, make_room, names_in, remove_file};
 use crate::files::{BLOCK_BYTES, Spool, SpoolWriter};
 use crate::{Error, Result, blocking};
 
@@ -59,13 +59,8 @@ pub(crate) async fn read(folder: &Path, blob: &Blob) -> Result<Option<Spool>> {
     work.1.finish().await.map(Some)
 }
 
-/// The files of all of them, unless another process runs. That may be writing one for a post that it has yet to queue.
-pub(crate) fn unattended(folder: &Path) -> Result<Vec<String>> {
-    let all = files(folder)?;
-    Ok(if all.is_empty() || Seat::has_company(folder)? { Vec::new() } else { all })
-}
-
-fn files(folder: &Path) -> Result<Vec<String>> {
+/// The files of all of them.
+pub(crate) fn files(folder: &Path) -> Result<Vec<String>> {
     let names = names_in(folder).map_err(Error::at(folder))?;
     Ok(names.into_iter().filter(|name| name.starts_with(PREFIX)).collect())
 }
