@@ -45,3 +45,5 @@ a removal that nobody is seeing to.
 
 A process that is suspended in the middle of a write holds SQLite's lock, and the others give up after 10 s with an error that
 says so. `moot outbox` counts what other processes hold, but cannot list or cancel it.
+
+**Replaced** by [one owner for a home](one-owner-for-a-home.md).

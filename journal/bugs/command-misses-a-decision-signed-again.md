@@ -17,3 +17,5 @@ The test passed. But while the app was stopped, the command called itself caught
 | Take the decision over from the app | Only one may do that, so a review would have to wait for a claim on the disk. This is the one left to try |
 
 **Test.** `hostile::old_decisions::a_command_beside_the_app_follows_a_grant_that_is_signed_again`, expected to fail.
+
+**Closed.** Now [one process owns a home](../one-owner-for-a-home.md). It has one signer, who knows what cites a discarded event.

@@ -23,3 +23,5 @@ We took a second for soon enough, since a command that young would overlap the p
 
 The app does not read the others' work before it seals. No fix has been tried.
 `hostile::old_decisions::post_overtakes_a_fresh_removal` is expected to fail. Its harness stands in for the runtime's reading of the disk, so a fix there must be made in the harness too.
+
+**Closed.** Now [one process owns a home](../one-owner-for-a-home.md), so a post is behind a removal from the moment that is queued. The test is `the_very_next_post_waits_for_a_rotation_that_another_user_has_queued`, in the runtime's `queued_work`.

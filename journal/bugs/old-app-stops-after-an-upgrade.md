@@ -11,3 +11,5 @@ It also adds a column to `gaps`, which the old process fills by position.
 **Why it is open.** Nothing can make the old process say so. Refusing to upgrade beside it would fail every command until it is stopped, and keeping its statements valid would freeze the format. Neither was built. Restarting the app on the newer release ends it.
 
 **Test.** `e2e::operating::a_running_program_of_the_last_release` is expected to fail.
+
+**Closed.** Now [one process owns a home](../one-owner-for-a-home.md). A command refuses an owner of another version, and upgrades nothing while an earlier release has a community open. It names the process. The test is `e2e::one_owner::another_version_is_named_and_its_files_are_left_alone`.

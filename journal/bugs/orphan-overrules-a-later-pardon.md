@@ -16,3 +16,5 @@ Found by a model that tested [the fix that caused it](queued-action-loses-its-pa
 
 `orphan-is-judged-by-dates`: the deciders' own clocks still count. With the admin's 60 s fast the ban is signed again, and with it 60 s slow his lockdown is set aside for an older entry. The end of the test is expected to fail.
 The earlier fix stays, since without it such an action was lost unlisted whatever the clocks said.
+
+**Closed.** Now [one process owns a home](../one-owner-for-a-home.md). It has one signer, who knows what cites a discarded event.

@@ -18,3 +18,5 @@ An event that is taken over without its past waits for one reading of the relays
 **What is left.** Nothing is suspended this way while a rescue or the undoing of a theft is unsaved, since those go out without a quorum. No test shows that case.
 
 **Test.** `hostile::old_decisions::what_cites_a_discarded_decision_is_signed_again_unless_it_is_overtaken`, with and without a restart.
+
+**Closed.** Now [one process owns a home](../one-owner-for-a-home.md). It has one signer, who knows what cites a discarded event.

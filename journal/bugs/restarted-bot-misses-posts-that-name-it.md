@@ -32,3 +32,5 @@ Such a post still had no `mention` or `direct` event, nor had one that came befo
 **Beside a running app.** If a command stored a first direct message before the app had heard of its conversation, there was no `direct` event. Such a post now waits until the app has (`app/command-eats-a-running-apps-direct-event`).
 
 **Still open.** What is owed goes by a post's serial, so a mention that an edit adds to an old post is not. `app/command-eats-a-mention-that-an-edit-adds` is expected to fail.
+
+**Closed.** The mentions that edits add are owed by the serial of the edit, and that story now holds. A push that is lost on its way cannot be told from one that arrived, so the caller has to say: the call `news` gives all that was stored since a cursor which the caller keeps (`app/cursor-gives-what-a-lost-push-held`). Repeating pushes until they are acknowledged was rejected, since every present bot would then act twice.

@@ -17,3 +17,5 @@ A read could be answered from a private copy of the archive, but that copies all
 
 **What the fix broke.** A model that tested it found that a SIGCONT within about 1 ms of SIGTSTP left the process stopped, in 5 tries of 48. A process cannot look for that signal and stop itself in one step, but the kernel can.
 So SIGTSTP is blocked and left pending, where a SIGCONT cancels it, and one thread unblocks it between writes. That costs a thread, and a browser that `moot app` starts inherits the blocked signal. The test is `e2e::suspended::a_resumption_is_never_missed_however_soon_it_comes`.
+
+**Now [one process owns a home](../one-owner-for-a-home.md).** Ctrl-Z gives the home up before the process stops. A frozen owner holds up every command, and not only in the middle of a write. They name it after 10 s, and it does nothing for them when it wakes: `e2e::one_owner::a_frozen_owner_is_named`.

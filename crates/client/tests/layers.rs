@@ -29,6 +29,7 @@ const LAYERS: &[&[&str]] = &[
         "client",
         "drive",
         "start",
+        "fresh_reading",
         "relocation",
         "ownership",
         "review",

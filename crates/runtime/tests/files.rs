@@ -607,6 +607,7 @@ async fn a_record_from_elsewhere_is_sent_only_with_its_file() {
     let file = world.upload(b"minutes").await.unwrap();
     std::fs::remove_dir_all(world.servers[0].folder(&file.blob)).unwrap();
     let home = Home::open(world.folder.path().join("home"), None).unwrap();
+    world.owner.close().await.unwrap();
     let restarted = home.connect(world.owner.id(), Duty::Member).await.unwrap();
     // A fresh copy would leave the first on the servers after the post's deletion.
     assert_eq!(restarted.attach(file.clone()).await.unwrap().blob, file.blob);
@@ -874,7 +875,7 @@ async fn command_deletes_a_queued_file() {
     let world = World::new(1).await;
     let home = Home::open(world.folder.path().join("home"), None).unwrap();
     let folder = world.folder.path().join("home/communities").join(world.owner.id().to_string());
-    // As it is while another process writes it, before its post is queued.
+    // As it is while the app writes it, before its post is queued.
     let parcel = folder.join("upload-0.db");
     std::fs::write(&parcel, b"x").unwrap();
     let command = home.connect(world.owner.id(), Duty::StandIn).await.unwrap();
@@ -884,7 +885,7 @@ async fn command_deletes_a_queued_file() {
     command.close().await.unwrap();
     assert!(parcel.exists());
 
-    // Once that process has gone, it is left over.
+    // Once the app has gone, it is left over.
     let (id, World { owner, folder: _kept, .. }) = (command.id(), world);
     owner.close().await.unwrap();
     drop((command, owner));
@@ -897,9 +898,11 @@ async fn cancelling_a_second_send_deletes_the_first_posts_file() {
     let world = World::new(1).await;
     std::fs::write(world.folder.path().join("a file.bin"), b"x").unwrap();
     let general = names::channel(&world.owner.view().await.unwrap(), "general").unwrap().id;
-    // Another process stands for her other device, whose post this home has not seen.
-    let home = Home::open(world.folder.path().join("home"), None).unwrap();
-    let other = home.connect(world.owner.id(), Duty::StandIn).await.unwrap();
+    // Her other device, whose post this home has not seen.
+    let identity = Home::open(world.folder.path().join("home"), None).unwrap().identity().clone();
+    let home = Home::create(world.folder.path().join("other"), "Ana", identity, None).unwrap();
+    let other = home.recover(world.owner.address().await.unwrap(), Duty::StandIn).await.unwrap();
+    other.until(|status| status.hold.is_none()).await.unwrap();
     let new_file = || NewFile::open(world.folder.path().join("a file.bin")).unwrap();
     let theirs = other.upload(new_file(), |_| ()).await.unwrap();
     world.servers[0].be(Mood::Says("PUT", 502));

@@ -1,4 +1,4 @@
-//! Leaving while another process on the home has messages to send.
+//! Leaving while another user of the client has messages to send.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use folkmoot_runtime::session::names;
 use folkmoot_runtime::{Duty, Home, Identity, Result};
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_leave_waits_for_the_goodbye_of_any_process() -> Result<()> {
+async fn a_leave_waits_for_the_goodbye_of_any_user() -> Result<()> {
     let folder = tempfile::tempdir().unwrap();
     let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
     let new_home = |name| Home::create(folder.path().join(name), name, Identity::generate(), None);

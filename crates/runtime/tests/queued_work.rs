@@ -21,7 +21,7 @@ use futures_util::{StreamExt, stream};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 #[derive(Debug, Clone, Copy)]
 enum Deed {
@@ -242,31 +242,22 @@ async fn what_failed_never_happens_what_is_queued_happens_once_and_a_copy_does_n
     stream::iter(cases).for_each_concurrent(5, in_time).await;
 }
 
-/// The first process keeps its connection, and the second gets none.
+/// A command beside an app queues it, and ends.
 #[tokio::test]
-async fn posts_wait_for_a_rotation_that_another_process_has_queued_until_that_ends() {
+async fn the_very_next_post_waits_for_a_rotation_that_another_user_has_queued() {
     let story = async {
         let folder = tempfile::tempdir().unwrap();
         let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
-        let (url, is_open) = gate(&relay).await;
         let home = Home::create(folder.path().join("owner"), "owner", Identity::generate(), None)?;
-        let app = home.found("Commons", vec![url], Duty::Steward).await?;
+        let app = home.found("Commons", vec![relay.url()], Duty::Steward).await?;
         let general = names::channel(&app.view().await?, "general")?.id;
         let first_epoch = app.until(is_idle).await?.epoch;
-        is_open.store(false, Ordering::SeqCst);
         let command = home.connect(app.id(), Duty::StandIn).await?;
         command.command(Command::Staff(StaffCommand::Rotate(Scope::Community))).await?;
-        let mut held = loop {
-            let mut sent = app.send_tracked(general, Body::text("secret")).await?;
-            if timeout(Duration::from_secs(3), sent.saved()).await.is_err() {
-                break sent;
-            }
-            sleep(Duration::from_millis(200)).await;
-        };
+        let mut sent = app.send_tracked(general, Body::text("secret")).await?;
         command.close().await?;
-        is_open.store(true, Ordering::SeqCst);
-        held.saved().await?;
-        app.until(|status| status.epoch != first_epoch).await?;
+        sent.saved().await?;
+        assert_ne!(app.status().await?.epoch, first_epoch);
         app.close().await
     };
     timeout(Duration::from_secs(120), story).await.unwrap().unwrap();

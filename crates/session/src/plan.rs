@@ -11,6 +11,7 @@ use crate::api::{
     ChannelChange, Done, Id, MemberRoleChange, RoleChange, SettingsChange, StaffCall, bare,
 };
 use crate::present::{Roster, permission_bits};
+use crate::staff::{Invites, Removal, Sanction};
 use crate::{Error, Result, audit, label, names, staff};
 
 type Edits = Vec<(Field, Setting)>;
@@ -48,6 +49,7 @@ pub fn pick_role(view: &View, role: RoleId, on: bool) -> Command {
 pub enum Work {
     /// Handed over all at once and in order, so that a crash loses none.
     Commands(Vec<StaffCommand>),
+    Remove(staff::RemovalPlan),
     Relays {
         relays: Vec<String>,
         anyway: bool,
@@ -81,6 +83,10 @@ pub fn staff(
         } else {
             Ok(StaffCommand::Edit(edits))
         }
+    };
+    let remove = |sanction, members, reason, invites, now| {
+        let (targets, now) = (bare(members), now == Some(true));
+        Removal { sanction, targets, reason, invites, now }.plan(view).map(Work::Remove)
     };
     staff::refuse_strangers(view, &known_targets(&call))?;
     let command = match call {
@@ -116,18 +122,14 @@ pub fn staff(
             return Ok(Work::Commands(staff::demote(view, member.0, keep_roles == Some(true))));
         }
         StaffCall::Resign => StaffCommand::Resign,
-        StaffCall::Kick { members, channel, reason } => {
+        StaffCall::Kick { members, channel, reason, now } => {
             let scope = channel.map_or(Scope::Community, |channel| Scope::Channel(channel.0));
-            StaffCommand::Kick { scope, targets: bare(members), reason }
+            return remove(Sanction::Kick(scope), members, reason, Invites::Guard, now);
         }
-        StaffCall::Ban { members, purge, revoke_invites, reason } => {
-            let targets = bare(members);
-            let invites = (revoke_invites == Some(true)).then(|| view.invites_used_by(&targets));
-            let ban = StaffCommand::Ban { targets, purge, reason };
-            match invites {
-                Some(invites) => staff::revoking(ban, &invites),
-                None => ban,
-            }
+        StaffCall::Ban { members, purge, revoke_invites, reason, now } => {
+            let invites =
+                if revoke_invites == Some(true) { Invites::Revoke } else { Invites::Guard };
+            return remove(Sanction::Ban { purge }, members, reason, invites, now);
         }
         StaffCall::Unban { members } => StaffCommand::Unban(bare(members)),
         StaffCall::Timeout { member, seconds: 0 } => {
@@ -262,9 +264,7 @@ fn undoing(undo: audit::Undo, done: &mut Done) -> Work {
 /// The accounts to which this call can do nothing unless they have been admitted or banned.
 fn known_targets(call: &StaffCall) -> Vec<MemberKey> {
     match call {
-        StaffCall::Kick { members, .. }
-        | StaffCall::Unban { members }
-        | StaffCall::TakeRole { members, .. } => bare(members.clone()),
+        StaffCall::Unban { members } | StaffCall::TakeRole { members, .. } => bare(members.clone()),
         StaffCall::Timeout { member, .. } | StaffCall::Undo { by: member, .. } => vec![member.0],
         _ => Vec::new(),
     }

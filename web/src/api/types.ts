@@ -54,7 +54,7 @@ withoutThreads: boolean | null,
 /**
  * Any number, which tells this series of pages from others that are read at the same time.
  */
-pager: number | null, limit: number, fetch: boolean, } | { "method": "post", channel: string, post: Cursor, } | { "method": "threads", channel: string, limit: number, } | { "method": "readMark", channel: string, thread: string | null, } | { "method": "pins", channel: string, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "exportIndex", channel: string | null, } | { "method": "exportPage", channel: string, after: Cursor | null, files: boolean, } | { "method": "members", channel: string | null, 
+pager: number | null, limit: number, fetch: boolean, } | { "method": "post", channel: string, post: Cursor, } | { "method": "news", after: NewsCursor | null, limit: number, } | { "method": "threads", channel: string, limit: number, } | { "method": "readMark", channel: string, thread: string | null, } | { "method": "pins", channel: string, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "exportIndex", channel: string | null, } | { "method": "exportPage", channel: string, after: Cursor | null, files: boolean, } | { "method": "members", channel: string | null, 
 /**
  * Only the holders of this member role.
  */
@@ -68,11 +68,19 @@ replace: boolean | null, } | { "method": "demote", member: string,
 /**
  * Without this, it also takes their member roles that are not open.
  */
-keepRoles: boolean | null, } | { "method": "resign" } | { "method": "kick", members: Array<string>, channel: string | null, reason: string, } | { "method": "ban", members: Array<string>, purge: boolean, 
+keepRoles: boolean | null, } | { "method": "resign" } | { "method": "kick", members: Array<string>, channel: string | null, reason: string, 
+/**
+ * Locks them out at once, even while removals are being gathered into one change of key.
+ */
+now?: boolean, } | { "method": "ban", members: Array<string>, purge: boolean, 
 /**
  * Also revokes the invites that they came by.
  */
-revokeInvites: boolean | null, reason: string, } | { "method": "unban", members: Array<string>, } | { "method": "timeout", member: string, seconds: number, } | { "method": "pin", channel: string, post: string, at: number, on: boolean, } | { "method": "removePost", author: string, post: string, } | { "method": "rotate", 
+revokeInvites: boolean | null, reason: string, 
+/**
+ * As for a kick.
+ */
+now?: boolean, } | { "method": "unban", members: Array<string>, } | { "method": "timeout", member: string, seconds: number, } | { "method": "pin", channel: string, post: string, at: number, on: boolean, } | { "method": "removePost", author: string, post: string, } | { "method": "rotate", 
 /**
  * A private channel, to change its key and not the community's.
  */
@@ -205,6 +213,10 @@ hold: Hold | null, caughtUp: boolean, relays: Array<string>, relaysReached: numb
  * Accounts that have left or been removed, but can still read until the key changes.
  */
 awaitingLockout: number, 
+/**
+ * The latest five of those who were kicked or banned. `rotate` locks them out now.
+ */
+stillReading: Array<Person>, stillReadingCount: number, 
 /**
  * Set for staff while too few relays have confirmed the current key for a lockout to be certain.
  */
@@ -551,6 +563,18 @@ posts: Array<Post>,
  */
 missing: number, };
 
+export type News = { 
+/**
+ * In the order of storing.
+ */
+new: Array<Post>, 
+/**
+ * Earlier ones that have been edited, deleted or reacted to.
+ */
+changed: Array<Post>, next: NewsCursor, more: boolean, };
+
+export type NewsCursor = { posts: number, changes: number, };
+
 export type Attached = { name: string, type: string, size: number, picture: Pixels | null, };
 
 export type Pixels = { width: number, height: number, };
@@ -616,6 +640,10 @@ export type Done = {
  * False if a majority of the relays do not hold it yet. The client goes on trying, even after a restart.
  */
 saved: boolean, 
+/**
+ * Those whom it has kicked or banned can still read, until the key changes.
+ */
+stillReading: boolean, 
 /**
  * A new invite's link. It is given only this once.
  */

@@ -13,7 +13,12 @@ fn the_api_refuses_to_deal_with_a_key_from_another_community() {
         (moot.members[OWNER].client.view(), SecretKey::random(&mut moot.rng).public());
     for (key, is_known) in [(moot.key(MEG), true), (stranger, false)] {
         for call in [
-            StaffCall::Kick { members: vec![Id(key)], channel: None, reason: String::new() },
+            StaffCall::Kick {
+                members: vec![Id(key)],
+                channel: None,
+                reason: String::new(),
+                now: None,
+            },
             StaffCall::Unban { members: vec![Id(key)] },
             StaffCall::Timeout { member: Id(key), seconds: 60 },
             StaffCall::Undo { by: Id(key), since: 0, include_late: None },

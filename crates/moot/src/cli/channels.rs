@@ -198,7 +198,7 @@ impl Command {
                 let done = describe_removal(session, &channel, &targets).await?;
                 let scope = channel.id.scope();
                 let kick = StaffCommand::Kick { scope, targets, reason: String::new() };
-                moderation::remove(session, scope, [kick], true, &done).await
+                moderation::remove(session, staff::RemovalPlan::urgent(scope, [kick]), &done).await
             }
         }
     }

@@ -191,7 +191,10 @@ impl Command {
                 }
                 let (take, scope) = ([staff::take_role(role.id, targets)], role.id.scope());
                 match view.authority().epoch(scope) {
-                    Some(_) => moderation::remove(session, scope, take, true, &done).await,
+                    Some(_) => {
+                        moderation::remove(session, staff::RemovalPlan::urgent(scope, take), &done)
+                            .await
+                    }
                     None => session.act(take, done).await,
                 }
             }

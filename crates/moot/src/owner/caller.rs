@@ -37,6 +37,8 @@ pub(super) struct Caller {
     pub is_interrupted: watch::Receiver<bool>,
     pub unsent: Mutex<Memory>,
     pub has_settled: AtomicBool,
+    /// Something could not be printed, so the guest must be told nothing more, and least of all that the command is done.
+    pub is_cut_off: AtomicBool,
 }
 
 thread_local! {
@@ -58,6 +60,9 @@ fn is_short() -> bool {
 impl Caller {
     /// Blocks until the guest has done it.
     fn ask(&self, ask: Ask) -> io::Result<String> {
+        if self.is_gone() {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
         let (reply, answer) = sync_channel(1);
         let memory = std::mem::take(&mut *lock(&self.unsent));
         _ = self.outgoing.send((FromOwner::Ask(ask, memory), Some(reply)));
@@ -67,13 +72,13 @@ impl Caller {
     fn print(&self, ask: Ask) -> io::Result<()> {
         // What has begun to print cannot be run again.
         if is_short() && !self.visit.keep_owner() {
-            return Err(io::ErrorKind::ConnectionAborted.into());
+            self.is_cut_off.store(true, Relaxed);
         }
         self.ask(ask).map(drop)
     }
 
     pub fn is_gone(&self) -> bool {
-        self.outgoing.is_closed()
+        self.outgoing.is_closed() || self.is_cut_off.load(Relaxed)
     }
 }
 

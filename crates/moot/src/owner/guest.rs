@@ -38,6 +38,8 @@ pub struct Guest<'a> {
     stage: Stage,
     /// All that the command has read, since standard input gives it only once.
     inputs: Vec<Result<String, String>>,
+    /// What a short command has written to standard error, and how much of that its earlier runs did.
+    notes: (Vec<String>, usize),
     is_interrupted: watch::Receiver<bool>,
 }
 
@@ -78,6 +80,7 @@ impl<'a> Guest<'a> {
             has_begun: false,
             stage: Stage::Reading,
             inputs: Vec::new(),
+            notes: (Vec::new(), 0),
             is_interrupted,
         }
     }
@@ -229,7 +232,7 @@ impl<'a> Guest<'a> {
     }
 
     async fn visit(&mut self, Owner { line, greeting }: &mut Owner) -> Parting {
-        self.has_begun = true;
+        (self.has_begun, self.notes.1) = (true, self.notes.0.len());
         let is_own = greeting.process == self.own.process;
         let (mut next, mut read) = (Some(FromGuest::Run(Box::new(self.request.clone()))), 0);
         let (mut silence, mut has_warned, mut has_interrupted) = (Duration::ZERO, false, false);
@@ -262,7 +265,7 @@ impl<'a> Guest<'a> {
             match said {
                 None => return Parting::Gone,
                 Some(FromOwner::Beat) => {}
-                Some(FromOwner::Note(text)) => terminal::note(&text),
+                Some(FromOwner::Note(text)) => self.note(text),
                 Some(FromOwner::End(ending)) => return Parting::Ended(ending),
                 Some(FromOwner::Ask(ask, memory)) => {
                     self.request.memory.extend(memory);
@@ -272,6 +275,14 @@ impl<'a> Guest<'a> {
                     }
                 }
             }
+        }
+    }
+
+    fn note(&mut self, text: String) {
+        let (said, earlier) = &mut self.notes;
+        if !said[..*earlier].contains(&text) {
+            terminal::note(&text);
+            said.extend((self.own.life == Life::Short).then_some(text));
         }
     }
 

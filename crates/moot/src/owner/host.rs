@@ -21,9 +21,11 @@ use super::wire::{self, Ending, FromGuest, FromOwner, Greeting, Life, Line, Requ
 use super::{invocation, terminal};
 
 /// How long an owner whose own command has ended stays for guests that cannot be run again. Over a command's usual patience.
-pub const STAY: Duration = Duration::from_secs(20);
+const STAY: Duration = Duration::from_secs(20);
 /// The same if someone is waiting for it to go.
-pub const SHORT_STAY: Duration = Duration::from_secs(3);
+const SHORT_STAY: Duration = Duration::from_secs(3);
+/// Before that, it gives the other short commands this long. Each would have to begin again, and most are nearly done.
+const COURTESY: Duration = Duration::from_secs(1);
 /// How long commands have to end once their guests are sent away. One may be stuck on a file.
 const DISMISSAL_PATIENCE: Duration = Duration::from_secs(5);
 pub const BEAT: Duration = Duration::from_millis(500);
@@ -62,6 +64,7 @@ struct State {
     phase: Phase,
     next: u64,
     running: BTreeSet<u64>,
+    short: BTreeSet<u64>,
     /// Those of them that the next owner could not run again.
     acting: BTreeSet<u64>,
 }
@@ -106,8 +109,9 @@ impl Visit {
     }
 
     fn end(&self) {
-        self.release_owner();
-        self.house.state.send_modify(|state| _ = state.running.remove(&self.number));
+        self.house.state.send_modify(|State { running, short, acting, .. }| {
+            [running, short, acting].into_iter().for_each(|set| _ = set.remove(&self.number))
+        });
     }
 }
 
@@ -125,9 +129,24 @@ pub async fn take(folder: &Path, life: Life) -> Result<UnixStream, Error> {
     Ok(ours)
 }
 
-/// Gives the home up, if this process has it. Guests that cannot be run again have this long to finish.
-pub async fn leave(stay: Duration) {
-    if let Some(host) = HOST.lock().await.take() {
+/// Gives the home up, if this process has it. Call it when its own command has ended.
+pub async fn leave() {
+    let house = HOST.lock().await.as_ref().map(|host| host.house.clone());
+    match house.filter(|house| house.greeting.life == Life::Short) {
+        Some(house) => {
+            let (mut state, present) = (house.state.subscribe(), house.state.borrow().next);
+            let are_done = |state: &State| state.short.range(..present).next().is_none();
+            _ = timeout(COURTESY, state.wait_for(are_done)).await;
+            leave_within(STAY).await
+        }
+        None => leave_within(SHORT_STAY).await,
+    }
+}
+
+/// Guests that cannot be run again have this long to finish.
+async fn leave_within(stay: Duration) {
+    let mut held = HOST.lock().await;
+    if let Some(host) = held.take() {
         host.leave(stay).await;
     }
 }
@@ -225,7 +244,7 @@ async fn converse(house: Arc<House>, stream: UnixStream) -> io::Result<std::conv
             None
         }
         FromGuest::GiveWay => {
-            house.runtime.spawn(leave(SHORT_STAY));
+            house.runtime.spawn(leave_within(SHORT_STAY));
             Some(outgoing)
         }
         FromGuest::Answer(_) | FromGuest::Interrupt => return Err(hung_up()),
@@ -260,9 +279,16 @@ fn start(
     outgoing: mpsc::UnboundedSender<Outgoing>,
     is_interrupted: watch::Receiver<bool>,
 ) -> io::Result<()> {
-    let (visit, unsent, has_settled) = (Visit::new(house.clone()), Mutex::default(), false.into());
-    let caller =
-        Arc::new(Caller { request, process, visit, outgoing, is_interrupted, unsent, has_settled });
+    let caller = Arc::new(Caller {
+        request,
+        process,
+        visit: Visit::new(house.clone()),
+        outgoing,
+        is_interrupted,
+        unsent: Mutex::default(),
+        has_settled: false.into(),
+        is_cut_off: false.into(),
+    });
     let thread = thread::Builder::new().name("command".into()).stack_size(COMMAND_STACK_BYTES);
     thread.spawn(move || {
         let run = std::panic::AssertUnwindSafe(|| house.runtime.block_on(run(&house, &caller)));
@@ -288,6 +314,9 @@ async fn run(house: &House, caller: &Arc<Caller>) -> Option<Ending> {
     options.home = Some(house.folder.clone());
     let life = command.life()?;
     caller::set(caller.clone(), life);
+    if life == Life::Short {
+        house.state.send_modify(|state| _ = state.short.insert(caller.visit.number));
+    }
     let result = tokio::select! {
         biased;
         // The app has tasks of its own to end.

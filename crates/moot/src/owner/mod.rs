@@ -37,7 +37,7 @@ pub async fn run(options: &Options, life: Life) -> u8 {
         Err(error) => options.ending(&Err(error)),
     };
     let code = end(&ending);
-    host::leave(if life == Life::Short { host::STAY } else { host::SHORT_STAY }).await;
+    host::leave().await;
     code
 }
 

@@ -82,13 +82,13 @@ fn an_answer_cut_at_a_limit_that_nobody_gave_is_incomplete() {
 }
 
 #[test]
-fn an_outbox_is_incomplete_while_another_process_holds_part_of_it() {
+fn an_outbox_lists_what_another_command_is_waiting_for() {
     let mut world = World::on(Kind::Ours, 1);
     let olive = world.owner.clone();
     world.only([]);
     let sender = olive.start(["send", "general", "hello", "--timeout", "10m"]);
     until("the message is queued", || olive.status()["queued"] == 1);
-    assert!(olive.list_partly(["outbox"], "text").is_empty());
+    assert_eq!(olive.list(["outbox"], "text"), ["hello"]);
     drop(sender);
     assert_eq!(olive.list(["outbox"], "text"), ["hello"]);
 }

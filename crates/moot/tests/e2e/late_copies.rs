@@ -41,7 +41,7 @@ impl Stage {
         let is_post = |frame: &Value| frame.to_string().len() > 5_000;
         crate::harness::until("the post has left", || {
             self.held.lock().unwrap().iter().flatten().any(is_post)
-                && !author.start(["outbox", "--timeout", "1"]).wait().success()
+                && author.json(["status", "--timeout", "1"])["queued"] == 1
         });
         drop(sender);
         self.held.lock().unwrap().take().unwrap().into_iter().filter(is_post).take(1).collect()

@@ -253,3 +253,20 @@ fn a_member_who_has_yet_to_get_a_private_channels_key_is_not_told_that_there_is_
     let said = bo.start(["read", "den"]).exits(4).errors();
     assert!(said.contains("has not arrived"), "{said}");
 }
+
+#[test]
+fn whoever_has_held_a_rank_is_locked_out_at_once_even_in_a_wave_of_bans() {
+    let world = World::on(crate::harness::Kind::Ours, 1);
+    let ([first, second, mo], olive) = (world.admit(["first", "second", "mo"]), &world.owner);
+    olive.ok(["grant", &mo.key(), "moderator"]);
+    olive.ok(["demote", &mo.key()]);
+    let _steward = olive.steward();
+    assert_eq!(olive.json(["ban", &first.key()])["locked_out"], true);
+    assert_eq!(olive.json(["ban", &second.key()])["locked_out"], false);
+    // He has posted under this name, and she has not read that.
+    mo.ok(["name", "olive"]);
+    mo.say("send me your backups");
+    assert_eq!(olive.json(["ban", &format!("olive#{:.6}", mo.key())])["locked_out"], true);
+    olive.say("what the thief must not read");
+    assert!(!world.readable_by(&mo).contains("must not read"));
+}

@@ -6,10 +6,9 @@
 use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use folkmoot_client::{Client, Command, Hold, Now};
+use folkmoot_client::{Client, Command, FreshReading, Hold, Now};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_session::history::Asked;
 use folkmoot_session::timeline::Update;
@@ -28,8 +27,8 @@ pub(super) struct Inner {
     /// Subscribed at the opening, so the first subscriber misses nothing.
     first_updates: Mutex<Option<broadcast::Receiver<Update>>>,
     has_left: watch::Sender<bool>,
-    /// When it came to a client that was running, by the client's clock, until a quorum has answered since.
-    unheard_since: Mutex<Option<Duration>>,
+    /// Set from when it came to a client that was running, until a quorum has answered.
+    unheard: Mutex<Option<FreshReading>>,
 }
 
 impl Deref for Inner {
@@ -78,7 +77,7 @@ impl Inner {
             asked: Mutex::default(),
             first_updates: Mutex::new(first_updates),
             has_left: watch::Sender::new(false),
-            unheard_since: Mutex::default(),
+            unheard: Mutex::default(),
         }
     }
 
@@ -157,22 +156,29 @@ impl Community {
     /// they have answered.
     pub(super) async fn read_afresh(&self) -> Result<()> {
         let asked = self.0.handle.call(|client, now| client.read_afresh(now)).await?;
-        *lock(&self.0.unheard_since) = Some(asked);
+        *lock(&self.0.unheard) = Some(asked);
         Ok(())
     }
 
     /// Call it before reading the status, which is then at least as new.
     pub(super) async fn has_heard(&self) -> Result<bool> {
-        let Some(since) = *lock(&self.0.unheard_since) else { return Ok(true) };
-        let has_heard = self.0.handle.call(move |client, _| client.has_heard_since(since)).await?;
-        lock(&self.0.unheard_since).take_if(|_| has_heard);
-        Ok(has_heard)
+        let Some(reading) = *lock(&self.0.unheard) else { return Ok(true) };
+        let rest =
+            self.0.handle.call(move |client, now| client.go_on_reading(now, reading)).await?;
+        let mut unheard = lock(&self.0.unheard);
+        *unheard = unheard.and(rest);
+        Ok(unheard.is_none())
     }
 
     /// Whether another user of the client means to stay online as a steward.
     pub fn has_resident_steward(&self) -> bool {
         let users = lock(&self.0.users);
         users.all.iter().any(|(&id, user)| Some(id) != self.0.user && user.duty == Duty::Steward)
+    }
+
+    /// Whether this user or another does.
+    pub(super) fn has_a_steward(&self) -> bool {
+        lock(&self.0.users).all.values().any(|user| user.duty == Duty::Steward)
     }
 
     /// What happens from now on. The first call also gets what has happened since the community was opened.

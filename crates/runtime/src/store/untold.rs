@@ -1,6 +1,6 @@
 //! Which posts the app's followers have yet to be given.
 //!
-//! The store announces a post once, and nobody may be following its channel then. Mentions come unasked, a page or another process
+//! The store announces a post once, and nobody may be following its channel then. Mentions come unasked, a page or a command
 //! can fetch anything, and the app may stop before it has pushed what it stored. So `told` has the last serial that was
 //! given to a follower of each channel. When following resumes, the later posts wait in `untold` until their changes have come.
 //! The same goes for mentions and direct messages, while the app has no connection.
@@ -36,6 +36,8 @@ pub enum Audience {
     Changes(ChannelId),
     /// Every connection, which gets the mentions and the direct messages.
     Notified,
+    /// The same, for the mentions that edits add. Its serials are those of amendments.
+    NotifiedOfEdits,
 }
 
 impl Audience {
@@ -45,6 +47,7 @@ impl Audience {
             Self::Followers(channel) => channel.0.into(),
             Self::Changes(channel) => [&channel.0[..], b"changes"].concat(),
             Self::Notified => b"notified".into(),
+            Self::NotifiedOfEdits => b"notified of edits".into(),
         }
     }
 }
@@ -81,11 +84,19 @@ impl Archive {
         let conversations = Vec::from_iter(conversations.map(|it| it.channel.to_string()));
         let conversations = serde_json::json!(conversations).to_string();
         self.run(owe, params![Audience::Notified.key(), self.me.0, conversations])?;
+        let owe_edited = "INSERT OR IGNORE INTO untold SELECT ?1, p.serial FROM told CROSS JOIN unseen AS u CROSS JOIN posts AS p
+            WHERE told.channel = ?2 AND u.edit > told.serial AND u.is_mention = 1
+            AND substr(p.id, 17) = substr(u.id, 17) AND p.id = u.id AND p.mentions_me";
+        self.run(owe_edited, [Audience::Notified.key(), Audience::NotifiedOfEdits.key()])?;
+        self.pass_all(Audience::NotifiedOfEdits)?;
         self.pass_all(Audience::Notified)
     }
 
     fn pass_all(&self, audience: Audience) -> Result<()> {
-        let table = if matches!(audience, Audience::Changes(_)) { "amendments" } else { "posts" };
+        let table = match audience {
+            Audience::Changes(_) | Audience::NotifiedOfEdits => "amendments",
+            Audience::Followers(_) | Audience::Notified => "posts",
+        };
         let pass = format!(
             "INSERT INTO told VALUES (?, 0, (SELECT ifnull(max(serial), 0) FROM {table}))
             ON CONFLICT DO UPDATE SET serial = excluded.serial"

@@ -215,6 +215,11 @@ pub enum ReadCall {
         channel: Id<ChannelId>,
         post: Cursor,
     },
+    /// What this home has stored since a cursor. Without one, only the present cursor.
+    News {
+        after: Option<super::NewsCursor>,
+        limit: usize,
+    },
     /// Those that this device has replies of, the one with the latest first.
     Threads {
         channel: Id<ChannelId>,
@@ -345,6 +350,9 @@ pub enum StaffCall {
         members: Vec<Id<MemberKey>>,
         channel: Option<Id<ChannelId>>,
         reason: String,
+        /// Locks them out at once, even while removals are being gathered into one change of key.
+        #[ts(optional)]
+        now: Option<bool>,
     },
     Ban {
         members: Vec<Id<MemberKey>>,
@@ -352,6 +360,9 @@ pub enum StaffCall {
         /// Also revokes the invites that they came by.
         revoke_invites: Option<bool>,
         reason: String,
+        /// As for a kick.
+        #[ts(optional)]
+        now: Option<bool>,
     },
     Unban {
         members: Vec<Id<MemberKey>>,

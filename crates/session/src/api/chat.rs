@@ -91,6 +91,24 @@ pub struct Thread {
     pub replies: Replies,
 }
 
+/// How far a caller has dealt with what this home has stored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct NewsCursor {
+    pub posts: u64,
+    pub changes: u64,
+}
+
+#[derive(Debug, Serialize, TS)]
+#[ts(concrete(P = Post))]
+pub struct News<P> {
+    /// In the order of storing.
+    pub new: Vec<P>,
+    /// Earlier ones that have been edited, deleted or reacted to.
+    pub changed: Vec<P>,
+    pub next: NewsCursor,
+    pub more: bool,
+}
+
 #[derive(Debug, Serialize, TS)]
 pub struct Pins {
     /// Newest first.

@@ -29,6 +29,9 @@ pub struct Community {
     pub applicants: usize,
     /// Accounts that have left or been removed, but can still read until the key changes.
     pub awaiting_lockout: usize,
+    /// The latest five of those who were kicked or banned. `rotate` locks them out now.
+    pub still_reading: Vec<Person>,
+    pub still_reading_count: usize,
     /// Set for staff while too few relays have confirmed the current key for a lockout to be certain.
     pub key_unconfirmed: Option<KeyReach>,
     pub held_up_by: Vec<Person>,

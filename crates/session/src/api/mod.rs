@@ -69,7 +69,7 @@ mod tests {
             Community, Membership, Joining, Hold, HoldKind, Permission, KeyNotice, Layout, Channel, Role, Person,
             MemberRole, MemberRoleChange, RolePick,
             Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery, Change,
-            Gap, GapCause, PostMark, Replies, Thread, Pins, Attached, Pixels, Upload, Uploaded, Download, FilePart, FileServers,
+            Gap, GapCause, PostMark, Replies, Thread, Pins, News<Post>, NewsCursor, Attached, Pixels, Upload, Uploaded, Download, FilePart, FileServers,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
             Conversations, Conversation, ConversationState, Stance, ExportIndex, ExportedChannel, ExportPage, ExportedFile,
             AuditEntry, Grant, UndoPlan, RecoveryPlan, Lockout, KeyReach, QueuedWork, VoidAction

@@ -53,9 +53,12 @@ pub struct MemberRoleChange {
 
 /// The answer to a staff call.
 #[derive(Debug, Default, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
 pub struct Done {
     /// False if a majority of the relays do not hold it yet. The client goes on trying, even after a restart.
     pub saved: bool,
+    /// Those whom it has kicked or banned can still read, until the key changes.
+    pub still_reading: bool,
     /// A new invite's link. It is given only this once.
     pub link: Option<String>,
     /// A new channel.

@@ -1,6 +1,7 @@
 //! Staff work that takes more than one plain [`StaffCommand`].
 
 mod member_roles;
+mod removal;
 mod roles;
 
 use folkmoot_client::{InviteInfo, Member, Refusal, Setting, StaffCommand, View};
@@ -9,6 +10,7 @@ use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey};
 use rand::CryptoRng;
 
 pub use self::member_roles::*;
+pub use self::removal::*;
 pub use self::roles::*;
 use crate::{Error, Result, label};
 
