@@ -196,6 +196,14 @@ pub fn check_scope(fold: &Authority, reference: &Reference, scope: Scope) {
     assert_eq!(found.collect::<BTreeMap<_, _>>(), heights);
     for &rotation in heights.keys() {
         let (id, then) = (reference.id(rotation), reference.own_past(rotation));
+        let until_then =
+            reference.all().filter(|&e| e == rotation || reference.before(e, rotation));
+        let until_then = Vec::from_iter(until_then.map(|e| fold.event(reference.id(e)).unwrap()));
+        let with_it = Reference::new(until_then);
+        assert_eq!(
+            fold.was_authorised(id),
+            reference.authorised(rotation) || with_it.authorised(with_it.find(id).unwrap())
+        );
         let audience = fold.audience(id).unwrap();
         for key in KEYS {
             let member = then.member(scope, key);
