@@ -48,7 +48,7 @@ fn random_action(rng: &mut ChaCha8Rng, keys: &[SecretKey]) -> Action {
         5..7 => Action::Admit {
             scope,
             invite: None,
-            members: vec![Admission { member: target, identity: None }],
+            members: vec![Admission::new(target, None)],
             names: None,
         },
         7 => Action::Kick { scope, targets: vec![target], left: false, reason: None },

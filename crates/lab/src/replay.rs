@@ -218,7 +218,7 @@ impl Script {
             },
             Verb::Demote => Action::Demote { target: target? },
             Verb::Admit => {
-                let members = vec![Admission { member: target?, identity: None }];
+                let members = vec![Admission::new(target?, None)];
                 Action::Admit { scope, invite: None, members, names: None }
             }
             Verb::Kick => Action::Kick { scope, targets: vec![target?], left: false, reason: None },

@@ -211,11 +211,6 @@ impl Choice {
         Self::new(self.peer, self.stance, self.at_ms)
     }
 
-    /// An opening in the form that every version reads. The opening itself overrules it.
-    pub fn short_opening(&self) -> Option<Self> {
-        Some(self.undated()).filter(|short| self.stance == Stance::Open && self.overrules(short))
-    }
-
     pub fn overrules(&self, other: &Self) -> bool {
         let rank = |it: &Self| match it.stance {
             Stance::Blocked => (it.at_ms, u64::MAX, it.stance, !it.as_of_ms),

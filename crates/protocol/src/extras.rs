@@ -20,10 +20,11 @@ impl From<MessageId> for MessageRef {
 pub type Extra = (u8, Box<[u8]>);
 
 const SEEN: u8 = 0;
+const SEEN_LIST: &str = "the list of what an author had seen";
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Extras {
-    /// For a post, the newest posts that its author had seen. For an edit, the edits that it replaces.
+    /// For a post, the newest posts that its author had seen.
     pub seen: Vec<MessageRef>,
     /// Those of later versions, in the order of their numbers.
     pub later: Vec<Extra>,
@@ -37,8 +38,12 @@ impl Extras {
 
 impl Codec for Extras {
     fn encode(&self, out: &mut Vec<u8>) {
-        let seen = (!self.seen.is_empty()).then(|| (SEEN, self.seen.to_bytes().into()));
-        Vec::<Extra>::from_iter(seen.into_iter().chain(self.later.iter().cloned())).encode(out);
+        (u64::from(!self.seen.is_empty()) + self.later.len() as u64).encode(out);
+        if !self.seen.is_empty() {
+            (SEEN, size_of_val(&self.seen[..]) as u64).encode(out);
+            self.seen.iter().for_each(|post| post.encode(out));
+        }
+        self.later.iter().for_each(|extra| extra.encode(out));
     }
 
     fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
@@ -52,10 +57,13 @@ impl Codec for Extras {
         let Some((SEEN, bytes)) = later.first() else {
             return Ok(Self { seen: Vec::new(), later });
         };
-        let seen = Vec::from_bytes(bytes)?;
-        if !(1..=MAX_SEEN).contains(&seen.len()) {
-            return Err(DecodeError::Invalid("the list of what an author had seen"));
+        let (seen @ [_, ..], []) = bytes.as_chunks() else {
+            return Err(DecodeError::Invalid(SEEN_LIST));
+        };
+        if seen.len() > MAX_SEEN {
+            return Err(DecodeError::TooLarge(SEEN_LIST));
         }
+        let seen = seen.iter().copied().map(MessageRef).collect();
         later.remove(0);
         Ok(Self { seen, later })
     }

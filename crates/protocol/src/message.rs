@@ -3,6 +3,7 @@
 use rand::CryptoRng;
 
 use crate::codec::{Codec, DecodeError, Reader, Unknown};
+use crate::codec_enum;
 use crate::crypto::{self, CryptoError, Secret, SecretKey, Signature};
 use crate::extras::Extras;
 use crate::file::Attachment;
@@ -11,7 +12,6 @@ use crate::limits::{
     MAX_ATTACHMENTS, MAX_MENTIONS, MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_REACTION_BYTES,
 };
 use crate::wire::{ControlKey, EnvelopeError, pad, unpad};
-use crate::{codec_enum, codec_struct};
 
 /// An edit or a deletion has effect only on a message by the same author in the same channel.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -137,38 +137,56 @@ pub struct Content {
     pub extras: Extras,
 }
 
-/// The tag of a body that has extras. Programs from before the switch of format read past it.
+/// The tag by which a stored content says that it has extras. A [`Sealing`] has them at its end instead.
 const WITH_EXTRAS: u8 = 128;
 
 impl Codec for Content {
     fn encode(&self, out: &mut Vec<u8>) {
-        self.author.encode(out);
-        self.name.encode(out);
-        ((self.channel, self.written_ms), self.nonce).encode(out);
         if self.extras.is_empty() {
-            return self.body.encode(out);
+            return self.encode_bare(&self.body, out);
         }
-        let mut both = encoded(&self.body);
-        self.extras.encode(&mut both);
-        Unknown::wrapping(WITH_EXTRAS, both).encode(out);
+        let both = [self.body.to_bytes(), self.extras.to_bytes()].concat();
+        self.encode_bare(&Body::Unknown(Unknown::wrapping(WITH_EXTRAS, both)), out);
     }
 
     fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let ((author, name), ((channel, written_ms), nonce)) = input.read()?;
-        let body: Body = input.read()?;
-        let unwrapped = match &body {
+        let bare = Self::decode_bare(input)?;
+        let unwrapped = match &bare.body {
             Body::Unknown(wrapped) => wrapped.unwrapped::<(Body, Extras)>(WITH_EXTRAS),
             _ => None,
         };
-        let (body, extras) =
-            unwrapped.filter(|(_, extras)| !extras.is_empty()).unwrap_or((body, Extras::default()));
-        Ok(Self { author, name, channel, written_ms, nonce, body, extras })
+        Ok(match unwrapped.filter(|(_, extras)| !extras.is_empty()) {
+            Some((body, extras)) => Self { body, extras, ..bare },
+            None => bare,
+        })
     }
 }
 
 impl Content {
+    fn encode_bare(&self, body: &Body, out: &mut Vec<u8>) {
+        self.author.encode(out);
+        self.name.encode(out);
+        ((self.channel, self.written_ms), self.nonce).encode(out);
+        body.encode(out);
+    }
+
+    fn decode_bare(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let ((author, name), ((channel, written_ms), nonce)) = input.read()?;
+        let (body, extras) = (input.read()?, Extras::default());
+        Ok(Self { author, name, channel, written_ms, nonce, body, extras })
+    }
+
+    fn encode_any_extras(&self, out: &mut Vec<u8>) {
+        if !self.extras.is_empty() {
+            self.extras.encode(out);
+        }
+    }
+
     pub fn id(&self) -> MessageId {
-        let hash: [u8; 16] = crypto::hash("folkmoot/1/message-id", &[&encoded(self)]);
+        let mut bytes = Vec::with_capacity(USUAL_BYTES);
+        self.encode_bare(&self.body, &mut bytes);
+        self.encode_any_extras(&mut bytes);
+        let hash: [u8; 16] = crypto::hash("folkmoot/1/message-id", &[&bytes]);
         let time = ((self.written_ms / MessageId::TICK_MS) as u32).to_be_bytes();
         MessageId(std::array::from_fn(
             |i| if i < hash.len() { hash[i] } else { time[i - hash.len()] },
@@ -215,9 +233,10 @@ impl OverLimit {
     }
 }
 
+const USUAL_BYTES: usize = 496;
+
 /// As `to_bytes`, in one allocation for a message of the usual size.
 fn encoded(message: &impl Codec) -> Vec<u8> {
-    const USUAL_BYTES: usize = 496;
     let mut bytes = Vec::with_capacity(USUAL_BYTES);
     message.encode(&mut bytes);
     bytes
@@ -285,7 +304,23 @@ pub struct Sealing {
     pub head: EventId,
 }
 
-codec_struct!(Sealing { content, sent_ms, head });
+/// It takes all that is left of its input.
+impl Codec for Sealing {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.content.encode_bare(&self.content.body, out);
+        (self.sent_ms, self.head).encode(out);
+        self.content.encode_any_extras(out);
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (mut content, (sent_ms, head)) = (Content::decode_bare(input)?, input.read()?);
+        if !input.rest().is_empty() {
+            let extras = Some(input.read::<Extras>()?).filter(|extras| !extras.is_empty());
+            content.extras = extras.ok_or(DecodeError::NotCanonical("a message's extras"))?;
+        }
+        Ok(Self { content, sent_ms, head })
+    }
+}
 
 impl Sealing {
     fn digest(&self, community: CommunityId, key: KeyRef, publisher: PublicKey) -> [u8; 32] {
@@ -328,7 +363,9 @@ impl Decrypted {
     pub fn open(content: &[u8], (key, secret): (KeyRef, &Secret)) -> Result<Self, EnvelopeError> {
         let plaintext =
             secret.open(content.get(KeyRef::BYTES..).ok_or(DecodeError::Truncated)?, &[])?;
-        let (sealing, signature): (Sealing, Signature) = Codec::from_bytes(unpad(&plaintext)?)?;
+        let (sealing, &signature) =
+            unpad(&plaintext)?.split_last_chunk().ok_or(DecodeError::Truncated)?;
+        let sealing = Sealing::from_bytes(sealing)?;
         sealing.content.check().map_err(|over| DecodeError::TooLarge(over.what))?;
         if !sealing.content.is_canonical() {
             return Err(DecodeError::NotCanonical("a post").into());

@@ -26,6 +26,7 @@ pub mod label;
 mod limits;
 pub mod link;
 pub mod names;
+pub mod order;
 pub mod plan;
 pub mod present;
 pub mod staff;

@@ -71,10 +71,11 @@ pub enum Work {
 pub fn staff(
     view: &View,
     call: StaffCall,
-    now_s: u64,
+    now_ms: u64,
     rng: &mut impl CryptoRng,
     done: &mut Done,
 ) -> Result<Work> {
+    let now_s = now_ms / 1000;
     let set = |field, setting| StaffCommand::Edit(vec![(field, setting)]);
     let raise = |field| set(field, Setting::Flag(true));
     let edit = |edits: Edits| {
@@ -131,7 +132,10 @@ pub fn staff(
                 if revoke_invites == Some(true) { Invites::Revoke } else { Invites::Guard };
             return remove(Sanction::Ban { purge }, members, reason, invites, now);
         }
-        StaffCall::Unban { members } => StaffCommand::Unban(bare(members)),
+        StaffCall::Unban { members, restore_posts } => {
+            return staff::pardon(view, bare(members), restore_posts == Some(true), now_ms)
+                .map(Work::Commands);
+        }
         StaffCall::Timeout { member, seconds: 0 } => {
             set(Field::Timeout(member.0), Setting::Number(0))
         }
@@ -264,7 +268,9 @@ fn undoing(undo: audit::Undo, done: &mut Done) -> Work {
 /// The accounts to which this call can do nothing unless they have been admitted or banned.
 fn known_targets(call: &StaffCall) -> Vec<MemberKey> {
     match call {
-        StaffCall::Unban { members } | StaffCall::TakeRole { members, .. } => bare(members.clone()),
+        StaffCall::Unban { members, .. } | StaffCall::TakeRole { members, .. } => {
+            bare(members.clone())
+        }
         StaffCall::Timeout { member, .. } | StaffCall::Undo { by: member, .. } => vec![member.0],
         _ => Vec::new(),
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use folkmoot_client::Progress;
 use folkmoot_protocol::control::ControlEvent;
+use folkmoot_protocol::extras::MessageRef;
 use folkmoot_protocol::file::Attachment;
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,9 @@ pub struct Post {
     /// Empty once deleted.
     pub text: String,
     pub reply_to: Option<MessageId>,
+    /// The posts that its author had seen, below which it is [shown](crate::order).
+    #[serde(skip)]
+    pub after: Vec<MessageRef>,
     /// The root of the thread that it is in.
     pub thread: Option<MessageId>,
     /// If it is such a root.
@@ -290,6 +294,7 @@ impl Post {
             at_ms,
             text: String::new(),
             reply_to: None,
+            after: Vec::new(),
             thread: None,
             replies: None,
             mentions: Vec::new(),

@@ -80,7 +80,11 @@ revokeInvites: boolean | null, reason: string,
 /**
  * As for a kick.
  */
-now?: boolean, } | { "method": "unban", members: Array<string>, } | { "method": "timeout", member: string, seconds: number, } | { "method": "pin", channel: string, post: string, at: number, on: boolean, } | { "method": "removePost", author: string, post: string, } | { "method": "rotate", 
+now?: boolean, } | { "method": "unban", members: Array<string>, 
+/**
+ * Without this, what a purge has hidden stays hidden. It also works on those who are no longer banned.
+ */
+restorePosts: boolean | null, } | { "method": "timeout", member: string, seconds: number, } | { "method": "pin", channel: string, post: string, at: number, on: boolean, } | { "method": "removePost", author: string, post: string, } | { "method": "rotate", 
 /**
  * A private channel, to change its key and not the community's.
  */
@@ -378,6 +382,10 @@ export type Member = { present: boolean, banned: boolean,
  */
 purged: boolean, 
 /**
+ * A pardon has left their earlier posts hidden.
+ */
+purgeKept: boolean, 
+/**
  * They were last put out by a ban, which has been lifted.
  */
 pardoned: boolean, joinedAt: number | null, 
@@ -455,6 +463,10 @@ unchecked: boolean,
  * Later messages that this device has yet to fetch may add to its reactions, or withdraw some.
  */
 reactionsUnchecked: boolean, replyTo: Quote | null, 
+/**
+ * The first 16 digits of the ids of posts that its author had seen. Show it below those, whatever their dates.
+ */
+after: Array<string>, 
 /**
  * The root of the thread that it is in.
  */
@@ -733,7 +745,11 @@ at: number, by: Person,
 /**
  * Absent for the owner, and for an action that names no grant.
  */
-under: Grant | null, kind: string, summary: string, reason: string | null, counts: boolean, 
+under: Grant | null, 
+/**
+ * Its signer acted as the owner, whoever that is now.
+ */
+asOwner: boolean, kind: string, summary: string, reason: string | null, counts: boolean, 
 /**
  * Why it does not count.
  */
@@ -765,7 +781,11 @@ remains: Array<string>,
 /**
  * Entries that reached this device within the period but claim to be older, and are left alone.
  */
-late: Array<AuditEntry>, };
+late: Array<AuditEntry>, 
+/**
+ * For `planUndo`: its `by` still has a staff role, which `demote` would take.
+ */
+has_role: boolean, };
 
 export type RecoveryPlan = { 
 /**
@@ -776,6 +796,14 @@ undone: number,
  * The stolen key, and then those who came by an invite that is undone.
  */
 banned: Array<Person>, 
+/**
+ * The others who cease to be members, since the stolen key had let them in. They can ask to join again.
+ */
+removed: Array<Person>, 
+/**
+ * Members who stay, and lose a role or a private channel that the stolen key had given them.
+ */
+lowered: Array<Person>, 
 /**
  * Those whose ban, kick or demotion is undone.
  */

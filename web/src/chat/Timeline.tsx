@@ -16,6 +16,7 @@ import type { Intent } from "./drafts";
 import type { Feed, FeedState } from "./feed";
 import { GapNote } from "./GapNote";
 import { gist } from "./markup";
+import { displayOrder } from "./order";
 import { PendingRow, PostRow } from "./PostRow";
 import type { Reading } from "./reading";
 import { Scroller } from "./Scroller";
@@ -82,8 +83,8 @@ export function Timeline({
         onPinned={setPinned}
       >
         <Beginning channel={channel} feed={feed} state={state} />
-        {posts.map((post, i) => {
-          const before = posts[i - 1];
+        {displayOrder(posts).map((post, i, listed) => {
+          const before = listed[i - 1];
           const newDay = !before || !sameDay(before.at, post.at);
           const news = post === firstNew;
           return (

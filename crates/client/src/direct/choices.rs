@@ -10,8 +10,6 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::direct::{Choice, Stance};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::wire::{Envelope, KIND, NostrId, Received};
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
 
 use super::table::{Table, chosen};
 use crate::chat::dates::is_plausible;
@@ -297,9 +295,6 @@ impl Choices {
                 if fold.is_member() { keys.newest_write_key(fold).map(Some) } else { Some(None) };
             *telling = chosen(core, fold, peer).zip(write_key).map(|(choice, write_key)| {
                 let [lasting, prompt] = seal(core, [None, write_key.as_ref()], choice);
-                if let Some(short) = seal_short(core, choice, &lasting) {
-                    core.net.post(Priority::Admission, short, core.net.all(), expires);
-                }
                 // An unblocking may have been overruled before it went out, and it says where this block begins.
                 if let Some(lifting) = fold.conversations.with(peer).and_then(Entry::lifting) {
                     let [lifting] = seal(core, [None], lifting);
@@ -331,15 +326,6 @@ pub fn seal<const N: usize>(
     core.anonymously(|by, _| {
         write_keys.map(|key| Envelope::under(key, by.key, KIND, by.date, &[address], &sealed))
     })
-}
-
-/// The short form of an opening. It follows from the `full` one's envelope, and has its date.
-fn seal_short(core: &Core, choice: Choice, full: &Envelope) -> Option<Envelope> {
-    let seed = core.me.secret().derive("folkmoot/1/direct-short", &[&full.id.0]);
-    let mut rng = ChaCha20Rng::from_seed(seed.0);
-    let (sealed, key) =
-        (choice.short_opening()?.seal(&core.me, &mut rng), SecretKey::random(&mut rng));
-    Some(Envelope::under(None, &key, KIND, full.created_at, &[Choice::address(&core.me)], &sealed))
 }
 
 /// All that the member has decided.

@@ -351,7 +351,7 @@ impl Restoring {
         let choices = lacking.choices.values().flat_map(|&choice| {
             let entry = fold.conversations.with(choice.peer);
             let earlier = entry.into_iter().flat_map(|it| it.before_block.iter().copied());
-            [choice].into_iter().chain(choice.short_opening()).chain(earlier).map(Gift::Choice)
+            [choice].into_iter().chain(earlier).map(Gift::Choice)
         });
         let liftings =
             lacking.liftings.values().filter(|it| !lacking.choices.contains_key(&it.peer));

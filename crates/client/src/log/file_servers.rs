@@ -1,17 +1,27 @@
 //! The servers that files are being copied from, and those that they once went to.
 //!
-//! A list of servers that ends in a newline is *open*: the servers that it replaces are *former* ones, which are still read. The
-//! owner retires them by giving the list again without it.
+//! While a list of servers is *open*, those that it replaces are *former* ones, which are still read. The owner retires them by
+//! giving the list again, closed.
 
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{Action, ControlEvent, Field, Value};
+use folkmoot_protocol::control::{Action, ControlEvent, Edit, Extension, Field, Value};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
 use super::rules::{ended_term, former_members, former_staff};
 use super::urls;
-use crate::{RelayList, View};
+use crate::{RelayList, Setting, StaffCommand, View};
+
+const FILES_MOVING: Field = Extension::FILES_MOVING.field();
 
 impl View {
+    /// The command that lists these servers.
+    pub fn listing_file_servers(&self, urls: &[String], is_open: bool) -> StaffCommand {
+        let end = if is_open && !self.is_switched() { "\n" } else { "" };
+        let list = (Field::FileServers, Setting::Text(urls.join("\n") + end));
+        let moving = self.is_switched().then_some((FILES_MOVING, Setting::Flag(is_open)));
+        StaffCommand::Edit([list].into_iter().chain(moving).collect())
+    }
+
     /// The servers or relays that an unfinished change of servers has left. Any that are listed again are among them.
     pub fn former_file_servers(&self) -> Vec<String> {
         let (authority, mut former) = (self.authority(), Vec::new());
@@ -28,7 +38,7 @@ impl View {
                 former.extend(relays.flat_map(|(_, list)| [list.listed, list.former].concat()));
             }
             former.extend(servers);
-            open = before.filter(|(_, text)| text.ends_with('\n')).map(|(event, _)| event.id());
+            open = before.filter(|(event, _)| is_open(event)).map(|(event, _)| event.id());
         }
         former
     }
@@ -72,8 +82,15 @@ impl View {
 }
 
 fn open_edit(authority: &Authority) -> Option<EventId> {
-    let (value, edit) = authority.edition(Field::FileServers)?;
-    matches!(value, Value::Plain(text) if text.ends_with('\n')).then_some(edit)
+    let (_, edit) = authority.edition(Field::FileServers)?;
+    is_open(authority.event(edit)?).then_some(edit)
+}
+
+/// Before the switch of format, a final line break said so.
+fn is_open(list: &ControlEvent) -> bool {
+    let moving = Edit { field: FILES_MOVING, value: Value::Flag(true) };
+    matches!(list.action(), Action::Edit { edits } if edits.contains(&moving))
+        || text(list).is_some_and(|text| text.ends_with('\n'))
 }
 
 fn lists(authority: &Authority) -> impl Iterator<Item = (&ControlEvent, &str)> {

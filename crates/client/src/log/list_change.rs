@@ -22,12 +22,11 @@ pub struct ListChange {
 }
 
 impl ListChange {
-    /// `None` for the first list, one of the same relays, a rescue, and one that the owner has confirmed. So it is for one
-    /// without a final line break, which is by an earlier version and will never be confirmed. `edit` is the newest.
+    /// `None` for the first list, one of the same relays, a rescue, and one that the owner has confirmed. So it is for one by
+    /// a version that confirmed none. `edit` is the newest.
     pub fn unconfirmed(authority: &Authority, edit: EventId) -> Option<Self> {
         let new = RelayList::set_by(authority.event(edit)?.action())?;
-        let Some((Value::Plain(text), _)) = authority.edition(Field::Relays) else { return None };
-        text.ends_with('\n').then_some(())?;
+        is_to_be_confirmed(authority, edit).then_some(())?;
         let (before, old) = RelayList::history(authority)
             .filter(|(event, _)| event.id() != edit && authority.in_past(event.id(), edit))
             .last()?;
@@ -52,4 +51,10 @@ impl ListChange {
     pub fn is_known_by(&self, holders: usize) -> bool {
         2 * holders >= self.old.listed.len()
     }
+}
+
+/// Every list after the switch of format is. Of those before it, only the ones whose text ends with a line break.
+fn is_to_be_confirmed(authority: &Authority, edit: EventId) -> bool {
+    super::format::switch(authority).is_some_and(|switch| authority.in_past(switch.id(), edit))
+        || matches!(authority.edition(Field::Relays), Some((Value::Plain(text), _)) if text.ends_with('\n'))
 }

@@ -20,6 +20,10 @@ pub struct Fallout {
     pub undone: Vec<EventId>,
     /// The stolen key first.
     pub banned: Vec<MemberKey>,
+    /// The others who cease to be members, since the stolen key had let them in. They can ask to join again.
+    pub removed: Vec<MemberKey>,
+    /// Members who stay, and lose a rank or a private channel that the stolen key had given them.
+    pub lowered: Vec<MemberKey>,
     /// Those who get back their membership, their rank, a role or a private channel.
     pub restored: Vec<MemberKey>,
     /// Those who lose a role that they got while the thief had opened it.
@@ -193,6 +197,14 @@ impl Theft {
                 _ => {}
             }
         }
+        let others = before.members(Scope::Community).filter(|key| !seen.contains(key));
+        let (staying, removed): (Vec<_>, _) =
+            others.partition(|&key| after.is_member(Scope::Community, key));
+        let is_lowered = |&key: &MemberKey| {
+            after.rank(key) < before.rank(key)
+                || before.scopes_of(key).any(|scope| !after.is_member(scope, key))
+        };
+        let lowered = Vec::from_iter(staying.into_iter().filter(is_lowered));
         let is_restored = |&key: &MemberKey| {
             after.rank(key) > before.rank(key)
                 || before.is_banned(key) && !after.is_banned(key)
@@ -217,6 +229,8 @@ impl Theft {
         Ok(Fallout {
             undone,
             banned,
+            removed,
+            lowered,
             restored,
             stripped,
             thiefs_relays,

@@ -315,11 +315,13 @@ fn batches(accounts: &[MemberKey]) -> Vec<Vec<MemberKey>> {
     sorted.chunks(MAX_BATCH).map(<[_]>::to_vec).collect()
 }
 
-fn admissions(scope: Scope, members: &[MemberKey]) -> Vec<Action> {
+fn admissions(fold: &Fold, scope: Scope, members: &[MemberKey]) -> Vec<Action> {
     let admit = |batch: Vec<MemberKey>| {
         let admission = |member| match scope.role() {
-            Some(_) => Admission::of_gift(member),
-            None => Admission { member, identity: None },
+            Some(_) => {
+                Admission::of_pick(member, Admission::GIFT, format::is_switched(&fold.authority))
+            }
+            None => Admission::new(member, None),
         };
         let members = batch.into_iter().map(admission).collect();
         Action::Admit { scope, invite: None, members, names: None }
@@ -375,8 +377,10 @@ pub fn actions(
         StaffCommand::Resign => vec![Action::Resign],
         StaffCommand::SealedEdit(ref edits) => vec![Action::Edit { edits: edits.clone() }],
         StaffCommand::Edit(ref edits) => editions(core, fold, keys, edits.iter().cloned())?,
-        StaffCommand::AddToChannel { channel, ref members } => admissions(channel.scope(), members),
-        StaffCommand::GiveRole { role, ref members } => admissions(role.scope(), members),
+        StaffCommand::AddToChannel { channel, ref members } => {
+            admissions(fold, channel.scope(), members)
+        }
+        StaffCommand::GiveRole { role, ref members } => admissions(fold, role.scope(), members),
         StaffCommand::Rotate(_)
         | StaffCommand::Revoking { .. }
         | StaffCommand::Invite(_)

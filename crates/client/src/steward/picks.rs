@@ -122,7 +122,7 @@ impl Picks {
         for ((role, on), mut members) in due {
             members.iter().for_each(|&(member, _)| _ = self.waiting.remove(&(role, member)));
             members.sort_unstable();
-            match tools.pen.sign(core, fold, action(role.scope(), on, &members)) {
+            match tools.pen.sign(core, fold, action(fold, role.scope(), on, &members)) {
                 Ok(_) if on => key_delivery
                     .welcome(role.scope(), Vec::from_iter(members.iter().map(|it| it.0))),
                 Ok(_) => {}
@@ -176,9 +176,11 @@ impl Picks {
     }
 }
 
-fn action(scope: Scope, on: bool, members: &[(MemberKey, u64)]) -> Action {
+fn action(fold: &Fold, scope: Scope, on: bool, members: &[(MemberKey, u64)]) -> Action {
     if on {
-        let members = members.iter().map(|&(member, at)| Admission::of_pick(member, at)).collect();
+        let is_switched = crate::log::format::is_switched(&fold.authority);
+        let answer = |&(member, at): &(_, _)| Admission::of_pick(member, at, is_switched);
+        let members = members.iter().map(answer).collect();
         Action::Admit { scope, invite: None, members, names: None }
     } else {
         Action::Kick {

@@ -257,6 +257,7 @@ impl<'a> HistoryBuilder<'a> {
             Admission {
                 member: key.public(),
                 identity: Some(self.request_key.identity_tag(*identity)),
+                picked_at: None,
             }
         };
         let action = Action::Admit {

@@ -74,7 +74,7 @@ impl Attacker {
             3 => (borrowed, Action::Rotate { scope, keys: noise.into() }),
             4 => (borrowed, Action::Unban { targets: vec![me] }),
             _ => {
-                let members = vec![Admission { member: me, identity: None }];
+                let members = vec![Admission::new(me, None)];
                 (
                     borrowed,
                     Action::Admit { scope, invite: None, members, names: Some(noise.into()) },

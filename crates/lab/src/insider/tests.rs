@@ -71,8 +71,7 @@ impl World {
         let mut members = Vec::from_iter((ROGUE..MEMBERS).map(|n| world.member(n)));
         members.sort_unstable();
         for batch in members.chunks(400) {
-            let members =
-                batch.iter().map(|&member| Admission { member, identity: None }).collect();
+            let members = batch.iter().map(|&member| Admission::new(member, None)).collect();
             world.decree(Action::Admit {
                 scope: Scope::Community,
                 invite: None,

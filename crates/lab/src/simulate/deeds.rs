@@ -116,8 +116,7 @@ impl World {
     fn admit_crowd(&mut self, count: usize) -> Option<()> {
         let Script { seed, address, .. } = &self.tape.script;
         let view = self.members[OWNER].awake()?.client.view();
-        let stranger =
-            |_| Admission { member: SecretKey::random(&mut self.rng).public(), identity: None };
+        let stranger = |_| Admission::new(SecretKey::random(&mut self.rng).public(), None);
         let mut members: Vec<_> = (0..count).map(stranger).collect();
         members.sort_by_key(|new| new.member);
         let (key, date) =

@@ -210,7 +210,7 @@ pub fn talk_with_no_other_staff_online(moot: &mut Moot) -> EventId {
 pub fn grow(moot: &mut Moot) {
     for _ in 0..3 {
         let keys = BTreeSet::from_iter((0..400).map(|_| SecretKey::random(&mut moot.rng).public()));
-        let members = keys.into_iter().map(|member| Admission { member, identity: None }).collect();
+        let members = keys.into_iter().map(|member| Admission::new(member, None)).collect();
         let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
         moot.forge(OWNER, moot.draft(OWNER, admit));
         moot.wait(2);

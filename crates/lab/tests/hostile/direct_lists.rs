@@ -2,7 +2,6 @@
 
 use folkmoot_client::ConversationState::{Blocked, Closed, Open, Request};
 use folkmoot_client::{Act, Command, Event, Setting, StaffCommand};
-use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::direct::{Choice, Stance};
 use folkmoot_protocol::message::{Body, Content};
@@ -173,18 +172,6 @@ fn later_answer_leaves_it_closed() {
         come_back(&mut moot, phone);
         let last = if answers_last { Open } else { Closed };
         assert_eq!([YUL, phone].map(|it| state(&moot, it, XAN)), [Some(last); 2]);
-    }
-}
-
-/// 0fc936e reads a choice only if nothing follows its `at_ms`.
-#[test]
-fn old_device_misses_conversations() {
-    let moot = in_conversation();
-    for relay in moot.relays.iter().flatten() {
-        let events = relay.events().map(|it| Received::parse(it).unwrap());
-        let mut choices =
-            events.filter_map(|it| Choice::open(&it.content, &moot.secret_key(YUL)).ok());
-        assert!(choices.any(|it| it.to_bytes() == ((it.peer, Stance::Open), it.at_ms).to_bytes()));
     }
 }
 
@@ -430,32 +417,27 @@ fn a_post_that_was_queued_before_a_closing_does_not_reopen() {
     assert_eq!([YUL, phone].map(|it| state(&moot, it, XAN)), [Some(Closed); 2]);
 }
 
-/// As from 0fc936e, the post comes with no choice.
+/// The post comes with no choice, as an earlier program's did.
 #[test]
-fn old_close_new_answer() {
-    let is_reopened = |takes_requests| {
-        let mut moot = in_conversation();
-        decide(&mut moot, YUL, XAN, Stance::Closed);
-        moot.command(YUL, Command::TakeRequests(takes_requests));
-        moot.wait(5);
-        let pair = pair(&moot, YUL, XAN);
-        let content = Content {
-            author: moot.key(YUL),
-            name: "yul".into(),
-            channel: pair.channel(),
-            written_ms: moot.now().unix_ms,
-            nonce: [0; 8],
-            body: Body::text("one more thing"),
-            extras: <_>::default(),
-        };
-        force(&mut moot, &pair, YUL, YUL, content);
-        moot.wait(5);
-        assert!(got(&moot, XAN).contains(&"one more thing"));
-        dm(&mut moot, XAN, YUL, "yes?");
-        state(&moot, YUL, XAN) == Some(Open)
+fn an_own_post_that_came_with_no_opening_reopens() {
+    let mut moot = in_conversation();
+    decide(&mut moot, YUL, XAN, Stance::Closed);
+    moot.wait(5);
+    let pair = pair(&moot, YUL, XAN);
+    let content = Content {
+        author: moot.key(YUL),
+        name: "yul".into(),
+        channel: pair.channel(),
+        written_ms: moot.now().unix_ms,
+        nonce: [0; 8],
+        body: Body::text("one more thing"),
+        extras: <_>::default(),
     };
-    assert!(is_reopened(true));
-    known_bug("old-close-new-answer", is_reopened(false));
+    force(&mut moot, &pair, YUL, YUL, content);
+    moot.wait(5);
+    assert!(got(&moot, XAN).contains(&"one more thing"));
+    dm(&mut moot, XAN, YUL, "yes?");
+    assert_eq!(state(&moot, YUL, XAN), Some(Open));
 }
 
 #[test]

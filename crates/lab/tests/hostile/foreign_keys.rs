@@ -19,7 +19,7 @@ fn the_api_refuses_to_deal_with_a_key_from_another_community() {
                 reason: String::new(),
                 now: None,
             },
-            StaffCall::Unban { members: vec![Id(key)] },
+            StaffCall::Unban { members: vec![Id(key)], restore_posts: None },
             StaffCall::Timeout { member: Id(key), seconds: 60 },
             StaffCall::Undo { by: Id(key), since: 0, include_late: None },
         ] {

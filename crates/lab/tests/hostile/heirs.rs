@@ -170,7 +170,7 @@ fn a_later_run_bans_only_the_guests_that_the_heir_had_not_seen() {
         let mut moot = Moot::on(3, true);
         set_steward(&mut moot, OWNER, false);
         let (theft, invite, guest) = (theft_from_now(&moot), moot.invite(), moot.key(40));
-        let members = vec![Admission { member: guest, identity: None }];
+        let members = vec![Admission::new(guest, None)];
         let (scope, invite) = (Scope::Community, Some(invite.id()));
         let admission = moot.draft(MEG, Action::Admit { scope, invite, members, names: None });
         make_yul_the_owner(&mut moot, YUL, Some(theft));
@@ -322,4 +322,33 @@ fn a_hand_over_does_not_strip_the_heir_who_gives_it() {
     let gift = Succession { paper: paper(&moot), heir: moot.key(ANN), theft: None };
     try_to_succeed(&mut moot, YUL, gift).unwrap();
     assert!(view(&moot, ANN).holds(moot.key(YUL), fans));
+}
+
+#[test]
+fn a_take_lists_whom_it_puts_out_or_lowers_without_a_ban() {
+    let mut moot = Moot::on(3, true);
+    let invite = moot.invite();
+    let (theft, guest) = (theft_from_now(&moot), moot.arrive(&invite));
+    moot.wait(10);
+    let (to, permissions) = (moot.key(XAN), folkmoot_protocol::control::Permissions::MODERATOR);
+    moot.order(OWNER, StaffCommand::Grant { to, rank: Rank::MODERATOR, permissions, role: None });
+    moot.wait(10);
+    let fallout = view(&moot, YUL).fallout(&paper(&moot).unwrap(), &theft).unwrap();
+    assert_eq!(fallout.banned, [moot.key(OWNER)]);
+    assert_eq!((fallout.removed, fallout.lowered), (vec![moot.key(guest)], vec![to]));
+}
+
+#[test]
+fn the_log_says_who_acted_as_the_owner_after_a_hand_over() {
+    let mut moot = Moot::on(3, true);
+    make_yul_the_owner(&mut moot, OWNER, None);
+    for member in [YUL, ANN] {
+        moot.set(member, Field::Name, Setting::Text("renamed".into()));
+    }
+    moot.wait(5);
+    for (member, as_owner) in [(OWNER, true), (YUL, true), (ANN, false)] {
+        let filter = audit::Filter { by: Some(moot.key(member)), ..audit::Filter::default() };
+        let entries = audit::entries(&view(&moot, ANN), &filter, 0, usize::MAX);
+        assert!(!entries.is_empty() && entries.iter().all(|entry| entry.as_owner == as_owner));
+    }
 }

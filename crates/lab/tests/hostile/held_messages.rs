@@ -40,7 +40,7 @@ pub fn post_as(moot: &mut Moot, author: &SecretKey, text: &str) {
 }
 
 pub fn admission(moot: &Moot, member: MemberKey) -> Draft {
-    let members = vec![Admission { member, identity: None }];
+    let members = vec![Admission::new(member, None)];
     moot.draft(MEG, Action::Admit { scope: Scope::Community, invite: None, members, names: None })
 }
 

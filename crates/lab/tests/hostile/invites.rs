@@ -424,7 +424,7 @@ fn newcomer_after_meg(meg_meddles: bool, is_reopened: bool) -> Membership {
     let invite = moot.invite();
     if meg_meddles {
         let member = SecretKey::random(&mut moot.rng).public();
-        let (scope, members) = (Scope::Community, vec![Admission { member, identity: None }]);
+        let (scope, members) = (Scope::Community, vec![Admission::new(member, None)]);
         let admit = Action::Admit { scope, invite: Some(invite.id()), members, names: None };
         for action in [admit, Action::Ban { targets: vec![member], purge: false, reason: None }] {
             moot.forge(MEG, moot.draft(MEG, action));

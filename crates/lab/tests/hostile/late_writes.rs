@@ -125,7 +125,7 @@ pub fn with_more_members(count: usize) -> Moot {
     for _ in 0..count / 200 {
         let keys: BTreeSet<_> =
             (0..200).map(|_| SecretKey::random(&mut moot.rng).public()).collect();
-        let members = keys.into_iter().map(|member| Admission { member, identity: None }).collect();
+        let members = keys.into_iter().map(|member| Admission::new(member, None)).collect();
         let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
         moot.forge(ANN, moot.draft(ANN, admit));
         moot.wait(5);

@@ -14,7 +14,10 @@ use crate::witnesses::{say, sealed_under};
 
 /// On the first `listed` of five relays.
 fn with_spare_relays(listed: usize, feeds: bool) -> Moot {
-    let mut moot = Moot::on(listed, feeds);
+    with_spares(Moot::on(listed, feeds), feeds)
+}
+
+fn with_spares(mut moot: Moot, feeds: bool) -> Moot {
     let plot = RelayPlot { feeds, page: 500, tricks: Vec::new() };
     moot.relays.resize_with(5, || Some(Relay::new(&plot)));
     moot
@@ -143,7 +146,7 @@ fn a_new_device_needs_no_old_relay_once_the_owner_has_confirmed_the_list() {
 
 #[test]
 fn a_list_that_an_earlier_version_has_grown_needs_no_old_relay() {
-    let mut moot = with_spare_relays(1, true);
+    let mut moot = with_spares(Moot::before_the_switch(1, true), true);
     let edits = vec![Edit { field: Field::Relays, value: Value::Plain(urls(0..5).join("\n")) }];
     moot.forge(OWNER, Draft { under: None, ..moot.draft(OWNER, Action::Edit { edits }) });
     moot.wait(5);

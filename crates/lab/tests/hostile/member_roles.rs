@@ -192,7 +192,7 @@ fn admit_thousands(moot: &mut Moot) -> Vec<MemberKey> {
     let mut members = Vec::from_iter((0..2_000).map(|_| SecretKey::random(&mut moot.rng).public()));
     members.sort();
     for batch in members.chunks(400) {
-        let members = batch.iter().map(|&member| Admission { member, identity: None }).collect();
+        let members = batch.iter().map(|&member| Admission::new(member, None)).collect();
         sign(
             moot,
             MEG,
@@ -246,7 +246,7 @@ fn only_open_roles_can_be_picked_and_nobody_gives_himself_one() {
     let (to, permissions) = (moot.key(MEG), Permissions::all());
     moot.order(OWNER, StaffCommand::Grant { to, rank: Rank(49), permissions, role: None });
     for forger in [XAN, MEG] {
-        let members = vec![Admission { member: moot.key(forger), identity: None }];
+        let members = vec![Admission::new(moot.key(forger), None)];
         let draft = moot.draft(
             forger,
             Action::Admit { scope: closed.scope(), invite: None, members, names: None },

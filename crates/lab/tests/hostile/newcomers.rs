@@ -289,7 +289,7 @@ fn a_greeters_made_up_admissions_hold_messages_only_once() {
     stop(&mut moot, [OWNER]);
     for round in 0..8 {
         let member = SecretKey::random(&mut moot.rng).public();
-        let members = vec![Admission { member, identity: None }];
+        let members = vec![Admission::new(member, None)];
         let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
         moot.forge(XAN, moot.draft(XAN, admit));
         moot.wait(5);

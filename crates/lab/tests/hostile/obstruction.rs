@@ -270,7 +270,7 @@ fn nothing_is_sent_under_a_key_that_went_to_a_voided_admission() {
     let mut moot = Moot::on(8, true);
     let unaware = moot.draft(OWNER, Action::Demote { target: moot.key(MEG) });
     let member = SecretKey::random(&mut moot.rng).public();
-    let members = vec![Admission { member, identity: None }];
+    let members = vec![Admission::new(member, None)];
     let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
     moot.forge(MEG, moot.draft(MEG, admit));
     moot.wait(1);

@@ -2,8 +2,8 @@
 
 use folkmoot_client::{Arrival, Command, Event};
 use folkmoot_protocol::message::Body;
+use folkmoot_session::order;
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 
 fn timeline(moot: &Moot, reader: usize) -> Vec<&Arrival> {
@@ -17,8 +17,11 @@ fn timeline(moot: &Moot, reader: usize) -> Vec<&Arrival> {
     posts
 }
 
-fn bodies(moot: &Moot, reader: usize) -> Vec<Body> {
-    timeline(moot, reader).iter().map(|post| post.message.content.body.clone()).collect()
+/// As a screen lists them.
+fn displayed(moot: &Moot, reader: usize) -> Vec<Body> {
+    let posts = Vec::from_iter(timeline(moot, reader).into_iter().map(|post| &*post.message));
+    let named = posts.iter().map(|post| (post.id.into(), &post.content.extras.seen[..]));
+    order::places(named).into_iter().map(|place| posts[place].content.body.clone()).collect()
 }
 
 /// Returns as soon as Xan and Yul have both been shown it.
@@ -44,7 +47,11 @@ fn a_conversation_keeps_its_order_for_every_reader_whose_clock_is_near_the_relay
         moot.command(MEG, Command::History { channel: moot.general(), until: None, count: 50 });
         moot.wait(3);
         for reader in OWNER..=YUL {
-            assert_eq!(bodies(&moot, reader), talk.map(Body::text), "{xan_ahead_ms} ms, {reader}");
+            assert_eq!(
+                displayed(&moot, reader),
+                talk.map(Body::text),
+                "{xan_ahead_ms} ms, {reader}"
+            );
         }
     }
 }
@@ -58,7 +65,7 @@ fn a_reply_keeps_its_place_across_a_restart() {
     moot.tick();
     moot.restart_with_records(YUL);
     moot.wait(5);
-    assert_eq!(bodies(&moot, OWNER), ["question", "answer"].map(Body::text));
+    assert_eq!(displayed(&moot, OWNER), ["question", "answer"].map(Body::text));
 }
 
 #[test]
@@ -88,10 +95,47 @@ fn an_answer_follows_its_question_on_relays_that_tell_no_time() {
         moot.wait(10);
         say(&mut moot, XAN, "question");
         say(&mut moot, YUL, "answer");
-        bodies(&moot, XAN) == ["question", "answer"].map(Body::text)
+        displayed(&moot, XAN) == ["question", "answer"].map(Body::text)
     };
     assert!(keeps_its_order(3_000));
-    known_bug("order-without-date", keeps_its_order(20_000));
+    assert!(keeps_its_order(20_000));
+}
+
+#[test]
+fn a_post_that_is_dated_ahead_holds_up_no_answer() {
+    let mut moot = Moot::new();
+    moot.post(XAN, "question", moot.now().unix_ms + 4_900);
+    moot.tick();
+    moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("answer") });
+    moot.wait(1);
+    assert_eq!(displayed(&moot, OWNER), ["question", "answer"].map(Body::text));
+}
+
+#[test]
+fn a_post_names_an_answer_that_is_dated_before_many_others() {
+    let mut moot = Moot::new();
+    moot.boast = Box::new(|_, info| info.unix_ms = None);
+    moot.wait(60);
+    for (member, slow_ms) in [(YUL, 10_000), (MEG, 20_000)] {
+        moot.members[member].slow_ms = slow_ms;
+        moot.restart_with_records(member);
+        moot.command(member, Command::Follow { channel: moot.general(), since_ms: None });
+    }
+    moot.wait(10);
+    let talk = ["1", "2", "3", "4", "answer", "objection", "last word"];
+    talk.iter().zip([XAN, XAN, XAN, XAN, YUL, MEG, YUL]).for_each(|(text, by)| {
+        say(&mut moot, by, text);
+        moot.wait(1);
+    });
+    assert_eq!(displayed(&moot, OWNER), talk.map(Body::text));
+}
+
+#[test]
+fn before_the_switch_a_post_names_none() {
+    let mut moot = Moot::before_the_switch(3, true);
+    say(&mut moot, XAN, "question");
+    say(&mut moot, YUL, "answer");
+    assert!(timeline(&moot, XAN).iter().all(|post| post.message.content.extras.is_empty()));
 }
 
 #[test]

@@ -22,7 +22,7 @@ use crate::moves::stop;
 
 pub fn admit(moot: &mut Moot, count: usize) {
     let keys: BTreeSet<_> = (0..count).map(|_| SecretKey::random(&mut moot.rng).public()).collect();
-    let members = keys.into_iter().map(|member| Admission { member, identity: None }).collect();
+    let members = keys.into_iter().map(|member| Admission::new(member, None)).collect();
     let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
     moot.forge(ANN, moot.draft(ANN, admit));
 }

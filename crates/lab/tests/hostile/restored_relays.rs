@@ -130,7 +130,7 @@ fn a_member_gives_back_more_than_a_few_packs_of_lost_bans() {
 fn of_many_members_who_hold_the_lost_bans_only_a_few_publish_them() {
     let mut moot = Moot::on(3, true);
     for _ in 0..4 {
-        let admission = |member| Admission { member, identity: None };
+        let admission = |member| Admission::new(member, None);
         let members = strangers(&mut moot, 250).into_iter().map(admission).collect();
         let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
         moot.forge(OWNER, moot.draft(OWNER, admit));

@@ -246,7 +246,7 @@ fn a_demotion_gives_no_force_to_what_a_junior_did_to_their_senior() {
 
     moot.set(MEG, removed, Setting::Flag(true));
     let view = moot.members[YUL].client.view();
-    assert_eq!(view.hides(moot.key(ANN), id), Some(Hidden::RemovedByStaff));
+    assert_eq!(view.hides(moot.general(), moot.key(ANN), id), Some(Hidden::RemovedByStaff));
 }
 
 #[test]

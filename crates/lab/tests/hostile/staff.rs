@@ -183,7 +183,7 @@ fn an_account_whose_admission_turns_out_void_is_locked_out() {
     let mut moot = Moot::new();
     let (meg, intruder) = (moot.key(MEG), moot.secret_key(9).public());
     let unaware = Draft { under: None, ..moot.draft(OWNER, Action::Demote { target: meg }) };
-    let members = vec![Admission { member: intruder, identity: None }];
+    let members = vec![Admission::new(intruder, None)];
     let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
     moot.forge(MEG, moot.draft(MEG, admit));
     moot.members[OWNER].running = false;
@@ -206,7 +206,7 @@ fn readmitted_twice(left: bool) -> Moot {
     let mut moot = Moot::new();
     let (scope, member) = (Scope::Community, moot.key(XAN));
     let kick = Action::Kick { scope, targets: vec![member], left, reason: None };
-    let members = vec![Admission { member, identity: None }];
+    let members = vec![Admission::new(member, None)];
     let admit = Action::Admit { scope, invite: None, members, names: None };
     let sides =
         [ANN, MEG].map(|by| (by, moot.draft(by, kick.clone()), moot.draft(by, admit.clone())));

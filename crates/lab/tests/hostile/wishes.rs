@@ -613,7 +613,7 @@ fn an_offline_drop_takes_back_an_earlier_pick_of_another_device_that_was_answere
 #[test]
 fn an_offline_drop_gives_way_to_a_later_pick_that_crossed_the_answer() {
     let (mut moot, blue, phone) = offline(true);
-    let answer = Admission::of_pick(moot.key(XAN), moot.unix_s());
+    let answer = Admission::of_pick(moot.key(XAN), moot.unix_s(), true);
     pick_and_drop(&mut moot, blue, true);
     pick(&mut moot, phone, blue, true);
     answer_a_pick(&mut moot, blue, answer);
@@ -634,7 +634,7 @@ fn answer_a_pick(moot: &mut Moot, role: RoleId, answer: Admission) {
 fn an_offline_drop_follows_the_answer_of_an_earlier_version() {
     each_way(|mut moot, blue, _, restarts| {
         pick_and_drop(&mut moot, blue, true);
-        let answer = Admission { member: moot.key(XAN), identity: None };
+        let answer = Admission::new(moot.key(XAN), None);
         answer_a_pick(&mut moot, blue, answer);
         come_back(&mut moot, restarts);
         assert!(!ends_with(&moot, blue));

@@ -15,6 +15,7 @@ mod options;
 mod outbox;
 mod output;
 mod owner;
+mod pardon;
 mod read;
 mod relays;
 mod roles;

@@ -114,7 +114,8 @@ async fn succeed(session: &Session<'_>, succession: Succession, dry_run: bool) -
     let fallout = succession.paper.as_ref().zip(succession.theft.as_ref());
     let fallout = fallout.map(|(paper, theft)| before.fallout(paper, theft)).transpose()?;
     let fallout = fallout.unwrap_or_default();
-    let mut json = json!({ "undone": fallout.undone, "banned": fallout.banned, "restored": fallout.restored, "stripped": fallout.stripped });
+    let mut json = json!({ "undone": fallout.undone, "banned": fallout.banned, "removed": fallout.removed, "lowered": fallout.lowered,
+        "restored": fallout.restored, "stripped": fallout.stripped });
     if dry_run {
         community.check_way_back(&succession).await?;
         return session
@@ -183,7 +184,10 @@ async fn copy_back(session: &Session<'_>, relays: &[String]) -> Result<()> {
     Ok(())
 }
 
-fn describe(view: &View, Fallout { undone, banned, restored, stripped, .. }: &Fallout) -> String {
+fn describe(
+    view: &View,
+    Fallout { undone, banned, removed, lowered, restored, stripped, .. }: &Fallout,
+) -> String {
     let mut text = String::new();
     if !undone.is_empty() {
         text += &format!(
@@ -193,6 +197,8 @@ fn describe(view: &View, Fallout { undone, banned, restored, stripped, .. }: &Fa
     }
     for (heading, keys) in [
         ("Banned", banned),
+        ("No longer members, since the stolen key had let them in", removed),
+        ("Without a role or a private channel that the stolen key had given them", lowered),
         ("No longer banned, kicked or demoted", restored),
         ("Without a role that the stolen key had opened", stripped),
     ] {

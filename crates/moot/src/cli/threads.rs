@@ -51,8 +51,9 @@ impl Command {
                 }
                 let newest = stretch.posts.last().map_or(0, |post| post.at_ms);
                 community.mark_part_shown(post.channel, part, 0..=newest).await?;
-                stretch.posts.retain(|post| !post.deleted);
-                show(session, &stretch.posts)
+                let mut posts = folkmoot_session::order::for_display(stretch.posts, false);
+                posts.retain(|post| !post.deleted);
+                show(session, &posts)
             }
             Self::Pin { message, remove } => {
                 let post = chat::find(session, &message).await?;

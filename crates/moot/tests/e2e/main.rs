@@ -20,6 +20,7 @@ mod names;
 mod one_owner;
 mod operating;
 mod owner;
+mod pardons;
 mod passphrases;
 mod pending;
 mod promises;

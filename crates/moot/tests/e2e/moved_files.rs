@@ -47,7 +47,7 @@ fn move_drops_a_deleted_channels_files_and_a_hidden_posts() {
     olive.ok(["relays", "set", new.url()]);
     world.only([]);
     entries.iter().for_each(|entry| _ = olive.ok(["undo", "--entry", entry]));
-    olive.ok(["unban", &key]);
+    olive.ok(["unban", &key, "--restore-posts"]);
     for (channel, id) in posts {
         olive.ok(["read", channel]);
         assert_eq!(olive.ok(["download", &id, "--to", "-"]), "minutes");

@@ -64,9 +64,8 @@ impl Community {
         for first in (0..admitted).step_by(shape.batch) {
             let keys: Vec<_> = (first..admitted.min(first + shape.batch)).map(account).collect();
             let identity = |key: MemberKey| Some(IdentityTag(crypto::hash("identity", &[&key.0])));
-            let members = sorted(&keys)
-                .into_iter()
-                .map(|member| Admission { member, identity: identity(member) });
+            let members =
+                sorted(&keys).into_iter().map(|member| Admission::new(member, identity(member)));
             let (invite, names) =
                 (Some(InviteId([0; 16])), Some(vec![0; 60 + 12 * keys.len()].into()));
             this.act(

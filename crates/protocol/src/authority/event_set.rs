@@ -326,8 +326,12 @@ impl EventSet {
     pub fn iter(&self) -> impl Iterator<Item = Slot> + use<> {
         let Self { root, depth } = self.clone();
         let first = root.last_below(depth, u64::MAX);
-        std::iter::successors(first, move |&end| root.last_below(depth, end))
-            .map(|slot| slot as Slot)
+        let next = move |&end: &u64| {
+            #[cfg(test)]
+            super::age_tests::STEPS.with(|steps| steps.update(|steps| steps + 1));
+            root.last_below(depth, end)
+        };
+        std::iter::successors(first, next).map(|slot| slot as Slot)
     }
 }
 

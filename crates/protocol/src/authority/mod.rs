@@ -12,6 +12,8 @@
 //! | `request_keys` | the key that requests to join are sealed to |
 //! | `editions`, `heads` | the settings, and what to cite and pack next |
 
+#[cfg(test)]
+mod age_tests;
 mod editions;
 mod epochs;
 mod event_set;

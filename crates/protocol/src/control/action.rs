@@ -1,9 +1,9 @@
 use super::event::check_list;
 use super::{Edit, Permissions, Rank};
 use crate::codec::{Codec, DecodeError, Reader, Unknown};
+use crate::codec_enum;
 use crate::ids::{IdentityTag, InviteId, MemberKey, PublicKey, RoleId, Scope};
-use crate::limits::MAX_EDITS;
-use crate::{codec_enum, codec_struct};
+use crate::limits::{MAX_BATCH, MAX_EDITS};
 
 /// A name, topic or reason under a text key. Opaque to the fold, so an unreadable text never changes a verdict.
 pub type SealedText = Box<[u8]>;
@@ -14,28 +14,43 @@ pub type KeyHeader = Box<[u8]>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Admission {
     pub member: MemberKey,
-    /// Absent in private channels. A role has no use for it either, so there it holds [`Self::picked_at`].
+    /// Only in the community's own scope.
     pub identity: Option<IdentityTag>,
+    /// Only in a role's: the date of the pick that it answers, or [`Self::GIFT`]. An admission has one for all of its members or for none.
+    pub picked_at: Option<u64>,
 }
 
 impl Admission {
-    /// The answer to a pick of a role that is dated `at`.
-    pub fn of_pick(member: MemberKey, at: u64) -> Self {
-        Self { member, identity: Some(IdentityTag(u128::from(at).to_le_bytes())) }
+    /// For a role that staff give unasked. It counts as later than every request that it may have crossed.
+    pub const GIFT: u64 = u64::MAX;
+
+    pub fn new(member: MemberKey, identity: Option<IdentityTag>) -> Self {
+        Self { member, identity, picked_at: None }
     }
 
-    /// A role that staff give unasked. It counts as later than every request that it may have crossed.
-    pub fn of_gift(member: MemberKey) -> Self {
-        Self::of_pick(member, u64::MAX)
+    /// The answer to a pick of a role that is dated `at`. Before the switch of format, the date takes the place of an identity.
+    pub fn of_pick(member: MemberKey, at: u64, is_switched: bool) -> Self {
+        match is_switched {
+            true => Self { member, identity: None, picked_at: Some(at) },
+            false => Self::new(member, Some(IdentityTag(u128::from(at).to_le_bytes()))),
+        }
     }
 
-    /// For an admission to a role, the date of the pick that it answers. Earlier versions did not say.
+    /// For an admission to a role, the date of the pick that it answers. The first versions did not say.
     pub fn picked_at(&self) -> Option<u64> {
-        self.identity.and_then(|tag| u128::from_le_bytes(tag.0).try_into().ok())
+        self.picked_at.or_else(|| u128::from_le_bytes(self.identity?.0).try_into().ok())
     }
 }
 
-codec_struct!(Admission { member, identity });
+impl Codec for Admission {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.member, self.identity).encode(out);
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Self::new(input.read()?, input.read()?))
+    }
+}
 
 /// What a control event does. Lists of accounts and of edits are sorted and hold no repeats.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -145,8 +160,10 @@ impl Action {
     }
 }
 
-/// The tag of an edit that sets an extension. Programs from before the switch of format read past it.
+/// The tags of an edit that sets an extension, and of an admission that answers picks of a role. Programs from before the switch of
+/// format read past them.
 const EXTENDED_EDIT: u8 = 128;
+const PICKS_ANSWERED: u8 = 129;
 
 impl Action {
     /// The form that it takes if programs from before the switch could not read it.
@@ -155,15 +172,38 @@ impl Action {
             Self::Edit { edits } if edits.iter().any(|edit| edit.field.is_extension()) => {
                 Some(Unknown::wrapping(EXTENDED_EDIT, edits.to_bytes()))
             }
+            Self::Admit { scope, invite: None, members, names: None } => {
+                let pick = |each: &Admission| Some((each.member, each.picked_at?));
+                let picks: Vec<_> = members.iter().map(pick).collect::<Option<_>>()?;
+                let role = scope.role().filter(|_| !picks.is_empty())?;
+                Some(Unknown::wrapping(PICKS_ANSWERED, (role, picks).to_bytes()))
+            }
             _ => None,
         }
     }
 
     /// Nothing unless it is well formed. It then stays unknown, so that every version places the same events.
     fn unwrapped(wrapped: &Unknown) -> Option<Self> {
-        let edits: Vec<Edit> = wrapped.unwrapped(EXTENDED_EDIT)?;
-        check_list("the list of edits", &edits, MAX_EDITS, |edit| edit.field).ok()?;
-        Some(Self::Edit { edits }).filter(|action| action.wrapped().is_some())
+        let action = match wrapped.unwrapped::<Vec<Edit>>(EXTENDED_EDIT) {
+            Some(edits) => {
+                check_list("the list of edits", &edits, MAX_EDITS, |edit| edit.field).ok()?;
+                Self::Edit { edits }
+            }
+            None => {
+                let (role, picks): (RoleId, Vec<_>) = wrapped.unwrapped(PICKS_ANSWERED)?;
+                check_list("the list of accounts", &picks, MAX_BATCH, |pick: &(_, _)| pick.0)
+                    .ok()?;
+                let members =
+                    picks.into_iter().map(|(member, at)| Admission::of_pick(member, at, true));
+                Self::Admit {
+                    scope: role.scope(),
+                    invite: None,
+                    members: members.collect(),
+                    names: None,
+                }
+            }
+        };
+        Some(action).filter(|action| action.wrapped().as_ref() == Some(wrapped))
     }
 }
 

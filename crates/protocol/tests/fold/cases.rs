@@ -204,3 +204,21 @@ fn a_ban_that_the_owner_has_voided_can_still_come_to_count() {
     assert!(after.banned().eq([XAN]));
     assert_eq!([banned, epoch].map(|event| after.verdict(event)), [Some(Verdict::Counts); 2]);
 }
+
+/// ```text
+/// Ann appoints Meg ── Yul rotates ──┬── Meg rotates
+/// Art demotes Ann ──────────────────┴── the owner demotes Meg
+/// ```
+#[test]
+fn a_void_rotation_was_authorised_by_a_grant_that_a_third_party_had_made_final() {
+    let mut log = Log::new();
+    let [art, yul] = [ART, YUL].map(|key| log.appoint(key, Rank(60), Permissions::ADMIN));
+    let ann = log.appoint(ANN, Rank::ADMIN, Permissions::ADMIN);
+    let before = log.last();
+    let meg = Actor(MEG, Some(log.then(ann, grant(MEG, Rank::MODERATOR, Permissions::MODERATOR))));
+    let both = [log.then(yul, rotate(ALL)), log.fork(art, &[before], demote(ANN))];
+    let rotation = log.fork(meg, &both, rotate(ALL));
+    log.fork(BY_OWNER, &both, demote(MEG));
+    let fold = log.fold();
+    assert!(fold.event_rank(rotation).is_none() && fold.was_authorised(rotation));
+}

@@ -103,7 +103,7 @@ pub fn demote(target: MemberKey) -> Action {
 }
 
 pub fn admit(scope: Scope, keys: &[MemberKey]) -> Action {
-    let members = sorted(keys).into_iter().map(|member| Admission { member, identity: None });
+    let members = sorted(keys).into_iter().map(|member| Admission::new(member, None));
     Action::Admit { scope, invite: None, members: members.collect(), names: None }
 }
 

@@ -4,9 +4,9 @@ use std::sync::{Arc, LazyLock};
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec::{Codec, DecodeError};
-use folkmoot_protocol::control::{Action, Draft, Extension, Unverified};
+use folkmoot_protocol::control::{Action, Admission, Draft, Extension, Rank, Unverified};
 use folkmoot_protocol::crypto::{Secret, SecretKey};
-use folkmoot_protocol::ids::{CommunityId, EventId};
+use folkmoot_protocol::ids::{CommunityId, EventId, RoleId};
 use folkmoot_protocol::limits::{MAX_PARENTS, MAX_PAYLOAD_BYTES};
 use folkmoot_protocol::pack::{pack, unpack};
 use proptest::prelude::*;
@@ -146,5 +146,17 @@ fn an_extension_travels_only_where_earlier_versions_read_past_it() {
     for other in [&[0][..], &[1, 0, 1, 1], &edits[..20], &twice].map(wrapped) {
         let action = Action::from_bytes(&other).unwrap();
         assert!(matches!(action, Action::Unknown(_)) && action.to_bytes() == other, "{other:?}");
+    }
+}
+
+#[test]
+fn the_date_of_a_pick_is_read_in_either_format() {
+    let scope = RoleId::for_members(Rank::ADMIN, &mut rand::rng()).scope();
+    for (is_switched, tag) in [(false, 3), (true, 129)] {
+        let members = vec![Admission::of_pick(XAN, 77, is_switched)];
+        assert_eq!(members[0].picked_at(), Some(77));
+        let action = Action::Admit { scope, invite: None, members, names: None };
+        assert_eq!(action.to_bytes()[0], tag);
+        assert_eq!(Action::from_bytes(&action.to_bytes()), Ok(action));
     }
 }

@@ -136,7 +136,7 @@ impl Generator {
                 let mut members = Vec::new();
                 for member in self.keys() {
                     let identity = self.rng.random_bool(0.5).then(|| self.pick(&IDENTITIES));
-                    members.push(Admission { member, identity });
+                    members.push(Admission::new(member, identity));
                 }
                 let invite = self.rng.random_bool(0.7).then(|| self.pick(&INVITES));
                 Action::Admit { scope: self.scope(), invite, members, names: None }

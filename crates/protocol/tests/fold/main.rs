@@ -2,7 +2,6 @@
 //!
 //! The histories in `tests/data` are replayed by `crates/lab/tests/replay.rs`.
 
-mod age;
 mod cases;
 mod cast;
 mod decoders;

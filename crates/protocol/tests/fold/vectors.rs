@@ -35,7 +35,7 @@ fn signed_history() -> Log {
         };
         log.events.push(Arc::new(draft.sign(key).unwrap()));
     };
-    let members = vec![Admission { member: XAN, identity: Some(IdentityTag([7; 16])) }];
+    let members = vec![Admission::new(XAN, Some(IdentityTag([7; 16])))];
     sign(&owner, &[], Action::Genesis { salt: [3; 16], request_key: MEG, keys: Box::default() });
     sign(&owner, &[0], grant(meg.public(), Rank::MODERATOR, Permissions::MODERATOR));
     sign(

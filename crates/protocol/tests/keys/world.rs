@@ -75,8 +75,7 @@ impl World {
 
     pub fn admit(&mut self, scope: Scope, keys: &[MemberKey]) {
         for batch in keys.chunks(MAX_BATCH) {
-            let members =
-                batch.iter().map(|&member| Admission { member, identity: None }).collect();
+            let members = batch.iter().map(|&member| Admission::new(member, None)).collect();
             self.decree(Action::Admit { scope, invite: None, members, names: None });
         }
     }

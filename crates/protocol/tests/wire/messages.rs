@@ -110,25 +110,23 @@ fn a_post_has_one_spelling_and_a_later_body_can_be_read_past() {
 }
 
 #[test]
-fn extras_travel_where_earlier_versions_read_past_them() {
+fn extras_end_a_sealing_and_are_part_of_its_id() {
     use folkmoot_protocol::codec::Codec;
     use folkmoot_protocol::extras::{Extras, MessageRef};
-    use folkmoot_protocol::message::Content;
+    use folkmoot_protocol::message::{Content, Sealing};
 
-    let plain = sealing(Body::text("hi")).content;
-    let wrapping = |extras: &[u8]| {
-        let both = [&plain.body.to_bytes(), extras].concat();
-        Content { body: Body::Unknown(Unknown::new(128, both.into()).unwrap()), ..plain.clone() }
-    };
+    let plain = sealing(Body::text("hi"));
+    let with = |extras: &[u8]| Sealing::from_bytes(&[&plain.to_bytes(), extras].concat());
     let extras = Extras { seen: vec![MessageRef([7; 8])], later: vec![(9, [1, 2].into())] };
-    let content = Content { extras, ..plain.clone() };
-    let as_earlier_versions_see_it = wrapping(&[2, 0, 9, 1, 7, 7, 7, 7, 7, 7, 7, 7, 9, 2, 1, 2]);
-    assert_eq!(content.to_bytes(), as_earlier_versions_see_it.to_bytes());
+    let content = Content { extras, ..plain.content.clone() };
+    let sealing = with(&[2, 0, 8, 7, 7, 7, 7, 7, 7, 7, 7, 9, 2, 1, 2]).unwrap();
+    assert!(open(&seal(&sealing, &key(1))).is_ok() && sealing.content == content);
+    assert_ne!(content.id(), plain.content.id());
     assert_eq!(Content::from_bytes(&content.to_bytes()), Ok(content));
 
-    // None, none seen, too many seen, and two out of order.
-    let four = [&[1, 0, 33, 4][..], &[7; 32]].concat();
-    for other in [&[0][..], &[1, 0, 1, 0], &four, &[2, 9, 0, 8, 0]].map(wrapping) {
-        assert_eq!(Content::from_bytes(&other.to_bytes()), Ok(other));
+    // None, none seen, part of one, too many, and two out of order.
+    let four = [&[1, 0, 32][..], &[7; 32]].concat();
+    for malformed in [&[0][..], &[1, 0, 0], &[1, 0, 1, 7], &four, &[2, 9, 0, 8, 0]] {
+        assert!(with(malformed).is_err(), "{malformed:?}");
     }
 }

@@ -39,7 +39,7 @@ impl Community {
                 ),
             },
             None if matches!(body, Body::Edit { .. })
-                && self.latest_view().await?.hides(self.me(), target)
+                && self.latest_view().await?.hides(channel, self.me(), target)
                     == Some(Hidden::RemovedByStaff) =>
             {
                 refuse("staff have removed that message")

@@ -5,9 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use folkmoot_client::{
-    Command, FileStores, Outcome, Refusal, Setting, StaffCommand, View, parse_urls,
-};
+use folkmoot_client::{Command, FileStores, Outcome, Refusal, View, parse_urls};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_session::status::files_owed;
@@ -131,7 +129,6 @@ impl Community {
     /// they be switched off. Until then this can be called again. With `anyway`, whatever cannot be copied is given up.
     pub async fn set_file_servers(&self, urls: Vec<String>, anyway: bool) -> Result<Copied> {
         let urls = parse_urls(Field::FileServers, &urls.join("\n"))?;
-        let text = urls.join("\n");
         self.until(|status| status.caught_up).await?;
         let view = self.latest_view().await?;
         if view.authority().owner() != Some(self.me()) {
@@ -147,8 +144,7 @@ impl Community {
         let copied = sweep.run(|_| true).await.map(drop);
         excuse(anyway, copied.and(sweep.check_retention(&to, &going).await))?;
         if view.file_servers() != urls {
-            let end = if going.is_empty() { "" } else { "\n" };
-            self.list_file_servers(&view, format!("{text}{end}")).await?;
+            self.list_file_servers(&view, &urls, !going.is_empty()).await?;
         }
         // Members went on uploading to the old servers meanwhile.
         let view = self.latest_view().await?;
@@ -156,18 +152,17 @@ impl Community {
         if !view.former_file_servers().is_empty() {
             let receipts = sweep.await_receipts(&view, &Server::former(&view), !anyway).await;
             given_up = given_up.or(excuse(anyway, receipts)?);
-            self.list_file_servers(&view, text).await?;
+            self.list_file_servers(&view, &urls, false).await?;
         }
         Ok(Copied { gave_up: given_up.is_some(), ..sweep.copying.tally() })
     }
 
-    async fn list_file_servers(&self, before: &View, text: String) -> Result<()> {
+    async fn list_file_servers(&self, before: &View, urls: &[String], is_open: bool) -> Result<()> {
         let edit = |view: &View| view.authority().edition(Field::FileServers).map(|it| it.1);
         if edit(&self.latest_view().await?) != edit(before) {
             return Err(Error::invalid("another change of the servers has overtaken this one"));
         }
-        let edit = (Field::FileServers, Setting::Text(text));
-        self.staff(StaffCommand::Edit(vec![edit])).await.map(drop)
+        self.staff(before.listing_file_servers(urls, is_open)).await.map(drop)
     }
 
     /// Fetches all the history that this member can read, and gives each file in it to any servers that should have it.

@@ -366,6 +366,8 @@ pub enum StaffCall {
     },
     Unban {
         members: Vec<Id<MemberKey>>,
+        /// Without this, what a purge has hidden stays hidden. It also works on those who are no longer banned.
+        restore_posts: Option<bool>,
     },
     /// Zero seconds ends a timeout.
     Timeout {

@@ -29,6 +29,8 @@ pub struct Post {
     /// Later messages that this device has yet to fetch may add to its reactions, or withdraw some.
     pub reactions_unchecked: bool,
     pub reply_to: Option<Quote>,
+    /// The first 16 digits of the ids of posts that its author had seen. Show it below those, whatever their dates.
+    pub after: Vec<String>,
     /// The root of the thread that it is in.
     pub thread: Option<Id<MessageId>>,
     /// If it is such a root.

@@ -251,6 +251,8 @@ pub struct Member {
     pub banned: bool,
     /// A ban hides all that they posted.
     pub purged: bool,
+    /// A pardon has left their earlier posts hidden.
+    pub purge_kept: bool,
     /// They were last put out by a ban, which has been lifted.
     pub pardoned: bool,
     pub joined_at: Option<u64>,

@@ -107,6 +107,8 @@ pub struct AuditEntry {
     pub by: Person,
     /// Absent for the owner, and for an action that names no grant.
     pub under: Option<Grant>,
+    /// Its signer acted as the owner, whoever that is now.
+    pub as_owner: bool,
     pub kind: &'static str,
     pub summary: String,
     pub reason: Option<String>,
@@ -137,6 +139,8 @@ pub struct UndoPlan {
     pub remains: Vec<String>,
     /// Entries that reached this device within the period but claim to be older, and are left alone.
     pub late: Vec<AuditEntry>,
+    /// For `planUndo`: its `by` still has a staff role, which `demote` would take.
+    pub has_role: bool,
 }
 
 #[derive(Debug, Serialize, TS)]
@@ -145,6 +149,10 @@ pub struct RecoveryPlan {
     pub undone: usize,
     /// The stolen key, and then those who came by an invite that is undone.
     pub banned: Vec<Person>,
+    /// The others who cease to be members, since the stolen key had let them in. They can ask to join again.
+    pub removed: Vec<Person>,
+    /// Members who stay, and lose a role or a private channel that the stolen key had given them.
+    pub lowered: Vec<Person>,
     /// Those whose ban, kick or demotion is undone.
     pub restored: Vec<Person>,
     /// Those who lose a role that the stolen key had opened.

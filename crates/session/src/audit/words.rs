@@ -3,7 +3,7 @@
 use folkmoot_client::{Role, Setting, StaffCommand, View};
 use folkmoot_protocol::authority::{Shield, Verdict, Void};
 use folkmoot_protocol::control::{Action, ControlEvent, Edit, Extension, Field, Subject, Value};
-use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, PublicKey, RoleId, Scope};
 
 use super::bans::freed_and_withdrawn;
 use super::{COUNTS, targets};
@@ -12,6 +12,8 @@ use crate::staff::{roles, title};
 
 /// Items named in a summary before the rest are only counted.
 const NAMED: usize = 3;
+
+const SERVERS_SET: &str = "set the servers of files";
 
 fn list<T>(items: &[T], word: impl Fn(&T) -> String) -> String {
     let named = items.iter().take(NAMED).map(word).collect::<Vec<_>>().join(", ");
@@ -216,7 +218,7 @@ fn change(view: &View, Edit { field, value }: &Edit) -> String {
         SendQuorum => "made sending need a majority of the relays".into(),
         WithholdHistory => either("closed", "opened", "earlier history to newcomers".into()),
         Lockdown => either("began", "ended", "a lockdown".into()),
-        FileServers => "set the servers of files".into(),
+        FileServers => SERVERS_SET.into(),
         AppUrl => "set the app that invites open".into(),
         OwnerName => "set the owner's name".into(),
         ChannelName(id) => format!("named {}", channel(view, *id)),
@@ -269,8 +271,14 @@ fn change(view: &View, Edit { field, value }: &Edit) -> String {
 
 fn extension(view: &View, kind: Extension, subject: &Subject, on: bool) -> String {
     let relay = || view.relay_of_reset(subject).unwrap_or("a relay".into());
+    let member = || describe(view, PublicKey(*subject));
     match (kind, on) {
         (Extension::SWITCHED, _) => "switched to the present format".into(),
+        (Extension::FILES_MOVING, _) => SERVERS_SET.into(),
+        (Extension::PURGE_KEPT, true) => {
+            format!("kept the earlier messages of {} hidden", member())
+        }
+        (Extension::PURGE_KEPT, false) => format!("restored the earlier messages of {}", member()),
         (Extension::RESET, true) => format!("noted that {} had lost its data", relay()),
         (Extension::RESET, false) => format!("withdrew a note that {} had lost its data", relay()),
         (Extension::ACCEPTED, true) => "accepted that earlier messages may be lost".into(),

@@ -106,6 +106,7 @@ fn bears_on_posts(action: &Action) -> bool {
                     | Field::ChannelDeleted(_)
                     | Field::RoleName(_)
                     | Field::RoleColour(_)
+                    | Field::Extension(folkmoot_protocol::control::Extension::PURGE_KEPT, _)
             )
         }),
         Action::Admit { .. } | Action::Resign => false,

@@ -95,6 +95,7 @@ impl Describer {
             pardoned: !log.is_banned(member.key)
                 && last_removal.is_some_and(|removal| removal.event.action().is_ban()),
             first_joined_at: first_at.filter(|&at| at < member.joined_at).map(to_ms),
+            purge_kept: self.view.is_purge_kept(member.key),
             joined_at: (member.joined_at > 0).then(|| to_ms(member.joined_at)),
             invite: member.invite.map(Id),
             timed_out_until: member.timed_out_until.map(to_ms),
@@ -133,6 +134,7 @@ impl Describer {
             id: Id(post.id),
             channel: Id(post.channel),
             reply_to: post.reply_to.map(quote),
+            after: post.after.iter().map(ToString::to_string).collect(),
             author: self.named(post.author, post.name),
             at: post.at_ms,
             text: post.text,

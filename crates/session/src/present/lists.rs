@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 
 use folkmoot_client::{Applicant, Member, QueuedWork, Status};
 use folkmoot_protocol::control::Action;
-use folkmoot_protocol::ids::{ChannelId, RoleId, Scope};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
 
 use super::{Describer, Listed};
 use crate::api::{self, Id, to_ms};
@@ -132,6 +132,7 @@ pub fn entries(now: &Describer, entries: Vec<audit::Entry>) -> Vec<api::AuditEnt
         at: to_ms(entry.at),
         by: now.person(entry.by),
         under: entry.under.and_then(grant),
+        as_owner: entry.as_owner,
         kind: entry.kind,
         summary: entry.summary,
         reason: entry.reason,
@@ -145,14 +146,17 @@ pub fn entries(now: &Describer, entries: Vec<audit::Entry>) -> Vec<api::AuditEnt
 }
 
 pub fn recovery_plan(now: &Describer, fallout: folkmoot_client::Fallout) -> api::RecoveryPlan {
-    let [banned, restored, stripped] = [fallout.banned, fallout.restored, fallout.stripped]
-        .map(|keys| keys.into_iter().map(|key| now.person(key)).collect());
-    api::RecoveryPlan { undone: fallout.undone.len(), banned, restored, stripped }
+    let [banned, removed, lowered, restored, stripped] =
+        [fallout.banned, fallout.removed, fallout.lowered, fallout.restored, fallout.stripped]
+            .map(|keys| keys.into_iter().map(|key| now.person(key)).collect());
+    api::RecoveryPlan { undone: fallout.undone.len(), banned, removed, lowered, restored, stripped }
 }
 
-pub fn undo_plan(now: &Describer, undo: audit::Undo) -> api::UndoPlan {
+pub fn undo_plan(now: &Describer, by: Option<MemberKey>, undo: audit::Undo) -> api::UndoPlan {
     let audit::Undo { steps, left, remains, late, .. } = undo;
-    api::UndoPlan { steps, left: entries(now, left), remains, late: entries(now, late) }
+    let has_role = by
+        .is_some_and(|by| now.view.authority().rank(by) > folkmoot_protocol::control::Rank::MEMBER);
+    api::UndoPlan { steps, left: entries(now, left), remains, late: entries(now, late), has_role }
 }
 
 pub fn trust(now: &Describer, status: Status, address: String) -> api::Trust {

@@ -1,6 +1,7 @@
 //! Staff work that takes more than one plain [`StaffCommand`].
 
 mod member_roles;
+mod pardons;
 mod removal;
 mod roles;
 
@@ -10,6 +11,7 @@ use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey};
 use rand::CryptoRng;
 
 pub use self::member_roles::*;
+pub use self::pardons::*;
 pub use self::removal::*;
 pub use self::roles::*;
 use crate::{Error, Result, label};

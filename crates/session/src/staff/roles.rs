@@ -68,6 +68,7 @@ pub(crate) fn grant_again(
 /// Gives a role. Unless the giver means to `replace` the one that the member has, this fails if they would lose by it.
 /// A promotion loses nothing, except from a role without permissions, which is nothing but its name.
 pub fn grant(view: &View, to: MemberKey, role: &Role, replace: bool) -> Result<StaffCommand> {
+    super::ensure_none_is_purged(view, &[to])?;
     let (log, &Role { rank, permissions, .. }) = (view.authority(), role);
     let named = Some(role.id).filter(|id| !is_preset(*id));
     let is_lost =

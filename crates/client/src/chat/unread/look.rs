@@ -300,7 +300,7 @@ fn is_news(core: &Core, fold: &Fold, message: &Message) -> bool {
         let left_at = rules::is_leave(removal.event.action()).then(|| removal.event.at());
         left_at.is_none_or(|at| at.saturating_add(RESUME_SLACK_S) < message.sent_ms / 1000)
     });
-    author != core.key() && !is_silenced && rules::hides(authority, author, message.id).is_none()
+    author != core.key() && !is_silenced && rules::hides(fold, message).is_none()
 }
 
 /// In the order in which they are asked about.

@@ -110,6 +110,7 @@ impl JoinRequests {
                     .map(|&(member, join)| Admission {
                         member,
                         identity: Some(key.identity_tag(join.identity)),
+                        picked_at: None,
                     })
                     .collect();
                 let scope = Scope::Community;

@@ -147,15 +147,14 @@ async fn two_connections_that_name_no_pager_each_get_a_post_once() {
 
 #[tokio::test]
 async fn a_question_that_a_follower_saw_only_when_it_was_sent_again_precedes_its_answer() {
-    let mut in_order = Vec::new();
     for live in [false, true] {
         let folder = tempdir().unwrap();
         let mut process = Process::open(folder.path());
-        let first = fetched(10_000, "question");
+        let (first, mut answer) = (fetched(10_000, "question"), fetched(20_000, "answer"));
+        Arc::make_mut(&mut answer.message).content.extras.seen = vec![first.message.id.into()];
         let second = Arrival { at_ms: 60_000, live, ..first.clone() };
-        process.keep([fetched(20_000, "answer"), second, first]).await;
-        in_order.push(texts(&process.page(0, Page::Newest, 9)) == ["question", "answer"]);
+        process.keep([answer, second, first]).await;
+        let posts = folkmoot_session::order::for_display(process.page(0, Page::Newest, 9), false);
+        assert_eq!(texts(&posts), ["question", "answer"]);
     }
-    assert!(in_order[0]);
-    known_bug("resent-post-follows-its-answer", in_order[1]);
 }
