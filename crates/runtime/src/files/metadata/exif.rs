@@ -16,7 +16,13 @@ pub struct Tiff {
 impl Tiff {
     /// With the place of its first folder.
     pub fn at(scan: &mut Scan<'_>, start: u64) -> Option<(Self, u64)> {
-        let tiff = Self { start, is_little_endian: scan.has(start, b"II") };
+        let is_little_endian = scan.has(start, b"II");
+        Self::ordered(scan, start, is_little_endian)
+    }
+
+    /// The same, whatever its first bytes say.
+    pub fn ordered(scan: &mut Scan<'_>, start: u64, is_little_endian: bool) -> Option<(Self, u64)> {
+        let tiff = Self { start, is_little_endian };
         Some((tiff, start + tiff.number(scan, start + 4, 4)?))
     }
 

@@ -6,6 +6,7 @@ mod boxes;
 mod exif;
 mod matroska;
 mod pictures;
+mod raw;
 #[cfg(test)]
 mod tests;
 mod tiff;
@@ -209,8 +210,7 @@ impl Cleaned {
             [b'I', b'I', 42, 0, ..] | [b'M', b'M', 0, 42, ..] => tiff::file(&mut scan),
             start if boxes::begins(start) => boxes::file(&mut scan),
             start if start.starts_with(matroska::MAGIC) => matroska::file(&mut scan),
-            // The raw files of Minolta and Sigma.
-            [0, b'M', b'R', b'M', ..] | [b'F', b'O', b'V', b'b', ..] => None,
+            _ if raw::is_raw(&mut scan) => None,
             _ => scan
                 .from(0, spool.size().min(WINDOW_BYTES))
                 .filter(|start| !may_have_metadata(start))

@@ -307,6 +307,32 @@ fn a_picture_or_video_that_is_not_understood_is_refused() {
 }
 
 #[test]
+fn a_raw_photo_is_refused_whatever_its_first_bytes() {
+    let big_endian = b"\0\0\0\x08\0\x01\x88\x25\0\x04\0\0\0\x01\0\0\0\x1a\0\0\0\0";
+    let mut all = vec![[&b"MMOR"[..], big_endian, SECRET].concat()];
+    for first in [b"IIU\0", b"IIRO", b"IIRS", b"IICR", b"II\xbc\x01", b"\x01\x02\x03\x04"] {
+        all.push([first, &exif()[4..]].concat());
+    }
+    // Formats of their own, some with a preview or Exif far inside.
+    let filler = [1, 2, 3].repeat(50_000);
+    all.push([b"II\x1a\0\0\0HEAPCCDR", SECRET].concat());
+    all.push([b"\0\0\x01\x44RED2", SECRET].concat());
+    all.push([&b"\x07NEWCAM"[..], &filler, &jpeg()].concat());
+    all.push([&b"\x07NEWCAM"[..], &filler, &exif()].concat());
+    all.push([&b"\x07NEWCAM"[..], &filler, b"<exif:GPSLatitude>51,30N"].concat());
+    for file in all {
+        assert!(is_refused(&file), "{}", file[..12].escape_ascii());
+    }
+    let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+    for length in (0..300).chain([1 << 20]) {
+        let noise = Vec::from_iter(
+            b"\x07 no photo".iter().copied().chain((0..length).map(|_| rng.random())),
+        );
+        assert!(cleaned(&noise).unwrap() == noise);
+    }
+}
+
+#[test]
 fn a_bare_motion_jpeg_is_not_cut_to_its_first_frame() {
     let frame = encoded(ImageFormat::Jpeg);
     let padded = [&frame[..], &[0; 5]].concat();
