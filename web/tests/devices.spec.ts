@@ -1,6 +1,6 @@
 // One member on several devices.
 
-import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Backup } from "../src/api/types.ts";
@@ -235,6 +235,34 @@ test("a community whose files are damaged is fetched again from the list", NATIV
   await ada.restart();
   await ada.button("fetch it again").click();
   await ada.inspect("refetch");
-  await ada.submit("Delete and fetch");
+  await ada.submit("Fetch again");
   await expect(ada.post("Before the damage")).toBeVisible();
+  const [aside = ""] = readdirSync(join(ada.app.home, "damaged"));
+  expect(readFileSync(join(ada.app.home, "damaged", aside, "state.db"), "utf8")).toContain("not a database");
+});
+
+test("a device that is restored while a request waits says so, and drops it once it is withdrawn", async ({
+  world,
+}) => {
+  const [[ada], bede] = await Promise.all([world.community("Ada"), world.newcomer()]);
+  const { link } = await ada.bot.call("createInvite", { needsApproval: true, withholdsHistory: false });
+  await bede.bot.call("start", { name: "Bede" });
+  await bede.bot.call("join", { link: link ?? "" });
+  await expect(bede.text("Waiting for a moderator to approve")).toBeVisible();
+  const phone = await restore(world, (await bede.bot.call("backup", { passphrase: SECRET })).file);
+  await expect(phone.text("You asked to join on another device.")).toBeVisible();
+
+  await bede.bot.call("leave", {});
+  await passes(bede, phone, () => expect.poll(() => ready(phone)?.communities, SOON).toEqual([]));
+});
+
+test("a backup that holds a community since left opens the present one", async ({ world }) => {
+  const [, bede] = await world.community("Ada", "Bede");
+  const { file } = await bede.bot.call("backup", { passphrase: SECRET });
+  await bede.bot.call("leave", {});
+  await expect.poll(() => bede.bot.community?.membership).toBe("left");
+  const later = await bede.bot.call("create", { name: "Allotments", relays: world.relays.map(({ url }) => url) });
+  await expect.poll(() => ready(bede)?.restorable).toContain(later);
+  const phone = await restore(world, file);
+  await expect(phone.box).toBeVisible();
 });

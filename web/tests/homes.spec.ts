@@ -167,17 +167,9 @@ for (const reader of ["older", "newer"])
     await new Promise((resolve) => setTimeout(resolve, 5000));
     const phone = await restore(world, backup);
     await expect.poll(() => ready(phone)?.otherDevices).toBe(1);
-    if (reader === "older") {
-      await mentionBoth(ada, [laptop, phone]);
-      return expect.poll(() => phone.unread).toEqual([]);
-    }
-    await mentionBoth(ada, [phone, laptop]);
-    await new Promise((resolve) => setTimeout(resolve, 10_000));
-    const whileIdle = laptop.unread;
-    await laptop.call("syncDevices", {});
-    await expect.poll(() => laptop.unread).toEqual([]);
-    test.fail();
-    expect(whileIdle).toEqual([]);
+    const [first, idle] = reader === "older" ? [laptop, phone] : [phone, laptop];
+    await mentionBoth(ada, [first, idle]);
+    await expect.poll(() => idle.unread).toEqual([]);
   });
 
 test("copied-home-shares-no-read-marks", NATIVE, async ({ world }) => {

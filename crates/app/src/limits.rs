@@ -110,3 +110,9 @@ pub const MENTION_PATIENCE: Duration = Duration::from_secs(30);
 pub const UNTOLD_AT_ONCE: usize = 250;
 /// How long posts wait for the disk to note that they were pushed.
 pub const TOLD_PATIENCE: Duration = Duration::from_millis(500);
+
+/// How often a command looks whether what its member's other devices have beckoned for has come.
+pub const BECKON_POLL: Duration = Duration::from_millis(5);
+
+/// The least time between a round and one that another device has beckoned for. A relay can send an old beckon again.
+pub const BECKONED_ROUND_GAP: Duration = Duration::from_secs(2);

@@ -230,6 +230,29 @@ impl Choice {
     }
 }
 
+/// Tells a member's other devices to look at their shelves. It goes where her choices do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Beckon {
+    /// The Unix millisecond at which she chose the name that the sender has left there, or 0.
+    pub named_ms: u64,
+}
+
+codec_struct!(Beckon { named_ms });
+
+impl Beckon {
+    fn key(me: &SecretKey) -> Secret {
+        me.secret().derive("folkmoot/1/beckon", &[])
+    }
+
+    pub fn seal(&self, me: &SecretKey, rng: &mut impl CryptoRng) -> Vec<u8> {
+        Self::key(me).seal(&pad(self.to_bytes()), &[], rng)
+    }
+
+    pub fn open(content: &[u8], me: &SecretKey) -> Result<Self, EnvelopeError> {
+        Ok(Self::from_bytes(unpad(&Self::key(me).open(content, &[])?)?)?)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;

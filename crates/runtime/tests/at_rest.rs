@@ -1,44 +1,360 @@
-//! What a closed home gives away to someone who has its disk.
-
-#[path = "../../lab/tests/hostile/known_bug.rs"]
-mod known_bug;
+//! What a home gives away to someone who has its disk, and what becomes of damage there.
 
 use std::fs;
-use std::path::Path;
+use std::future::pending;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use folkmoot_relay::{Config, Relay};
+use folkmoot_runtime::client::{InviteTerms, Setting, StaffCommand};
+use folkmoot_runtime::protocol::control::Field;
+use folkmoot_runtime::protocol::ids::{ChannelId, MessageId};
 use folkmoot_runtime::protocol::message::Body;
+use folkmoot_runtime::session::history::Request;
 use folkmoot_runtime::session::names;
 use folkmoot_runtime::session::timeline::Page;
-use folkmoot_runtime::{Duty, Home, Identity, Result};
+use folkmoot_runtime::{Community, Duty, Error, Home, Identity, Result};
+use tempfile::TempDir;
 
-fn holds(path: &Path, text: &str) -> bool {
-    match path.is_dir() {
-        true => fs::read_dir(path).unwrap().any(|entry| holds(&entry.unwrap().path(), text)),
-        false => fs::read(path).unwrap().windows(text.len()).any(|bytes| bytes == text.as_bytes()),
-    }
+const WORD: &str = "quokka7731";
+const WITHIN_A_MINUTE: Duration = Duration::from_secs(60);
+
+fn files_in(path: &Path) -> Vec<PathBuf> {
+    let Ok(entries) = fs::read_dir(path) else { return vec![path.into()] };
+    entries.flatten().flat_map(|entry| files_in(&entry.path())).collect()
 }
 
-async fn is_a_post_stored_in_the_clear(passphrase: Option<&str>) -> Result<bool> {
-    const WORDS: &str = "the door code is 4711";
-    let folder = tempfile::tempdir().unwrap();
-    let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
-    let home = Home::create(folder.path().join("home"), "olive", Identity::generate(), passphrase)?;
-    let community =
-        home.found("Commons", vec![format!("ws://{}", relay.address())], Duty::Steward).await?;
-    let channel = names::channel(&community.view().await?, "general")?.id;
-    community.send(channel, Body::text(WORDS)).await?;
-    community.until(|status| status.caught_up && status.unsaved == 0 && !status.busy).await?;
-    community.fetch_history(channel, None, 9).await?;
-    assert_eq!(community.page(channel, Page::Newest, 9).await?.len(), 1);
-    community.close().await?;
-    Ok(holds(home.dir(), WORDS))
+/// Another process reads, since closing a file here would drop SQLite's locks on it.
+fn holders(home: &Home, text: &str) -> Vec<String> {
+    let found = std::process::Command::new("grep").args(["-rlaF", text]).arg(home.dir()).output();
+    String::from_utf8(found.unwrap().stdout).unwrap().lines().map(Into::into).collect()
+}
+
+async fn until_gone(home: &Home, text: &str) {
+    let gone = async {
+        while !holders(home, text).is_empty() {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let waited = tokio::time::timeout(WITHIN_A_MINUTE, gone).await;
+    assert!(waited.is_ok(), "{text} is still in {:?}", holders(home, text));
+}
+
+struct Owner {
+    home: Home,
+    community: Community,
+    general: ChannelId,
+    relay: Option<Relay>,
+    folder: TempDir,
+}
+
+impl Owner {
+    async fn new(passphrase: Option<&str>) -> Result<Self> {
+        let folder = tempfile::tempdir().unwrap();
+        let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
+        let home =
+            Home::create(folder.path().join("home"), "olive", Identity::generate(), passphrase)?;
+        let community = home.found("Commons", vec![relay.url()], Duty::Steward).await?;
+        let general = names::channel(&community.view().await?, "general")?.id;
+        community.follow(general).await?;
+        Ok(Self { home, community, general, relay: Some(relay), folder })
+    }
+
+    async fn send(&self, body: Body) -> Result<MessageId> {
+        let mut sent = self.community.send_tracked(self.general, body).await?;
+        sent.saved().await?;
+        self.community.flush_messages().await?;
+        Ok(sent.id)
+    }
+
+    /// With enough others around it to fill many pages, and all of them in the search index.
+    async fn post_among_others(&self, text: &str) -> Result<MessageId> {
+        let others = async |numbers: std::ops::Range<u32>| {
+            let posts =
+                numbers.map(|n| self.send(Body::text(format!("{n} {}", "chat ".repeat(30)))));
+            futures_util::future::try_join_all(posts).await
+        };
+        others(0..30).await?;
+        let id = self.send(Body::text(text)).await?;
+        others(30..60).await?;
+        self.read().await?;
+        assert_eq!(self.found(text).await?, [text]);
+        Ok(id)
+    }
+
+    async fn set(&self, field: Field, on: bool) -> Result<()> {
+        self.community.staff(StaffCommand::Edit(vec![(field, Setting::Flag(on))])).await.map(drop)
+    }
+
+    /// The texts of the channel, which must be whole.
+    async fn read(&self) -> Result<Vec<String>> {
+        self.community.until(|status| status.caught_up).await?;
+        let request = Request { page: Page::Newest, limit: 99, enough: 99, batch: 99 };
+        let read = self.community.history(self.general, request, |_| pending::<()>()).await?;
+        assert_eq!(read.doubts, []);
+        Ok(read.posts.into_iter().map(|post| post.text).collect())
+    }
+
+    async fn found(&self, text: &str) -> Result<Vec<String>> {
+        let posts = self.community.search(text, None, 9).await?;
+        Ok(posts.into_iter().map(|post| post.text).collect())
+    }
+
+    async fn close(&self) -> Result<()> {
+        self.community.close().await?;
+        self.community.close_archive();
+        Ok(())
+    }
+
+    async fn reopen(&mut self, passphrase: Option<&str>) -> Result<()> {
+        self.home = Home::open(self.home.dir(), passphrase)?;
+        self.community = self.home.connect(self.community.id(), Duty::Steward).await?;
+        Ok(())
+    }
+
+    fn file(&self, name: &str) -> PathBuf {
+        files_in(self.home.dir()).into_iter().find(|path| path.ends_with(name)).unwrap()
+    }
+
+    fn assert_encrypted(&self) {
+        for plain in [WORD, "chat chat", "SQLite format", "CREATE TABLE", "ws://", "olive"] {
+            assert_eq!(holders(&self.home, plain), [""; 0], "{plain}");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_passphrase_protects_stored_messages() -> Result<()> {
-    assert!(is_a_post_stored_in_the_clear(None).await?);
-    let is_bare = is_a_post_stored_in_the_clear(Some("tide")).await?;
-    known_bug::known_bug("passphrase-skips-messages", !is_bare);
+    let mut olive = Owner::new(Some("tide")).await?;
+    olive.post_among_others(WORD).await?;
+    olive.assert_encrypted();
+    olive.close().await?;
+    olive.assert_encrypted();
+    olive.relay.take();
+    olive.reopen(Some("tide")).await?;
+    assert_eq!(olive.community.page(olive.general, Page::Newest, 99).await?.len(), 61);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_passphrase_is_set_changed_and_removed_under_a_running_community() -> Result<()> {
+    let mut olive = Owner::new(None).await?;
+    olive.post_among_others(WORD).await?;
+    assert!(!holders(&olive.home, WORD).is_empty());
+    let mut posts = 61;
+    for passphrase in [Some("tide"), Some("ebb"), None] {
+        let talk = futures_util::future::try_join_all((0..5).map(|_| olive.send(Body::text(WORD))));
+        tokio::try_join!(olive.home.clone().protect(passphrase.map(Into::into)), talk)?;
+        posts += 5;
+        if passphrase.is_some() {
+            olive.assert_encrypted();
+        }
+        assert_eq!(olive.read().await?.len(), posts);
+        assert_eq!(olive.found("59 chat").await?.len(), 1);
+        olive.close().await?;
+        olive.reopen(passphrase).await?;
+        assert_eq!(olive.community.page(olive.general, Page::Newest, 99).await?.len(), posts);
+    }
+    Ok(())
+}
+
+/// As an earlier version, or a crash in the middle of a rewrite, leaves a home.
+#[tokio::test(flavor = "multi_thread")]
+async fn plain_databases_under_a_passphrase_are_encrypted_at_the_next_opening() -> Result<()> {
+    let mut olive = Owner::new(None).await?;
+    olive.post_among_others(WORD).await?;
+    olive.relay.take();
+    olive.community.send(olive.general, Body::text("queued")).await?;
+    olive.close().await?;
+    let key = olive.home.identity().ncryptsec("tide")?;
+    let profile = serde_json::json!({ "name": "olive", "key": key });
+    fs::write(olive.file("profile.json"), profile.to_string()).unwrap();
+    fs::write(olive.file("state.db").with_extension("db-draft"), "half a copy").unwrap();
+
+    Home::open(olive.home.dir(), Some("tide"))?;
+    olive.assert_encrypted();
+    olive.reopen(Some("tide")).await?;
+    assert_eq!(olive.home.name(), "olive");
+    assert_eq!(olive.community.page(olive.general, Page::Newest, 99).await?.len(), 61);
+    assert_eq!(olive.community.outbox().await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_post_and_an_edits_old_text_leave_a_running_home() -> Result<()> {
+    let olive = Owner::new(None).await?;
+    let of = olive.post_among_others(WORD).await?;
+    olive.send(Body::Edit { of, text: "wombat5512".into() }).await?;
+    olive.send(Body::Edit { of, text: "numbat9034".into() }).await?;
+    until_gone(&olive.home, WORD).await;
+    until_gone(&olive.home, "wombat5512").await;
+    // Fetching it all again brings no old text back.
+    assert!(olive.read().await?.contains(&"numbat9034".into()));
+    assert_eq!(holders(&olive.home, WORD), [""; 0]);
+    assert_eq!(olive.found("numbat").await?, ["numbat9034"]);
+    olive.send(Body::Delete { of }).await?;
+    until_gone(&olive.home, "numbat9034").await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_staff_hide_leaves_the_disk_and_an_undo_brings_it_back() -> Result<()> {
+    let olive = Owner::new(None).await?;
+    olive.post_among_others("her own").await?;
+    let invite = olive.community.invite(InviteTerms::default(), pending::<()>()).await?.invite;
+    let home = Home::create(olive.folder.path().join("ana"), "ana", Identity::generate(), None)?;
+    let ana = home.join(*invite, Duty::Member).await?;
+    ana.until(|status| status.hold.is_none()).await?;
+    let say = async |body| {
+        let mut sent = ana.send_tracked(olive.general, body).await?;
+        sent.saved().await.map(|_| sent.id)
+    };
+    let of = say(Body::text("first words")).await?;
+    say(Body::Edit { of, text: WORD.into() }).await?;
+    let plain = say(Body::text(format!("{WORD} again"))).await?;
+    let all = olive.read().await?;
+    assert_eq!(olive.found(WORD).await?.len(), 2);
+    let removals = [of, plain].map(|post| Field::MessageRemoved(ana.me(), post));
+    let deletion = [Field::ChannelDeleted(olive.general)];
+    for (fields, by_search) in [(&removals[..], false), (&removals, true), (&deletion, false)] {
+        for &field in fields {
+            olive.set(field, true).await?;
+        }
+        until_gone(&olive.home, WORD).await;
+        for &field in fields {
+            olive.set(field, false).await?;
+        }
+        if by_search {
+            olive.community.fetch_unsearched(None, pending::<()>()).await?;
+        } else {
+            let stored = olive.community.stored_history(olive.general, Page::Newest, 99).await?;
+            assert!(stored.is_partial());
+            assert_eq!(olive.read().await?, all);
+        }
+        assert_eq!(olive.found(WORD).await?.len(), 2);
+    }
+    let ban = StaffCommand::Ban { targets: vec![ana.me()], purge: true, reason: String::new() };
+    olive.community.staff(ban).await?;
+    olive.close().await?;
+    assert_eq!(holders(&olive.home, WORD), [""; 0]);
+    Ok(())
+}
+
+/// Whichever page it is in, a flipped bit costs nothing that a relay has. The first hundred bytes say what the file is.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flipped_bit_in_any_page_of_rows_is_noticed_and_made_good() -> Result<()> {
+    const PAGE: usize = 2_048;
+    for passphrase in [None, Some("tide")] {
+        let mut olive = Owner::new(passphrase).await?;
+        olive.post_among_others(WORD).await?;
+        let all = olive.read().await?;
+        olive.close().await?;
+        let (path, mut refused) = (olive.file("messages.db"), 0);
+        let sound = fs::read(&path).unwrap();
+        for at in (PAGE - 99..sound.len()).step_by(PAGE) {
+            let mut damaged = sound.clone();
+            damaged[at] ^= 1;
+            fs::write(&path, damaged).unwrap();
+            match olive.home.connect(olive.community.id(), Duty::Steward).await {
+                Ok(community) => olive.community = community,
+                Err(error) => {
+                    assert!(error.to_string().contains("messages.db is damaged"), "{error}");
+                    refused += 1;
+                    continue;
+                }
+            }
+            let stored = olive.community.stored_history(olive.general, Page::Newest, 99).await?;
+            let is_lacking = stored.posts.len() < all.len();
+            let first = stored.posts.first().map_or(u64::MAX, |post| post.at_ms / 1000);
+            assert!(!is_lacking || stored.gaps.iter().any(|gap| gap.from <= first), "at {at}");
+            assert!(stored.posts.iter().all(|post| all.contains(&post.text)), "at {at}");
+            assert_eq!(olive.read().await?, all, "at {at}");
+            assert_eq!(olive.found(WORD).await?, [WORD], "at {at}");
+            olive.close().await?;
+        }
+        assert!(refused <= 6, "{refused} pages cannot all hold the schema");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_costs_only_the_posts_of_its_page_and_no_serial_is_used_twice() -> Result<()> {
+    let mut olive = Owner::new(None).await?;
+    olive.post_among_others(WORD).await?;
+    olive.send(Body::text("the last one")).await?;
+    let last = olive.community.last_serial().await?;
+    olive.close().await?;
+    olive.relay.take();
+    let mut bytes = fs::read(olive.file("messages.db")).unwrap();
+    for text in [WORD, "the last one"] {
+        while let Some(at) = bytes.windows(text.len()).position(|found| found == text.as_bytes()) {
+            bytes[at] ^= 1;
+        }
+    }
+    fs::write(olive.file("messages.db"), bytes).unwrap();
+    olive.reopen(None).await?;
+    let stored = olive.community.stored_history(olive.general, Page::Newest, 99).await?;
+    assert!((45..=60).contains(&stored.posts.len()) && stored.is_partial(), "{stored:?}");
+    assert_eq!(olive.community.last_serial().await?, last);
+    Ok(())
+}
+
+/// When rows move between pages, SQLite can leave copies in the pages' unused space.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_copy_of_any_of_many_deleted_posts_is_left() -> Result<()> {
+    let olive = Owner::new(None).await?;
+    let text = |word: &str, n: usize| format!("{word}{n:03}x {}", "y".repeat(n * 37 % 400));
+    let word = |n: usize| if n.is_multiple_of(4) { "kept" } else { WORD };
+    let posts = (0..400).map(|n| olive.send(Body::text(text(word(n), n))));
+    let posts = futures_util::future::try_join_all(posts).await?;
+    assert_eq!(olive.found(WORD).await?.len(), 9);
+    let doomed = || (0..400).map(|n| n * 151 % 400).filter(|&n| word(n) == WORD);
+    let edits =
+        doomed().map(|n| olive.send(Body::Edit { of: posts[n], text: text(WORD, n + 500) }));
+    futures_util::future::try_join_all(edits).await?;
+    futures_util::future::try_join_all(doomed().map(|n| olive.send(Body::Delete { of: posts[n] })))
+        .await?;
+    until_gone(&olive.home, WORD).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_temporary_file_is_encrypted_under_a_passphrase() -> Result<()> {
+    for (passphrase, is_plain) in [(None, true), (Some("tide"), false)] {
+        let olive = Owner::new(passphrase).await?;
+        let mut spool = olive.community.spool(0).await?;
+        ["one ", WORD].into_iter().try_for_each(|part| spool.write(part.as_bytes()))?;
+        let open = fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path());
+        let is_nameless = |at: PathBuf| at.starts_with(olive.home.dir()) && !at.exists();
+        let file = open.into_iter().find(|fd| fs::read_link(fd).is_ok_and(is_nameless)).unwrap();
+        assert_eq!(fs::read(file).unwrap().ends_with(WORD.as_bytes()), is_plain);
+        assert_eq!(spool.finish().await?.read(4..14)?, WORD.as_bytes());
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fetching_a_damaged_community_again_keeps_its_unsaved_recovery_key() -> Result<()> {
+    for name in ["messages.db", "state.db"] {
+        let mut olive = Owner::new(None).await?;
+        olive.send(Body::text("hello")).await?;
+        olive.community.until(|status| status.unsaved == 0 && !status.busy).await?;
+        let (address, paper) =
+            (olive.community.address().await?, olive.community.recovery_key().await?);
+        olive.close().await?;
+        match name {
+            "messages.db" => fs::write(olive.file(name), [7; 8192]).unwrap(),
+            _ => {
+                _ = rusqlite::Connection::open(olive.file(name))?
+                    .execute("UPDATE card SET sealed = x'00'", [])?
+            }
+        }
+        let Err(Error::Damaged(damage)) = olive.reopen(None).await else { panic!("{name} opens") };
+        let aside = olive.home.set_aside(address.community, &damage).await?;
+        assert_eq!(aside.is_some_and(|folder| folder.join(name).exists()), name == "state.db");
+        olive.community = olive.home.recover(address, Duty::Steward).await?;
+        assert_eq!(olive.read().await?, ["hello"]);
+        assert!(paper.is_some() && olive.community.recovery_key().await? == paper, "{name}");
+    }
     Ok(())
 }

@@ -117,7 +117,8 @@ async fn what_would_have_no_effect_is_refused_and_an_edit_follows_another_device
     laptop.send_tracked(general, edit("v2")).await?.saved().await?;
     laptop.flush_messages().await?;
     let store = folder.path().join(format!("laptop/communities/{}/messages.db", laptop.id()));
-    rusqlite::Connection::open(store)?.execute("UPDATE amendments SET written_ms = 1 << 50", [])?;
+    folkmoot_sqlite::open_plain(&store)?
+        .execute("UPDATE amendments SET written_ms = 1 << 50", [])?;
     laptop.send_tracked(general, edit("v2")).await?.saved().await?;
     phone.send_tracked(general, edit("v3")).await?.saved().await?;
     say(&phone, general, "done").await?;

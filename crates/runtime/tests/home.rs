@@ -134,7 +134,7 @@ async fn a_damaged_database_is_named_with_the_way_out() -> Result<()> {
 }
 
 #[tokio::test]
-async fn damaged_page_is_not_named() -> Result<()> {
+async fn a_damaged_page_of_posts_becomes_a_gap() -> Result<()> {
     let folder = tempfile::tempdir().unwrap();
     let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
     let home = Home::create(folder.path().join("home"), "Ana", Identity::generate(), None)?;
@@ -154,9 +154,11 @@ async fn damaged_page_is_not_named() -> Result<()> {
         .unwrap()
         .write_all_at(&[0; 512], offset)
         .unwrap();
-    let read = async { home.connect(id, Duty::Member).await?.page(general, Page::Newest, 9).await };
-    let error = read.await.unwrap_err().to_string();
-    assert!(error.contains("messages.db is damaged"), "{error}");
+    let owner = home.connect(id, Duty::Member).await?;
+    let stored = owner.stored_history(general, Page::Newest, 9).await?;
+    assert!(stored.posts.is_empty() && !stored.gaps.is_empty(), "{stored:?}");
+    owner.fetch_history(general, None, 9).await?;
+    assert_eq!(owner.page(general, Page::Newest, 9).await?[0].text, "hello");
     Ok(())
 }
 

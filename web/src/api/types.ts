@@ -176,6 +176,10 @@ backedUpRelays: { [key in string]: Array<string> },
  */
 restorable: Array<string>, 
 /**
+ * The communities that another of the member's devices is asking to join.
+ */
+askedElsewhere: Array<string>, 
+/**
  * How many other devices have lately used the account.
  */
 otherDevices: number, 

@@ -53,10 +53,10 @@ export function ForgetDialog() {
 export function RefetchDialog({ id }: { id: string }) {
   const refetch = () => call("forget", { target: id, force: true });
   return (
-    <FormDialog title="Fetch this community again?" submit="Delete and fetch" tone="danger" onSubmit={refetch}>
+    <FormDialog title="Fetch this community again?" submit="Fetch again" onSubmit={refetch}>
       <p>
-        This deletes its files from this device, with whatever was still queued, and its recovery key if you have not
-        saved that. All that the relays hold then comes back. If it does not, paste any invite to it.
+        Its damaged files are put aside, and all that the relays hold comes back. If it does not, paste any invite to
+        it. What was still queued may not be sent.
       </p>
     </FormDialog>
   );

@@ -20,7 +20,7 @@ const WAYS = [
 ] as const;
 
 export const NO_SIGN_UP =
-  "There is no sign-up. Your account is a key that stays on this device. Whoever can read the device’s files can take it, unless you set a passphrase, and can read your messages even then.";
+  "There is no sign-up. Your account is a key that stays on this device. Whoever can read the device’s files can take it and read your messages, unless you set a passphrase.";
 
 const OTHERS = "Any others come back from the relays, once you name one of those or paste an invite.";
 

@@ -7,6 +7,7 @@ import { ForgetDialog } from "../shell/Leave";
 import { Topbar } from "../shell/Topbar";
 import { useCommunity } from "../state/community";
 import { messageOf, openDialog } from "../state/overlays";
+import { useStore } from "../state/store";
 import { useSettled } from "../state/time";
 import { Button } from "../ui/Button";
 import { Dialog } from "../ui/Overlay";
@@ -24,11 +25,17 @@ interface Step {
 /** Most relays answer within a second, and a slow line takes a few. */
 const DEAD_AFTER_MS = 10_000;
 
-function steps({ relays, relaysReached, hold, caughtUp, joining, membership }: Community, isDead: boolean): Step[] {
+function steps(community: Community, isDead: boolean, isAskedElsewhere: boolean): Step[] {
+  const { relays, relaysReached, hold, caughtUp, joining, membership } = community;
   const admitted = membership === "member";
   const reached = hold?.kind !== "offline" && (relaysReached > 0 || caughtUp);
   const answer = (): Omit<Step, "done"> => {
     if (membership === "banned") return { title: "You are banned from this community", failed: true };
+    if (isAskedElsewhere && !joining)
+      return {
+        title: "Waiting for a moderator",
+        detail: "You asked to join on another device. This one is let in together with it.",
+      };
     if (membership === "outside")
       return { title: "You are not a member", detail: "An address is not enough. You need an invite.", failed: true };
     if (joining?.waiting === false)
@@ -66,7 +73,10 @@ function steps({ relays, relaysReached, hold, caughtUp, joining, membership }: C
 export function Threshold() {
   const community = useCommunity();
   const isSilent = community.relaysReached === 0;
-  const all = steps(community, useSettled(isSilent, DEAD_AFTER_MS, false) && isSilent);
+  const isAskedElsewhere = useStore(
+    ({ account }) => account?.state === "ready" && account.askedElsewhere.includes(community.id),
+  );
+  const all = steps(community, useSettled(isSilent, DEAD_AFTER_MS, false) && isSilent, isAskedElsewhere);
   const current = all.findIndex((step) => !step.done);
   const failed = all[current]?.failed;
   const anotherInvite = (

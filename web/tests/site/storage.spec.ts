@@ -1,9 +1,9 @@
 // What a browser can do to the client: kill it, and fill, clear or refuse its storage.
 
-import { readdirSync, readFileSync } from "node:fs";
+import { existsSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { type BrowserContext, chromium } from "@playwright/test";
-import { expect, type Tab, test } from "./site.ts";
+import { expect, type Tab, terminal, test } from "./site.ts";
 
 /** Runs `script` in each worker before the client. */
 async function beforeWorker(profile: BrowserContext, script: string) {
@@ -215,3 +215,61 @@ for (const hidden of ["date", "document"]) {
     expect(post?.at).toBeGreaterThan(before - 60_000);
   });
 }
+
+const holders = (folder: string, text: string) =>
+  readdirSync(folder, { recursive: true, withFileTypes: true })
+    .filter((file) => file.isFile())
+    .map(({ parentPath, name }) => join(parentPath, name))
+    .filter((path) => existsSync(path) && readFileSync(path, "latin1").replaceAll("\0", "").includes(text));
+
+test("deleted text leaves the disk, and a passphrase encrypts the rest", async ({ world, site }) => {
+  const [[ada, link], folder] = [await site.community(), join(world.folder, "profile")];
+  const profile = await chromium.launchPersistentContext(folder);
+  const bede = await site.tab(profile, link);
+  await bede.join("Bede");
+  const doomed = await ada.bot.say("quokka7731");
+  await ada.bot.say("wombat5512");
+  await expect(bede.post("wombat5512")).toBeVisible();
+  expect(holders(folder, "quokka7731")).not.toEqual([]);
+  await terminal(ada.app.home)("delete", doomed);
+  await expect.poll(() => holders(folder, "quokka7731")).toEqual([]);
+
+  await bede.button("Your settings").click();
+  await bede.button("Set a passphrase").click();
+  for (const label of ["Passphrase", "Passphrase again"])
+    await bede.page.getByLabel(label, { exact: true }).fill("ebb and flow and ebb");
+  await bede.submit("Set passphrase");
+  await ada.bot.say("numbat9034");
+  await expect(bede.post("numbat9034")).toBeVisible();
+  expect(["wombat5512", "numbat9034"].flatMap((text) => holders(folder, text))).toEqual([]);
+
+  await Promise.all(world.relays.map((relay) => relay.kill()));
+  await bede.page.reload();
+  await bede.page.getByLabel("Passphrase").fill("ebb and flow and ebb");
+  await bede.button("Unlock").click();
+  await expect(bede.post(/wombat|numbat/)).toHaveCount(2);
+  await profile.close();
+});
+
+test("a flipped bit in a stored post is made good", async ({ world, site }) => {
+  const [[ada, link], folder] = [await site.community(), join(world.folder, "profile")];
+  let profile = await chromium.launchPersistentContext(folder);
+  let bede = await site.tab(profile, link);
+  await bede.join("Bede");
+  await ada.bot.say("pay 1000 to Ada");
+  // A deletion has the log of writes copied into the database.
+  const doomed = await ada.bot.say("quokka7731");
+  await expect(bede.post("quokka7731")).toBeVisible();
+  await terminal(ada.app.home)("delete", doomed);
+  await expect.poll(() => holders(folder, "quokka7731")).toEqual([]);
+  await profile.close();
+  const damaged = holders(folder, "pay 1000");
+  expect(damaged).not.toEqual([]);
+  for (const path of damaged)
+    writeFileSync(path, readFileSync(path, "latin1").replaceAll("pay 1000", "pay 0000"), "latin1");
+
+  profile = await chromium.launchPersistentContext(folder);
+  bede = await site.tab(profile);
+  await expect(bede.post(/pay \d+/)).toHaveText([/pay 1000 to Ada/]);
+  await profile.close();
+});

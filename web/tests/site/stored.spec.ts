@@ -30,8 +30,8 @@ async function writeFiles(json: string) {
   }
 }
 
-const hasBareKey = (json: string) =>
-  Object.values<number[]>(JSON.parse(json)).some((bytes) => Buffer.from(bytes).includes("nsec1"));
+const holds = (json: string, text: string) =>
+  Object.values<number[]>(JSON.parse(json)).some((bytes) => Buffer.from(bytes).includes(text));
 
 if (process.env.STORE)
   test("stores this release's", async ({ world, site }) => {
@@ -54,7 +54,7 @@ if (process.env.STORE)
   });
 
 for (const name of readdirSync(FOLDER))
-  test(`${name} opens whole, and keeps no bare key`, async ({ site }) => {
+  test(`${name} opens whole, and keeps no bare key or message`, async ({ site }) => {
     const bede = await site.visitor(`${site.address}icon.svg`);
     await bede.page.evaluate(writeFiles, String(brotliDecompressSync(readFileSync(`${FOLDER}/${name}`))));
     // Its relays' ports may be anyone's by now.
@@ -71,5 +71,6 @@ for (const name of readdirSync(FOLDER))
     await bede.button("Unlock").click();
     await expect(bede.post(/./)).toHaveText([/Before the upgrade/, /Written in a tunnel.*Queued/]);
     await bede.page.goto(`${site.address}icon.svg`);
-    expect(hasBareKey(await bede.page.evaluate(readFiles))).toBe(false);
+    const files = await bede.page.evaluate(readFiles);
+    expect(["nsec1", "Before the upgrade", "Bede"].filter((text) => holds(files, text))).toEqual([]);
   });

@@ -7,7 +7,7 @@ use folkmoot_client::{Command, Membership};
 use folkmoot_protocol::ids::CommunityId;
 use folkmoot_protocol::invite::{Address, Invite, LinkError};
 use folkmoot_runtime::host::sleep;
-use folkmoot_runtime::{Community, Duty, Error, Home};
+use folkmoot_runtime::{Community, Damage, Duty, Error, Home};
 
 use super::Account;
 use crate::limits::HOME_POLL;
@@ -18,7 +18,7 @@ use crate::{blocking, lock};
 #[derive(Clone)]
 pub struct Unopened {
     pub why: String,
-    pub is_damaged: bool,
+    pub damage: Option<Damage>,
 }
 
 pub enum Link {
@@ -100,8 +100,11 @@ impl Account {
         if let Err(error) = open.await {
             let why = format!("Cannot open {name} ({id:.8}): {error}");
             eprintln!("{why}");
-            let is_damaged = matches!(error.downcast_ref(), Some(Error::Damaged(_)));
-            lock(&self.unopened).insert(id, Unopened { why, is_damaged });
+            let damage = match error.downcast_ref() {
+                Some(Error::Damaged(damage)) => Some(damage.clone()),
+                _ => None,
+            };
+            lock(&self.unopened).insert(id, Unopened { why, damage });
         }
     }
 
@@ -153,14 +156,53 @@ impl Account {
         Ok(id)
     }
 
+    /// Forgets the communities that only the list or a backup has brought, once she is out of them and they have left the list.
+    pub(crate) async fn drop_stale(&self) {
+        let Ok(devices) = self.devices() else { return };
+        for seat in self.seats().into_iter().filter(|seat| devices.is_stale(seat.community.id())) {
+            let (_turn, id) = (self.turn.lock().await, seat.community.id());
+            let dropped = async {
+                let status = seat.community.stored_snapshot().await?.status;
+                if status.caught_up && is_out(status.membership) && !self.is_closed() {
+                    release(&seat.community).await?;
+                    self.remove(&seat).await?;
+                    devices.fetch_again(id);
+                }
+                anyhow::Ok(())
+            };
+            if let Err(error) = dropped.await {
+                tracing::debug!("a community that has left the list stays: {error:#}");
+            }
+        }
+    }
+
+    async fn remove(&self, seat: &Arc<Seat>) -> Result<()> {
+        let (home, id) = (self.home()?, seat.community.id());
+        lock(&self.seats).retain(|other| !Arc::ptr_eq(other, seat));
+        abandon(&seat.community).await;
+        let forgotten = home.forget(id).await;
+        // Another program has it open. It is still this home's, and so is its queued work.
+        if let Err(Error::InUse) = forgotten {
+            self.open_community(&home, id, seat.known_as.clone()).await;
+        }
+        Ok(forgotten?)
+    }
+
     pub(super) async fn forget(&self, id: CommunityId, force: bool) -> Result<()> {
-        if force && lock(&self.unopened).contains_key(&id) {
-            self.home()?.forget(id).await?;
+        let unopened = lock(&self.unopened).get(&id).cloned();
+        if let Some(Unopened { damage, .. }) = unopened.filter(|_| force) {
+            let home = self.home()?;
+            match damage {
+                Some(damage) => _ = home.set_aside(id, &damage).await?,
+                None => home.forget(id).await?,
+            }
             lock(&self.unopened).remove(&id);
+            // If only its messages were damaged, it is still in the home.
+            self.reread_home().await?;
             self.devices()?.fetch_again(id);
             return Ok(());
         }
-        let (home, seat) = (self.home()?, self.seat(id)?);
+        let seat = self.seat(id)?;
         match release(&seat.community).await {
             Err(error) if force => tracing::warn!("{error}"),
             released => released?,
@@ -169,14 +211,7 @@ impl Account {
             Membership::Joining(_) => self.devices()?.has_asked(id),
             membership => is_out(membership),
         };
-        lock(&self.seats).retain(|other| !Arc::ptr_eq(other, &seat));
-        abandon(&seat.community).await;
-        let forgotten = home.forget(id).await;
-        // Another program has it open. It is still this home's, and so is its queued work.
-        if let Err(Error::InUse) = forgotten {
-            self.open_community(&home, id, seat.known_as.clone()).await;
-        }
-        forgotten?;
+        self.remove(&seat).await?;
         if is_out {
             self.devices()?.unlist(id);
         }

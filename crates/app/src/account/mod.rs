@@ -163,7 +163,7 @@ impl Account {
                 unopened_ids: unopened.keys().copied().map(Id).collect(),
                 damaged_ids: unopened
                     .iter()
-                    .filter(|it| it.1.is_damaged)
+                    .filter(|it| it.1.damage.is_some())
                     .map(|it| Id(*it.0))
                     .collect(),
                 unopened: unopened.into_values().map(|it| it.why).collect(),
@@ -174,6 +174,7 @@ impl Account {
                     .map(|(id, relays)| (id.to_string(), relays))
                     .collect(),
                 restorable: devices.restorable(&self.relays()).into_iter().map(Id).collect(),
+                asked_elsewhere: devices.asked_elsewhere().into_iter().map(Id).collect(),
                 other_devices: devices.others(),
                 settings: devices.settings(),
             },
@@ -257,6 +258,7 @@ impl Account {
                 && self.seat(id).is_err()
                 && !lock(&self.unopened).contains_key(&id)
             {
+                self.devices()?.borrow(id);
                 outcome = outcome.and(self.join(Link::Address(address)).await.map(drop));
             }
         }
@@ -298,6 +300,7 @@ impl Account {
                 let mut outcome =
                     self.home()?.set_backed_up(addresses.clone()).map_err(anyhow::Error::from);
                 for address in addresses {
+                    self.devices()?.borrow(address.community);
                     outcome = outcome.and(self.join(Link::Address(address)).await.map(drop));
                 }
                 outcome?;

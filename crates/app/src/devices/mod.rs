@@ -45,6 +45,8 @@ struct Wishes {
     is_changed: bool,
     /// The member has come to this device, or is leaving it.
     is_asked: bool,
+    /// Another device has left something for this one.
+    is_beckoned: bool,
     /// The communities in which something has been read.
     read: BTreeSet<CommunityId>,
     has_read_a_mention: bool,
@@ -71,6 +73,8 @@ pub struct Devices {
     runs: Mutex<BTreeMap<(CommunityId, String), u64>>,
     /// The relays whose last visit failed.
     missed: Mutex<BTreeSet<String>>,
+    /// How often each community had been beckoned in, when it was last looked at.
+    beckoned: Mutex<BTreeMap<CommunityId, u64>>,
 }
 
 impl Devices {
@@ -99,6 +103,7 @@ impl Devices {
             removals: Mutex::default(),
             runs: Mutex::default(),
             missed: Mutex::default(),
+            beckoned: Mutex::default(),
         }
     }
 
@@ -188,7 +193,21 @@ impl Devices {
         lock(&self.notes).has_asked(id)
     }
 
-    /// Its files were damaged, and are gone. It is opened afresh if it is in the list.
+    pub fn asked_elsewhere(&self) -> BTreeSet<CommunityId> {
+        lock(&self.notes).asked_elsewhere()
+    }
+
+    /// It is opened because the list or a backup has it.
+    pub fn borrow(&self, id: CommunityId) {
+        lock(&self.notes).borrow(id);
+    }
+
+    /// Whether this device has it only for that reason, and it has since left the list.
+    pub fn is_stale(&self, id: CommunityId) -> bool {
+        lock(&self.notes).is_stale(id)
+    }
+
+    /// Its files are gone, though the member has not removed it. It is opened afresh whenever it is in the list.
     pub fn fetch_again(&self, id: CommunityId) {
         lock(&self.notes).release(id);
         self.wish(|wishes| wishes.is_changed = true);

@@ -16,6 +16,7 @@ use crate::limits::{
 const NAME: &str = "name";
 const SETTING: &str = "setting/";
 const COMMUNITY: &str = "community/";
+const REQUEST: &str = "request/";
 const BACKUP: &str = "backup/";
 const DEVICE: &str = "device/";
 const THREAD: &str = "thread/";
@@ -31,7 +32,7 @@ struct Mentions {
     shown: BTreeSet<(u64, String)>,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Notes {
     pub device: String,
     /// The mark of the folder in which `device` was chosen.
@@ -48,17 +49,25 @@ pub struct Notes {
     pub marks: BTreeMap<CommunityId, Record>,
     /// The communities that this device has had. One that is gone from it was removed, and is not brought back unasked.
     held: BTreeSet<CommunityId>,
-    /// Those of them that it has listed while asking to join, until she is let in.
+    /// Those of them that an earlier version has listed as communities while it was asking to join.
     #[serde(default)]
     asked: BTreeSet<CommunityId>,
+    /// Those for which it has listed the request that it is making.
+    #[serde(default)]
+    requested: BTreeSet<CommunityId>,
+    /// Those that it has only from the list or a backup, and in which it has not seen her ask or belong.
+    #[serde(default)]
+    borrowed: BTreeSet<CommunityId>,
+    /// Those in which it has told the other devices that it exists.
+    #[serde(default)]
+    introduced: BTreeSet<CommunityId>,
     /// For each relay, the communities in the list that it was last seen to hold.
     pub listed: BTreeMap<String, BTreeSet<CommunityId>>,
 }
 
 impl Notes {
     pub fn new(name: String) -> Self {
-        let (folder, originals, account, marks, held, asked, listed) = Default::default();
-        Self { device: new_device(), folder, originals, name, account, marks, held, asked, listed }
+        Self { device: new_device(), name, ..Self::default() }
     }
 
     /// A copy of a home is a device of its own, or each would overwrite and ignore the other's marks.
@@ -66,6 +75,7 @@ impl Notes {
         if self.folder.replace(mark.clone()).is_some_and(|known| known != mark) {
             self.originals
                 .insert(std::mem::replace(&mut self.device, new_device()), now_ms / DAY_MS);
+            self.introduced.clear();
         }
     }
 
@@ -91,6 +101,20 @@ impl Notes {
     /// The name that another device has chosen, and when, if the home lacks it.
     pub fn new_name(&self) -> Option<(String, u64)> {
         self.account.get(NAME).filter(|name| *name != self.name).zip(self.account.date_of(NAME))
+    }
+
+    /// When the name in the record was chosen, or 0.
+    pub fn named_ms(&self) -> u64 {
+        self.account.date_of(NAME).unwrap_or(0)
+    }
+
+    /// Whether other devices exist that this one has yet to beckon there.
+    pub fn is_stranger_in(&self, id: CommunityId, now_ms: u64) -> bool {
+        self.other_devices(now_ms) > 0 && !self.introduced.contains(&id)
+    }
+
+    pub fn note_introduced(&mut self, id: CommunityId) {
+        self.introduced.insert(id);
     }
 
     pub fn settings(&self) -> BTreeMap<String, String> {
@@ -130,21 +154,75 @@ impl Notes {
         let listed = self.account.get::<String>(&key).and_then(|text| text.parse::<Address>().ok());
         address.staff.truncate(STAFF_LISTED);
         self.account.set(key, json!(address.to_string()), now_ms);
+        self.borrowed.remove(&address.community);
         // While she was asking, its own relays were not given the list.
         self.asked.remove(&address.community)
-            || listed.is_none_or(|listed| listed.relays != address.relays)
+            | self.end_requests(address.community, now_ms)
+            | listed.is_none_or(|listed| listed.relays != address.relays)
     }
 
-    /// Lists one that she is asking to join, but only once, so that she can remove it on another device. Returns whether it is news.
-    pub fn list_asked(&mut self, address: Address, now_ms: u64) -> bool {
-        let id = address.community;
-        let is_news = !self.has_asked(id) && self.list(address, now_ms);
-        self.asked.insert(id);
-        is_news
+    fn own_request(&self, id: CommunityId) -> String {
+        format!("{REQUEST}{id}/{}", self.device)
     }
 
+    /// Lists this device's request to join while it waits at an `address`, and ends it without one. Returns whether that is news.
+    ///
+    /// Each device has its own entry, so that the end of one request ends no other. It is listed only once, so that she can
+    /// remove it on another device.
+    pub fn note_request(&mut self, id: CommunityId, address: Option<Address>, now_ms: u64) -> bool {
+        let key = self.own_request(id);
+        let was_listed = self.asked.remove(&id)
+            && self.account.set(format!("{COMMUNITY}{id}"), Value::Null, now_ms);
+        let Some(mut address) = address else {
+            self.requested.remove(&id);
+            return was_listed
+                | (self.account.date_of(&key).is_some()
+                    && self.account.set(key, Value::Null, now_ms));
+        };
+        self.borrowed.remove(&id);
+        address.staff.truncate(STAFF_LISTED);
+        was_listed
+            | (self.requested.insert(id)
+                && self.account.set(key, json!(address.to_string()), now_ms))
+    }
+
+    fn end_requests(&mut self, id: CommunityId, now_ms: u64) -> bool {
+        let prefix = format!("{REQUEST}{id}/");
+        let waiting = Vec::from_iter(
+            self.account.under::<String>(&prefix).map(|(device, _)| format!("{prefix}{device}")),
+        );
+        self.requested.remove(&id);
+        waiting.iter().for_each(|key| _ = self.account.set(key.clone(), Value::Null, now_ms));
+        !waiting.is_empty()
+    }
+
+    /// The communities that another device is asking to join.
+    pub fn asked_elsewhere(&self) -> BTreeSet<CommunityId> {
+        let waiting =
+            self.account.under::<String>(REQUEST).filter_map(|(key, _)| key.split_once('/'));
+        waiting
+            .filter(|(_, device)| *device != self.device)
+            .filter_map(|(id, _)| id.parse().ok())
+            .collect()
+    }
+
+    /// Whether this device has listed a request to join it, waiting or not.
     pub fn has_asked(&self, id: CommunityId) -> bool {
-        self.asked.contains(&id)
+        self.asked.contains(&id) || self.account.date_of(&self.own_request(id)).is_some()
+    }
+
+    /// Call it for a community that is opened without the member having chosen it here.
+    pub fn borrow(&mut self, id: CommunityId) {
+        self.borrowed.insert(id);
+    }
+
+    /// Whether this device has it only by hearsay, and the list says that she has since withdrawn from it or removed it.
+    pub fn is_stale(&self, id: CommunityId) -> bool {
+        let was_listed = self.knows_of(id)
+            || self.account.under::<Value>(&format!("{REQUEST}{id}/")).next().is_some();
+        self.borrowed.contains(&id)
+            && was_listed
+            && addresses(&self.account).all(|listed| listed.community != id)
     }
 
     /// Returns whether no backup was known to name this relay.
@@ -163,6 +241,7 @@ impl Notes {
 
     pub fn unlist(&mut self, id: CommunityId, now_ms: u64) {
         self.account.set(format!("{COMMUNITY}{id}"), Value::Null, now_ms);
+        self.end_requests(id, now_ms);
         self.release(id);
         self.marks.remove(&id);
     }
@@ -179,8 +258,9 @@ impl Notes {
     }
 
     pub fn release(&mut self, id: CommunityId) {
-        self.held.remove(&id);
-        self.asked.remove(&id);
+        for ids in [&mut self.held, &mut self.asked, &mut self.requested, &mut self.borrowed] {
+            ids.remove(&id);
+        }
     }
 
     /// Returns whether this device has not had it before.
@@ -280,8 +360,12 @@ pub fn new_device() -> String {
     format!("{:08x}", rand::random::<u32>())
 }
 
+/// One for each community that she is in or is asking to join.
 pub fn addresses(account: &Record) -> impl Iterator<Item = Address> {
-    account.under::<String>(COMMUNITY).filter_map(|(_, text)| text.parse().ok())
+    let all = account.under::<String>(COMMUNITY).chain(account.under(REQUEST));
+    let mut seen = BTreeSet::new();
+    all.filter_map(|(_, text)| text.parse::<Address>().ok())
+        .filter(move |it| seen.insert(it.community))
 }
 
 /// Makes one of those that overlap, and of the oldest if there are still too many.
@@ -336,6 +420,35 @@ mod tests {
         assert_eq!(shown.len(), THREADS_SHOWN);
         assert!(shown.contains(&thread(0, 99)) && shown.contains(&thread(99, 5)));
         assert_eq!(laptop.shown_elsewhere(community), Shown::default());
+    }
+
+    #[test]
+    fn the_end_of_one_request_ends_no_other() {
+        let key = folkmoot_runtime::Identity::generate();
+        let setup = folkmoot_client::Setup {
+            identity: key.key().clone(),
+            name: "o".into(),
+            seed: [0; 32],
+            steward: false,
+        };
+        let now =
+            folkmoot_runtime::driver::Clock::now(&folkmoot_runtime::driver::SystemClock::default());
+        let address = folkmoot_client::Client::found(now, setup, "C", vec!["ws://relay".into()])
+            .unwrap()
+            .address();
+        let id = address.community;
+        let [mut laptop, mut phone, mut tablet] = [(); 3].map(|()| Notes::new("Ada".into()));
+        tablet.borrow(id);
+        assert!(
+            laptop.note_request(id, Some(address.clone()), 1)
+                && phone.note_request(id, Some(address), 2)
+        );
+        assert!(laptop.note_request(id, None, 3));
+        [&laptop, &phone].iter().for_each(|device| _ = tablet.account.merge(&device.account));
+        assert!(tablet.asked_elsewhere().contains(&id) && !tablet.is_stale(id));
+        assert!(phone.note_request(id, None, 4));
+        tablet.account.merge(&phone.account);
+        assert!(tablet.asked_elsewhere().is_empty() && tablet.is_stale(id) && !phone.is_stale(id));
     }
 
     #[test]

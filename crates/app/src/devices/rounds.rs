@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use folkmoot_client::{Membership, RelayStatus};
+use folkmoot_client::{Beckoned, Membership, RelayStatus};
 use folkmoot_protocol::ids::{CommunityId, EventId, Scope};
 use folkmoot_runtime::Snapshot;
 use folkmoot_runtime::devices::Record;
@@ -19,8 +19,8 @@ use futures_util::stream::FuturesUnordered;
 
 use super::{ACCOUNT, Devices, Wishes, notes};
 use crate::limits::{
-    ALONE_ROUND_GAP, ASKED_ROUND_GAP, DEVICES_POLL, FAILED_ROUND_GAP, MARKS_ROUND_GAP,
-    MENTION_ROUND_GAP, READ_MENTION_ROUND_GAP, RELIST_AFTER,
+    ALONE_ROUND_GAP, ASKED_ROUND_GAP, BECKONED_ROUND_GAP, DEVICES_POLL, FAILED_ROUND_GAP,
+    MARKS_ROUND_GAP, MENTION_ROUND_GAP, READ_MENTION_ROUND_GAP, RELIST_AFTER,
 };
 use crate::seat::Seat;
 use crate::{Account, lock, now_ms};
@@ -40,23 +40,13 @@ struct Rounds {
     /// The unread mentions, and when their number last rose. The member may read them on another device.
     mentions: usize,
     mentioned: Instant,
-    /// When a mention last began a round though no other device was known.
-    guessed: Option<Instant>,
 }
 
 /// Runs for as long as the account is open.
 pub async fn keep_in_step(account: Weak<Account>, devices: Arc<Devices>) {
     let (last, visited, followed) = (Instant::now(), BTreeSet::new(), BTreeSet::new());
-    let mut rounds = Rounds {
-        devices,
-        last,
-        visited,
-        retry: None,
-        followed,
-        mentions: 0,
-        mentioned: last,
-        guessed: None,
-    };
+    let mut rounds =
+        Rounds { devices, last, visited, retry: None, followed, mentions: 0, mentioned: last };
     let mut reported = None;
     while let Some(account) = account.upgrade().filter(|account| !account.is_closed()) {
         let trouble = rounds.step(&account).await.err().map(|error| format!("{error:#}"));
@@ -74,6 +64,7 @@ pub async fn keep_in_step(account: Weak<Account>, devices: Arc<Devices>) {
 impl Rounds {
     async fn step(&mut self, account: &Account) -> Result<()> {
         let tour = self.devices.look_around(account).await;
+        account.drop_stale().await;
         // A round can take long, and a tab is closed without notice.
         let stored = self.devices.store().await;
         let mentions = account.seats().iter().map(|seat| seat.unread_mentions()).sum();
@@ -108,15 +99,8 @@ impl Rounds {
             && self.mentions > 0
             && since.min(unread_for) >= (unread_for / 2).clamp(MENTION_ROUND_GAP, ALONE_ROUND_GAP);
         let mut wishes = lock(&self.devices.wishes);
-        // A device may have been added since the last round. That matters once the member deals with a mention here.
-        let guesses = is_alone
-            && (wishes.has_read_a_mention || wishes.is_asked && self.mentions > 0)
-            && self.guessed.is_none_or(|at| at.elapsed() >= ALONE_ROUND_GAP);
-        if guesses {
-            self.guessed = Some(Instant::now());
-        }
         let is_all_due = wishes.is_changed
-            || guesses
+            || wishes.is_beckoned && since >= BECKONED_ROUND_GAP
             || may_be_read
             || tour.keys().any(|url| !self.visited.contains(url))
             || self.retry.is_some_and(|pause| since >= pause)
@@ -145,7 +129,8 @@ impl Rounds {
         for url in lock(&devices.notes).take_outdated() {
             tour.entry(url).or_default();
         }
-        let mut unserved = BTreeSet::from_iter(tour.values().flatten().copied());
+        let visited = BTreeSet::from_iter(tour.values().flatten().copied());
+        let mut unserved = visited.clone();
         let visit = async |url: String, communities: Vec<CommunityId>| {
             devices.visit(&url, &communities).await.then_some(communities)
         };
@@ -161,6 +146,10 @@ impl Rounds {
         let longer = |pause: Duration| (pause * 2).min(ALONE_ROUND_GAP);
         self.retry = (!unserved.is_empty()).then(|| self.retry.map_or(FAILED_ROUND_GAP, longer));
         self.last = Instant::now();
+        let served = &visited - &unserved;
+        for seat in account.seats().iter().filter(|seat| served.contains(&seat.community.id())) {
+            outcome = outcome.and(devices.beckon(seat).await);
+        }
         outcome.and(self.follow_moves(account).await)
     }
 
@@ -202,14 +191,20 @@ impl Devices {
             {
                 tracing::warn!("cannot tell other devices what was read before: {error}");
             }
-            // She may be let in after this device is lost.
-            if matches!(status.membership, Membership::Joining(it) if it.is_waiting())
-                && status.caught_up
+            if status.membership != Membership::Member {
+                // She may be let in after this device is lost.
+                let is_asking =
+                    matches!(status.membership, Membership::Joining(it) if it.is_waiting());
+                if status.caught_up && status.membership != Membership::Leaving {
+                    let (id, waiting) = (address.community, is_asking.then_some(address));
+                    is_changed |= lock(&self.notes).note_request(id, waiting, now_ms());
+                }
+                continue;
+            }
+            if let Ok(Beckoned { times, .. }) = seat.community.beckoned().await
+                && lock(&self.beckoned).insert(address.community, times).unwrap_or(0) < times
             {
-                is_changed |= lock(&self.notes).list_asked(address, now_ms());
-                continue;
-            } else if status.membership != Membership::Member {
-                continue;
+                lock(&self.wishes).is_beckoned = true;
             }
             for url in &address.relays {
                 tour.entry(url.clone()).or_default().push(address.community);
@@ -242,6 +237,21 @@ impl Devices {
         is_changed |= self.note_name(&mut lock(&self.notes));
         lock(&self.wishes).is_changed |= is_changed;
         tour
+    }
+
+    /// Has the other devices make a round, if its relays have just been given a name or a device that they cannot know of.
+    async fn beckon(&self, seat: &Seat) -> Result<()> {
+        let (id, beckoned) = (seat.community.id(), seat.community.beckoned().await?);
+        let (named_ms, is_stranger) = {
+            let notes = lock(&self.notes);
+            (notes.named_ms(), notes.is_stranger_in(id, now_ms()))
+        };
+        if !is_stranger && named_ms <= beckoned.named_ms {
+            return Ok(());
+        } else if seat.community.beckon(named_ms).await? && is_stranger {
+            lock(&self.notes).note_introduced(id);
+        }
+        Ok(())
     }
 
     fn note_runs(&self, id: CommunityId, relays: &[RelayStatus]) {

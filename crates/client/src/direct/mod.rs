@@ -1,5 +1,6 @@
 //! Direct conversations: which there are, and keeping them on the relays. Their messages go the way of any channel's.
 
+pub(crate) mod beckons;
 mod choices;
 mod implied;
 pub mod keeping;
@@ -43,6 +44,7 @@ use crate::{ConversationState, Event, Refusal};
 pub struct Direct {
     table: Table,
     choices: Choices,
+    pub beckons: beckons::Beckons,
     implied: Implied,
     notes: Notes,
     keeping: Keeping,
@@ -79,6 +81,7 @@ impl Direct {
                         self.table.choose(core, fold, choice);
                     }
                 }
+                Key::Beckoned => self.beckons.named_ms = Codec::from_bytes(value)?,
                 Key::Restored(url) => self.restoring.restore(url, Codec::from_bytes(value)?),
                 Key::VouchesFrom => self.vouching.from = Some(Codec::from_bytes(value)?),
                 Key::Wipes => {
@@ -188,6 +191,7 @@ impl Direct {
         match incoming.purpose {
             Purpose::KeptDirect | Purpose::KeptChoices => self.restoring.receive(core, incoming),
             _ if self.choices.receive(core, fold, &mut self.table, event) => {}
+            _ if self.beckons.receive(core, event) => {}
             Purpose::Direct if let Some(channel) = vouching::receive(core, fold, event) => {
                 self.note_voucher(core, fold, channel)
             }

@@ -138,8 +138,18 @@ impl Command {
                 (own.channel, Body::Edit { of: own.id, text: read_text(text)? })
             }
             Self::Delete { message } => {
-                let own = find_own(session, &message).await?;
-                (own.channel, Body::Delete { of: own.id })
+                let (channel, of) = match find_own(session, &message).await {
+                    Ok(own) => (own.channel, own.id),
+                    Err(error) => {
+                        let linked =
+                            message.parse::<MessageLink>().map(|link| link.post.id.to_string());
+                        let hidden = session
+                            .community
+                            .find_own_hidden_post(linked.as_ref().unwrap_or(&message));
+                        hidden.await.map_err(|_| error)?
+                    }
+                };
+                (channel, Body::Delete { of })
             }
         };
         send_one(session, channel, body).await

@@ -91,10 +91,10 @@ impl Command {
             Self::Init { import: Some(_), .. } => {
                 note("A key holds no communities. Get each back with `moot recover ADDRESS`.")
             }
-            Self::Init { .. } => note(
-                "Messages are stored unencrypted, with or without `moot passphrase`. To protect them, encrypt the disk.",
+            Self::Init { .. } if !home.is_protected() => note(
+                "Messages are stored unencrypted, as is your key. `moot passphrase` encrypts both.",
             ),
-            Self::Whoami => {}
+            Self::Init { .. } | Self::Whoami => {}
             Self::Name { name } => home.set_name(&name)?,
             Self::Passphrase { remove: true } => home.set_passphrase(None)?,
             Self::Passphrase { remove: false } => home.set_passphrase(Some(&new_passphrase()?))?,

@@ -5,7 +5,6 @@ use folkmoot_runtime::Home;
 use folkmoot_runtime::devices::Record;
 
 use crate::harness::{Kind, Member, Relay, Running, World, eventually, until};
-use crate::operating::known_bug::known_bug;
 
 fn app(member: &Member) -> Running {
     member.start(["app", "--no-open", "--port", "0"])
@@ -20,8 +19,9 @@ fn listed_ids(member: &Member, relay: &Relay) -> Vec<String> {
     let home = Home::open(&member.home, None).unwrap();
     let shelf = tokio::runtime::Runtime::new().unwrap().block_on(home.open_shelf(relay.url(), 0));
     let account = shelf.ok().and_then(|shelf| shelf.get::<Record>("account"));
-    let entries = account.iter().flat_map(|account| account.under::<String>("community/"));
-    entries.map(|(id, _)| id.to_owned()).collect()
+    let under = |prefix| account.iter().flat_map(move |account| account.under::<String>(prefix));
+    let entries = under("community/").chain(under("request/"));
+    entries.map(|(key, _)| key.split('/').next().unwrap().to_owned()).collect()
 }
 
 #[test]
@@ -107,6 +107,11 @@ fn a_request_that_is_withdrawn_leaves_the_list() {
     let first = app(&ana);
     until("the list has the request", || listed_ids(&ana, relay).contains(&asked));
     drop(first);
+    let laptop = ana.second_device("laptop");
+    laptop.ok(["recover", &world.owner.field(["address"], "address")]);
+    let first = app(&laptop);
+    until("her other device has it", || laptop.list(["communities"], "id").contains(&asked));
+    drop(first);
 
     ana.ok(["--community", &asked, "leave"]);
     // This one shows that a list is from after the withdrawal.
@@ -117,5 +122,7 @@ fn a_request_that_is_withdrawn_leaves_the_list() {
     let list = eventually("the list has the later community", || {
         Some(listed_ids(&ana, relay)).filter(|list| list.contains(later))
     });
-    known_bug("withdrawn-request-stays-listed", !list.contains(&asked));
+    assert!(!list.contains(&asked));
+    let _app = app(&laptop);
+    until("her other device drops it", || !laptop.list(["communities"], "id").contains(&asked));
 }

@@ -1,7 +1,6 @@
 //! Direct messages, between homes that are online only for the length of a command.
 
 use crate::harness::{Kind, World, until};
-use crate::operating::known_bug::known_bug;
 
 #[test]
 fn a_conversation_has_requests_edits_files_and_blocks_and_a_ban_ends_it() {
@@ -165,8 +164,7 @@ fn renamed_on_one_device() {
     laptop.say("five");
     tablet.say("before reading");
     let names = world.owner.list(["read", "general"], "name");
-    assert_eq!(names[..5], ["Annika", "Annika", "Annika", "ana", "ana"]);
-    known_bug("renamed-on-one-device", names[5] == "ana");
+    assert_eq!(names, ["Annika", "Annika", "Annika", "ana", "ana", "ana"]);
 }
 
 #[test]

@@ -172,15 +172,21 @@ fn the_author_of_a_removed_post_can_delete_its_files() {
     let ([ann], olive) = (world.admit(["ann"]), &world.owner);
     let file = ann.home.with_file_name("minutes");
     fs::write(&file, "minutes").unwrap();
-    let id = ann.field(["send", "general", "--file", file.to_str().unwrap()], "id");
-    olive.read();
-    olive.ok(["remove", &id]);
-    assert_eq!(world.relays[0].files(), 1);
-    ann.start(["delete", &id]).wait();
-    crate::operating::known_bug::known_bug(
-        "removed-post-keeps-its-files",
-        world.relays[0].files() == 0,
-    );
+    olive.ok(["channel", "create", "docs"]);
+    olive.ok(["channel", "create", "den", "--private"]);
+    olive.ok(["channel", "add", "den", "ann"]);
+    for channel in ["general", "docs", "den"] {
+        let id = ann.field(["send", channel, "--file", file.to_str().unwrap()], "id");
+        olive.ok(["read", channel]);
+        match channel {
+            "general" => olive.ok(["remove", &id]),
+            _ => olive.ok(["channel", "delete", channel]),
+        };
+        ann.read();
+        assert_eq!(world.relays[0].files(), 1);
+        ann.ok(["delete", &id]);
+        assert_eq!(world.relays[0].files(), 0, "{channel}");
+    }
 }
 
 #[test]

@@ -277,9 +277,7 @@ fn flipped_bit_in_a_stored_post() {
     assert_eq!(new.files(), 1);
 
     damage_stored(olive, b"1000 to ana");
-    let mut read = olive.start(["read", "general"]);
-    let is_wrong = read.wait().success() && read.output().contains("pay 0000 to ana");
-    crate::operating::known_bug::known_bug("flipped-bit-in-a-stored-post", !is_wrong);
+    assert_eq!(olive.read(), ["pay 1000 to ana"]);
 }
 
 #[test]

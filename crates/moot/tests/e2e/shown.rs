@@ -47,7 +47,7 @@ fn so_does_one_that_an_earlier_version_swallowed() {
         let archive = folders
             .find_map(|it| Some(it.unwrap().path().join("messages.db")).filter(|it| it.exists()));
         let as_upgraded = "DELETE FROM unseen; INSERT INTO swallowed SELECT serial FROM posts";
-        rusqlite::Connection::open(archive.unwrap()).unwrap().execute_batch(as_upgraded).unwrap();
+        folkmoot_sqlite::open_plain(&archive.unwrap()).unwrap().execute_batch(as_upgraded).unwrap();
     });
 }
 
@@ -183,7 +183,7 @@ fn deleted_words_leave_the_search_index() {
         olive.start(["send", "general", "-", "--lines"]).input(&lines).exits(0);
         assert_eq!(bo.list(["search", "password", "--all"], "id"), [id.as_str()]);
     }
-    assert!(is_on_the_disk(b"zebrafish") && is_on_the_disk(b"quagga"));
+    assert!(!is_on_the_disk(b"zebrafish") && is_on_the_disk(b"quagga"));
     olive.ok(["delete", &id]);
     assert!(bo.list(["search", "password"], "id").is_empty());
     assert!(!is_on_the_disk(b"zebrafish") && !is_on_the_disk(b"quagga"));

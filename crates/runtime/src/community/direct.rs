@@ -14,6 +14,15 @@ use crate::limits::{NAME_CHECK_CHANNELS, NAME_CHECK_POSTS, SALVAGE_WAIT, STATUS_
 use crate::{Error, Result};
 
 impl Community {
+    /// Tells the member's other devices to look at their shelves, where her name has this date. Says whether she can send here.
+    pub async fn beckon(&self, named_ms: u64) -> Result<bool> {
+        Ok(self.0.handle.call(move |client, now| client.beckon(now, named_ms)).await?)
+    }
+
+    pub async fn beckoned(&self) -> Result<folkmoot_client::Beckoned> {
+        Ok(self.0.handle.call(|client, _| client.beckoned()).await?)
+    }
+
     /// The id of the conversation with a member. Asking for it tells nobody anything.
     pub async fn conversation(&self, peer: MemberKey) -> Result<ChannelId> {
         let find = move |client: &mut folkmoot_client::Client, now| {

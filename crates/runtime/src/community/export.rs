@@ -61,8 +61,12 @@ impl Community {
         with_files: bool,
     ) -> Result<ExportPage> {
         let (at_ms, id) = after.map_or((0, MessageId([0; _])), |after| (after.at, after.id.0));
-        let posts =
-            self.page(channel, Page::After(timeline::Cursor { at_ms, id }), EXPORT_PAGE).await?;
+        let (page, mut footing) = (Page::After(timeline::Cursor { at_ms, id }), self.footing());
+        let mut posts = self.page(channel, page, EXPORT_PAGE).await?;
+        while !footing.has_held() {
+            self.fetch_unsearched(Some(channel), std::future::pending::<()>()).await?;
+            posts = self.page(channel, page, EXPORT_PAGE).await?;
+        }
         let next = posts.get(EXPORT_PAGE - 1).map(|last| last.cursor().into());
         let mut page = ExportPage { next, ..ExportPage::default() };
         let folder = folder(&self.latest_view().await?, channel);

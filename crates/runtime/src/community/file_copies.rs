@@ -16,11 +16,8 @@ use crate::files::{
     READ_BACK_NOTE_EVERY, Server,
 };
 use crate::host::timeout;
-use crate::store::{Job, PostedBlob, read_file, write_file};
-use crate::{Error, Result, blocking};
-
-/// The file that names a change of servers and the file that is being read back, and then each server's count of sound chunks.
-const READ_SO_FAR: &str = "file-read-so-far";
+use crate::store::{Job, Note, PostedBlob};
+use crate::{Error, Result};
 
 enum Fate {
     InPlace,
@@ -91,9 +88,8 @@ impl<'a> Copying<'a> {
     ///
     /// A command may end first, so this notes how far each server has got, and goes on from there.
     pub async fn finds_sound_copy(&self, blob: &Blob, heading: &[u8]) -> Result<bool> {
-        let path = self.community.0.folder.join(READ_SO_FAR);
-        let (file, heading) = (path.clone(), [heading, &blob.id()].concat());
-        let mut noted = blocking(move || Ok(read_file(file).unwrap_or_default())).await?;
+        let heading = [heading, &blob.id()].concat();
+        let mut noted = self.community.read_note(Note::ReadSoFar).await?;
         let counts = noted.strip_prefix(&heading[..]).unwrap_or_default().as_chunks().0;
         let count = |at| counts.get(at).copied().map_or(0, u32::from_le_bytes);
         let sound = Vec::from_iter((0..self.to.len()).map(count).map(AtomicU32::new));
@@ -105,8 +101,7 @@ impl<'a> Copying<'a> {
             let mut note = heading.clone();
             note.extend(sound.iter().flat_map(|it| it.load(Ordering::Relaxed).to_le_bytes()));
             if std::mem::replace(&mut noted, note.clone()) != note {
-                let path = path.clone();
-                blocking(move || write_file(&path, &note, true).map_err(Error::at(path))).await?;
+                self.community.write_note(Note::ReadSoFar, note).await?;
             }
         }
     }

@@ -14,14 +14,12 @@ use futures_util::{StreamExt, stream};
 use rand::Rng;
 
 use super::Community;
+use crate::Result;
 use crate::files::{
     COPIES_AT_ONCE, DELETERS_PER_S, DELETIONS_AGAIN_S, DELETIONS_PER_NOTE, DELETIONS_REMEMBERED,
     Deletion, Owned, Server, TENDING_RETRY, TIDYING_PATIENCE,
 };
-use crate::store::{read_file, write_file};
-use crate::{Error, Result, blocking};
-
-const DELETED_FILES: &str = "deleted-files";
+use crate::store::Note;
 
 type Run = [u8; 8];
 
@@ -163,21 +161,20 @@ impl Community {
     }
 
     async fn deleted(&self) -> Result<Deleted> {
-        let path = self.0.folder.join(DELETED_FILES);
-        let bytes = blocking(move || Ok(read_file(path).unwrap_or_default())).await?;
+        let bytes = self.read_note(Note::DeletedFiles).await?;
         Ok(Deleted::from_bytes(&bytes).unwrap_or_default())
     }
 
     async fn edit_deleted(&self, edit: impl FnOnce(&mut Deleted)) -> Result<()> {
         let _editing = self.0.editing_deletions.lock().await;
-        let (mut deleted, path) = (self.deleted().await?, self.0.folder.join(DELETED_FILES));
+        let mut deleted = self.deleted().await?;
         let before = deleted.to_bytes();
         edit(&mut deleted);
         let after = deleted.to_bytes();
         if after == before {
             return Ok(());
         }
-        blocking(move || write_file(&path, &after, true).map_err(Error::at(path))).await
+        self.write_note(Note::DeletedFiles, after).await
     }
 }
 

@@ -17,13 +17,8 @@ use crate::files::{
     TENDING_INTERVAL, TENDING_RETRY, UNFINISHED_MOVE,
 };
 use crate::host::{Instant, sleep};
-use crate::store::{PostedBlob, Reader, read_file, write_file};
-use crate::{Error, Result, blocking, lock};
-
-/// The file that lists the servers to which this home has last carried files, and then the serial of the last post that it went through.
-const TENDED_SERVERS: &str = "file-servers";
-/// The file that lists those servers, the date of the change, and then the ids of the files that have been read back from them.
-const READ_BACK: &str = "files-read-back";
+use crate::store::{Note, PostedBlob, Reader};
+use crate::{Result, lock};
 
 impl Community {
     /// Copies the member's own files and those of their conversations, unless this home has since the servers last changed.
@@ -41,10 +36,8 @@ impl Community {
         copying: &mut Copying<'_>,
         gives_up: bool,
     ) -> Result<()> {
-        let (list, path) =
-            (names(&Server::listed(view)).join("\n"), self.0.folder.join(TENDED_SERVERS));
-        let file = path.clone();
-        let note = blocking(move || Ok(read_file(file).unwrap_or_default())).await?;
+        let list = names(&Server::listed(view)).join("\n");
+        let note = self.read_note(Note::TendedServers).await?;
         let note = String::from_utf8(note).unwrap_or_default();
         let done = note.rsplit_once('\n').filter(|(servers, _)| *servers == list);
         let done: Option<u64> = done.and_then(|(_, serial)| serial.parse().ok());
@@ -80,7 +73,7 @@ impl Community {
             all.try_for_each(|(blob, age_s)| copying.check_not_stranded(blob, age_s))?;
         }
         let note = format!("{list}\n{last}");
-        blocking(move || write_file(&path, note.as_bytes(), true).map_err(Error::at(path))).await
+        self.write_note(Note::TendedServers, note.into()).await
     }
 
     /// Sees that each file has a sound copy, since the owner cannot. A command has little time, so it goes on where the last stopped.
@@ -100,10 +93,8 @@ impl Community {
         if due.is_empty() || !has_left_a_server(view) {
             return Ok(());
         }
-        let (path, heading) =
-            (self.0.folder.join(READ_BACK), format!("{list}\n{moved_at}\n").into_bytes());
-        let file = path.clone();
-        let mut note = blocking(move || Ok(read_file(file).unwrap_or_default())).await?;
+        let heading = format!("{list}\n{moved_at}\n").into_bytes();
+        let mut note = self.read_note(Note::ReadBack).await?;
         if !note.starts_with(&heading) {
             note.clone_from(&heading);
         }
@@ -115,8 +106,7 @@ impl Community {
         for posted in due {
             if copying.finds_sound_copy(&posted.blob, &heading).await? {
                 note.extend(posted.blob.id());
-                let (path, note) = (path.clone(), note.clone());
-                blocking(move || write_file(&path, &note, true).map_err(Error::at(path))).await?;
+                self.write_note(Note::ReadBack, note.clone()).await?;
             } else {
                 outcome = outcome.and(copying.mend(std::slice::from_ref(posted)).await);
             }

@@ -164,7 +164,7 @@ impl Community {
     /// Reads the archive once it has all that has come so far.
     pub(super) async fn read_stored<T: Send + 'static>(
         &self,
-        query: impl FnOnce(&Reader) -> Result<T> + Send + 'static,
+        query: impl FnOnce(&Reader) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
         self.0.dispatch.store.message_writer.flush().await?;
         self.read(query).await

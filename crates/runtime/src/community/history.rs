@@ -41,7 +41,22 @@ impl Community {
         request: Request,
         mut give_up: impl FnMut(Option<u64>) -> F,
     ) -> Result<Stretch> {
-        let paging = paging.into();
+        let (paging, mut footing) = (paging.into(), self.footing());
+        loop {
+            let stretch = self.read_history(channel, paging, request, &mut give_up).await?;
+            if footing.has_held() {
+                return Ok(stretch);
+            }
+        }
+    }
+
+    async fn read_history<F: Future>(
+        &self,
+        channel: ChannelId,
+        paging: Paging,
+        request: Request,
+        mut give_up: impl FnMut(Option<u64>) -> F,
+    ) -> Result<Stretch> {
         // A channel's newest page is fetched anyway.
         if request.page.anchor().is_some() || matches!(paging.part, Part::Thread(_)) {
             self.check_lines(Some(channel)).await?;
@@ -110,7 +125,22 @@ impl Community {
         page: Page,
         limit: usize,
     ) -> Result<Stretch> {
-        let paging @ Paging { part, .. } = paging.into();
+        let (paging, mut footing) = (paging.into(), self.footing());
+        loop {
+            let stretch = self.read_stored_history(channel, paging, page, limit).await?;
+            if footing.has_held() {
+                return Ok(stretch);
+            }
+        }
+    }
+
+    async fn read_stored_history(
+        &self,
+        channel: ChannelId,
+        paging @ Paging { part, .. }: Paging,
+        page: Page,
+        limit: usize,
+    ) -> Result<Stretch> {
         // The gaps first, or one might close after the page had been read without its messages.
         let gaps =
             if let Part::Thread(_) = part { Gaps::default() } else { self.gaps(channel).await? };

@@ -20,7 +20,7 @@ use crate::{Result, lock};
 
 /// What the clones of one [`Community`] share.
 pub(super) struct Inner {
-    running: Arc<Running>,
+    pub running: Arc<Running>,
     /// Nothing in the client's own handle, which its background work uses.
     user: Option<u64>,
     pub asked: Mutex<HashMap<ChannelId, Asked>>,

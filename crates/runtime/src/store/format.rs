@@ -1,29 +1,62 @@
 //! What every database is given when it is opened.
 
+use folkmoot_sqlite::Pages;
 use rusqlite::{Connection, TransactionBehavior};
 
-use crate::limits::{LOCK_PATIENCE, PAGE_BYTES};
+use crate::limits::LOCK_PATIENCE;
 use crate::{Error, Result};
 
 /// The oldest format that is read. Each upgrade of a database adds one.
 const FIRST_FORMAT: usize = 4;
 
-/// Gives a new database `schema`, and any one those of `upgrades` that it lacks.
-pub(super) fn prepare(
-    database: &mut Connection,
-    schema: &str,
-    upgrades: &[&str],
-    synchronous: &str,
-) -> Result<()> {
+/// One kind of database.
+#[derive(Debug)]
+pub(super) struct Layout {
+    pub schema: &'static str,
+    pub upgrades: &'static [&'static str],
+    pub synchronous: &'static str,
+    /// How its pages are stored in a home without a passphrase.
+    pub least_pages: Pages,
+    /// Whether the rows of a damaged page can be fetched again. If not, each row must have a check of its own. Those of the
+    /// pages are then left unread, since a flipped bit would cost a whole page.
+    pub may_lose_rows: bool,
+    /// Runs on each new connection.
+    pub set_up: fn(&Connection) -> Result<()>,
+}
+
+impl Layout {
+    /// For a database whose every commit is synced.
+    pub const fn durable(schema: &'static str, upgrades: &'static [&'static str]) -> Self {
+        let (synchronous, least_pages) = ("FULL", Pages::Bare);
+        Self {
+            schema,
+            upgrades,
+            synchronous,
+            least_pages,
+            may_lose_rows: false,
+            set_up: |_| Ok(()),
+        }
+    }
+}
+
+/// The write-ahead log holds earlier versions of pages, and so what has been deleted from them.
+pub(super) fn empty_log(database: &Connection) -> Result<()> {
+    let is_busy = database.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
+    if is_busy { Err(Error::Busy) } else { Ok(()) }
+}
+
+/// Gives a new database its schema, and any one the upgrades that it lacks.
+pub(super) fn prepare(database: &mut Connection, layout: &Layout) -> Result<()> {
+    let &Layout { schema, upgrades, synchronous, set_up, .. } = layout;
     database.busy_timeout(LOCK_PATIENCE)?;
     database.set_transaction_behavior(TransactionBehavior::Immediate);
     database.set_prepared_statement_cache_capacity(32);
     database.pragma_update(None, "synchronous", synchronous)?;
     // A freed page could otherwise keep a copy of the recovery key, or of deleted words.
     database.pragma_update(None, "secure_delete", "ON")?;
+    set_up(database)?;
     let format: usize = database.pragma_query_value(None, "user_version", |row| row.get(0))?;
     let steps = if format == 0 {
-        database.pragma_update(None, "page_size", PAGE_BYTES)?;
         database.pragma_update(None, "journal_mode", "WAL")?;
         [&[schema], upgrades].concat()
     } else {

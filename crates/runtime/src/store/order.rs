@@ -46,6 +46,7 @@ impl Reader {
 
 #[cfg(test)]
 mod tests {
+    use folkmoot_protocol::crypto::Secret;
     use folkmoot_protocol::ids::PublicKey;
 
     use super::*;
@@ -54,7 +55,7 @@ mod tests {
     #[test]
     fn only_the_first_start_doubts_the_time_since_a_switch() {
         let (folder, channel) = (tempfile::tempdir().unwrap(), ChannelId([1; _]));
-        let archive = Archive::open(folder.path(), PublicKey([1; _])).unwrap();
+        let archive = Archive::open(folder.path(), PublicKey([1; _]), &Secret([0; _])).unwrap();
         let lacks = |second| {
             let gaps = archive.gaps(channel, Stream::All).unwrap();
             gaps.iter().any(|gap| (gap.from..=gap.until).contains(&second))

@@ -5,20 +5,22 @@ use std::path::{Path, PathBuf};
 use folkmoot_protocol::file::{Blob, sealed_size};
 use rusqlite::{OptionalExtension, params};
 
-use super::files::{Database, open_database};
+use super::database::{Database, Location};
+use super::format::Layout;
 use super::{exists, make_room, names_in, remove_file};
 use crate::files::{BLOCK_BYTES, Spool, SpoolWriter};
 use crate::{Error, Result, blocking};
 
 const PREFIX: &str = "upload-";
+const LAYOUT: Layout =
+    Layout::durable("CREATE TABLE blocks (at INTEGER PRIMARY KEY, bytes BLOB NOT NULL)", &[]);
 
 pub(crate) fn name(blob: &Blob) -> String {
     format!("{PREFIX}{}.db", blob.hash)
 }
 
 async fn open(path: PathBuf) -> Result<Database> {
-    let schema = "CREATE TABLE blocks (at INTEGER PRIMARY KEY, bytes BLOB NOT NULL)";
-    blocking(move || open_database(&path, schema, &[], "FULL")).await
+    blocking(move || Location { path, layout: &LAYOUT, key: None }.open()).await
 }
 
 pub(crate) async fn keep(folder: &Path, (blob, sealed): &(Blob, Spool)) -> Result<()> {

@@ -1,13 +1,15 @@
 //! The texts that a post has had: which of them is shown, and the search index over all of them.
 //!
-//! A block, a ban or an undo can change which edit counts. So the post's row keeps its first text, and the choice is made at each
+//! A block, a ban or an undo can change which edit counts. So each text has a row, and the choice is made at each
 //! reading. A search finds a post only by the version that is shown.
 
-use folkmoot_client::{Act, Arrival};
+use folkmoot_client::Act;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::file::Attachment;
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, PublicKey};
+use folkmoot_protocol::message::{Body, Message};
 use folkmoot_session::timeline::Post;
-use rusqlite::params;
+use rusqlite::{Params, Row, params};
 
 use super::{Archive, Reader};
 use crate::Result;
@@ -57,12 +59,54 @@ impl Archive {
         Ok(())
     }
 
-    /// In a row that is `edited`, an earlier format has written an edit over the first text. This copy of the post has that.
-    pub(super) fn restore_first_text(&self, Arrival { message, .. }: &Arrival) -> Result<()> {
-        let Some(post) = message.content.body.post() else { return Ok(()) };
+    /// In a row that is `edited`, an earlier format has written an edit over the first text, which is `text`.
+    pub(super) fn restore_first_text(&self, post: MessageId, text: &str) -> Result<()> {
         let sql = "UPDATE posts SET text = ?2, edited = 0
             WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND edited AND NOT deleted";
-        self.run(sql, params![message.id.0, post.text]).map(drop)
+        if self.run(sql, params![post.0, text])? { self.note_untidy(post) } else { Ok(()) }
+    }
+
+    /// Keeps the index in step.
+    pub(super) fn set_edit_text(&self, version: i64, text: &str) -> Result<()> {
+        let index = |command: Option<&str>| {
+            let sql = "INSERT INTO search (search, rowid, text) SELECT ?1, -a.serial, spaced(with_names(a.text, files))
+                FROM amendments AS a CROSS JOIN posts AS p WHERE a.serial = -?2
+                AND substr(p.id, 17) = substr(target, 17) AND p.id = target AND (+p.channel, p.author) = (a.channel, a.author)
+                AND NOT deleted AND +p.serial <= (SELECT serial FROM indexed)";
+            self.run(sql, params![command, version])
+        };
+        index(Some("delete"))?;
+        self.run("UPDATE amendments SET text = ? WHERE serial = -?", params![text, version])?;
+        index(None).map(drop)
+    }
+}
+
+/// A post, as its edits and its deletion must name it to count.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Subject {
+    pub id: MessageId,
+    pub channel: ChannelId,
+    pub author: MemberKey,
+}
+
+impl Subject {
+    /// Nothing unless the message has a text of a post.
+    pub fn of(Message { id, content, .. }: &Message) -> Option<Self> {
+        let id = match content.body {
+            Body::Edit { of, .. } => of,
+            _ => content.body.is_post().then_some(*id)?,
+        };
+        Some(Self { id, channel: content.channel, author: content.author })
+    }
+
+    /// From a row's first three columns.
+    pub fn read(row: &Row<'_>) -> rusqlite::Result<Self> {
+        let (id, channel) = (MessageId(row.get(0)?), ChannelId(row.get(1)?));
+        Ok(Self { id, channel, author: PublicKey(row.get(2)?) })
+    }
+
+    pub fn values(self) -> impl Params {
+        (self.id.0, self.channel.0, self.author.0)
     }
 }
 
@@ -82,29 +126,41 @@ impl Edit {
 }
 
 impl Reader {
-    /// Gives a post the text of its last edit that counts, and returns that version.
+    /// The version of a post's last edit that counts, if any does, and whether the post is marked for its edits.
     ///
     /// A post whose last edit is marked is marked too, since other readers may have another text. The removed cannot rewrite
     /// what was seen in time.
-    pub(super) fn apply_edit(&self, post: &mut Post) -> Result<Option<i64>> {
+    pub(super) fn counting_edit(
+        &self,
+        of: Subject,
+        was_marked: bool,
+    ) -> Result<(Option<i64>, bool)> {
         let sql = "SELECT -serial, unverified, ifnull(at_ms, written_ms), written_ms FROM amendments
             WHERE (target, channel, author, kind) = (?, ?, ?, 'edit') ORDER BY written_ms DESC, id DESC";
-        let (channel, author, was_marked) = (post.channel, post.author, post.unverified);
-        let mut edits = self.rows(sql, params![post.id.0, channel.0, author.0], |row| {
+        let Subject { channel, author, .. } = of;
+        let mut edits = self.rows(sql, of.values(), |row| {
             let (version, is_marked, at_ms, written_ms) = row.try_into()?;
             Ok(Edit { version, is_marked, at_ms, written_ms })
         })?;
         edits.retain(|edit| !(self.rules_out)(channel, author, Act::Write, edit.at_ms));
         let last_true_ms = edits.iter().find(|edit| !edit.is_postdated()).map(|it| it.written_ms);
         edits.retain(|edit| !edit.is_postdated() || Some(edit.at_ms) >= last_true_ms);
-        for Edit { version, is_marked, .. } in edits {
-            post.unverified |= is_marked;
-            if was_marked || !is_marked || (self.is_member)(channel, author) {
-                let sql = "SELECT text FROM amendments WHERE serial = -?";
-                let mut text = self.archive.database.prepare_cached(sql)?;
-                (post.text, post.edited) = (text.query_row([version], |row| row.get(0))?, true);
-                return Ok(Some(version));
-            }
+        let counts =
+            |edit: &&Edit| was_marked || !edit.is_marked || (self.is_member)(channel, author);
+        let version = edits.iter().find(counts).map(|edit| edit.version);
+        Ok((version, edits.first().is_some_and(|edit| edit.is_marked)))
+    }
+
+    /// Gives a post the text of that edit, and returns the version that is shown.
+    pub(super) fn apply_edit(&self, post: &mut Post) -> Result<Option<i64>> {
+        let of = Subject { id: post.id, channel: post.channel, author: post.author };
+        let (edit, is_marked) = self.counting_edit(of, post.unverified)?;
+        post.unverified |= is_marked;
+        if let Some(version) = edit {
+            let sql = "SELECT text FROM amendments WHERE serial = -?";
+            let mut text = self.archive.database.prepare_cached(sql)?;
+            (post.text, post.edited) = (text.query_row([version], |row| row.get(0))?, true);
+            return Ok(edit);
         }
         if post.edited {
             // See `restore_first_text`.

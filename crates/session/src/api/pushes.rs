@@ -99,6 +99,9 @@ pub enum Account {
         backed_up_relays: std::collections::BTreeMap<String, Vec<String>>,
         /// The communities that it would find in the member's list on one of those relays, whether or not it names them.
         restorable: Vec<Id<CommunityId>>,
+        /// The communities that another of the member's devices is asking to join.
+        #[serde(rename = "askedElsewhere")]
+        asked_elsewhere: Vec<Id<CommunityId>>,
         /// How many other devices have lately used the account.
         #[serde(rename = "otherDevices")]
         other_devices: usize,

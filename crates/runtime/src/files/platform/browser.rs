@@ -125,8 +125,10 @@ impl Spool {
 pub struct SpoolWriter(Spool);
 
 impl SpoolWriter {
-    /// `about` is the size that it is likely to have.
-    pub fn new(_folder: &Path, about: u64) -> impl Future<Output = Result<Self>> + Send {
+    /// `folder` is a community's, and `about` is the size that it is likely to have.
+    pub fn new(folder: &Path, about: u64) -> impl Future<Output = Result<Self>> + Send {
+        // A tab is lent the very bytes that are stored, so under a passphrase none go into a file.
+        let about = if crate::store::is_encrypted(folder) { 0 } else { about };
         SendWrapper::new(async move {
             let spool = Spool::from_blob(&JsValue::UNDEFINED);
             spool.scratch().open(about as f64).await.map_err(disk_error)?;

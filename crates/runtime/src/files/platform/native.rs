@@ -1,13 +1,17 @@
 //! Disk space, HTTP and pictures, on an operating system. `browser.rs` has the same names.
 
+use std::borrow::Cow;
 use std::fs::File;
-use std::io::{self, BufReader, Cursor, Write};
+use std::io::{self, BufRead, BufReader, Cursor, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use chacha20::ChaCha20;
+use chacha20::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
+use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::limits::MAX_FILE_BYTES;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
@@ -37,6 +41,22 @@ const JPEG_QUALITY: u8 = 75;
 pub struct Spool {
     file: Arc<(File, PathBuf)>,
     size: u64,
+    veil: Veil,
+}
+
+/// A key that is only ever in memory, for a temporary file whose blocks on the disk outlast it.
+#[derive(Debug, Clone)]
+struct Veil(Option<Secret>);
+
+impl Veil {
+    /// Encrypts or decrypts the bytes that begin at `at`.
+    fn apply(&self, at: u64, bytes: &mut [u8]) {
+        if let Some(key) = &self.0 {
+            let mut cipher = ChaCha20::new(&key.0.into(), &Default::default());
+            cipher.seek(at);
+            cipher.apply_keystream(bytes);
+        }
+    }
 }
 
 impl Spool {
@@ -48,6 +68,7 @@ impl Spool {
     pub fn read(&self, bytes: Range<u64>) -> Result<Vec<u8>> {
         let ((file, path), mut read) = (&*self.file, vec![0; (bytes.end - bytes.start) as usize]);
         file.read_exact_at(&mut read, bytes.start).map_err(Error::at(path))?;
+        self.veil.apply(bytes.start, &mut read);
         Ok(read)
     }
 
@@ -91,42 +112,64 @@ pub struct SpoolWriter {
     file: File,
     folder: PathBuf,
     size: u64,
+    veil: Veil,
 }
 
 impl SpoolWriter {
-    /// `about` is the size that it is likely to have.
+    /// `folder` is a community's, and `about` is the size that it is likely to have.
     pub async fn new(folder: &Path, _about: u64) -> Result<Self> {
+        Self::create(folder, crate::store::is_encrypted(folder))
+    }
+
+    fn create(folder: &Path, is_encrypted: bool) -> Result<Self> {
         let file = tempfile::tempfile_in(folder).map_err(Error::at(folder))?;
-        Ok(Self { file, folder: folder.into(), size: 0 })
+        let veil = Veil(is_encrypted.then(|| Secret::random(&mut rand::rng())));
+        Ok(Self { file, folder: folder.into(), size: 0, veil })
     }
 
     /// It blocks.
     pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        let mut bytes = Cow::Borrowed(bytes);
+        if self.veil.0.is_some() {
+            self.veil.apply(self.size, bytes.to_mut());
+        }
         self.size += bytes.len() as u64;
-        self.file.write_all(bytes).map_err(Error::at(&self.folder))
+        self.file.write_all(&bytes).map_err(Error::at(&self.folder))
     }
 
     pub async fn finish(self) -> Result<Spool> {
-        Ok(Spool { file: Arc::new((self.file, self.folder)), size: self.size })
+        Ok(self.into_spool())
     }
+
+    fn into_spool(self) -> Spool {
+        Spool { file: Arc::new((self.file, self.folder)), size: self.size, veil: self.veil }
+    }
+}
+
+/// Reads no further than is needed to see that it is too large.
+fn spool_pipe(pipe: File, path: &Path) -> Result<Spool> {
+    let mut pipe = BufReader::with_capacity(BLOCK_BYTES, pipe.take(MAX_FILE_BYTES as u64 + 1));
+    let mut spool = SpoolWriter::create(&std::env::temp_dir(), true)?;
+    while let bytes @ [_, ..] = pipe.fill_buf().map_err(Error::at(path))? {
+        spool.write(bytes)?;
+        let read = bytes.len();
+        pipe.consume(read);
+    }
+    Ok(spool.into_spool())
 }
 
 impl NewFile {
     /// Its name and type come from `path`. A pipe is read to its end first. It blocks.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
-        let open = || {
-            let mut file = File::open(path)?;
-            if !file.metadata()?.is_file() {
-                let mut pipe = io::Read::take(
-                    std::mem::replace(&mut file, tempfile::tempfile()?),
-                    MAX_FILE_BYTES as u64 + 1,
-                );
-                io::copy(&mut pipe, &mut file)?;
+        let file = File::open(path).map_err(Error::at(path))?;
+        let about = file.metadata().map_err(Error::at(path))?;
+        let contents = match about.is_file() {
+            true => {
+                Spool { file: Arc::new((file, path.into())), size: about.len(), veil: Veil(None) }
             }
-            Ok(Spool { size: file.metadata()?.len(), file: Arc::new((file, path.into())) })
+            false => spool_pipe(file, path)?,
         };
-        let contents = open().map_err(Error::at(path))?;
         if contents.size > MAX_FILE_BYTES as u64 {
             return Err(FileError::TooLarge.into());
         }

@@ -86,7 +86,8 @@ async fn what_an_earlier_format_hid_for_slow_mode_is_fetched_again() {
         (tempdir().unwrap(), [post(61_000, "won"), post(69_000, "lost")]);
     let formats = UPGRADES.iter().position(|&step| step == crate::store::marked::UPGRADE).unwrap();
     let mut old = rusqlite::Connection::open(folder.path().join("messages.db")).unwrap();
-    crate::store::format::prepare(&mut old, SCHEMA, &UPGRADES[..formats], "OFF").unwrap();
+    let layout = crate::store::format::Layout::durable(SCHEMA, &UPGRADES[..formats]);
+    crate::store::format::prepare(&mut old, &layout).unwrap();
     old.create_scalar_function("spaced", 1, Default::default(), |_| Ok("")).unwrap();
     for (post, deleted, text) in [(&loser, 2, ""), (&winner, 0, "won")] {
         let sql = "INSERT INTO posts (id, channel, author, name, at_ms, live, mentions, mentions_me, deleted, unverified, text)

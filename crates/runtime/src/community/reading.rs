@@ -1,0 +1,98 @@
+//! Asking the archive, which may find that it has to be mended, or that it has erased what it now has to show.
+
+use std::sync::Weak;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::{Community, Running};
+use crate::driver::Stopped;
+use crate::host::sleep;
+use crate::limits::{CHORE_INTERVAL, MENDINGS, REWRITE_POLL};
+use crate::store::{Attempt, Job, Lacking, Note, Reader};
+use crate::{Error, Result, blocking, lock};
+
+impl Running {
+    /// It blocks.
+    fn attempt<T>(
+        &self,
+        query: impl FnOnce(&Reader) -> Result<T>,
+    ) -> Result<(Attempt<T>, Vec<Lacking>)> {
+        let mut reader = lock(&self.reader);
+        let reader = reader.as_mut().ok_or(Stopped)?;
+        let (before, attempt) = (reader.reopenings(), reader.attempt(query));
+        self.dispatch.store.setbacks.fetch_add(reader.reopenings() - before, Relaxed);
+        Ok((attempt?, reader.take_lacking()))
+    }
+}
+
+impl Community {
+    /// Either of those opens gaps, which a [`Footing`] tells of.
+    pub(super) async fn read<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Reader) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        let (store, mut mendings) = (&self.0.dispatch.store, 0);
+        let name_damage = |error| Error::or_damaged_archive(&self.0.folder)(error);
+        loop {
+            let (inner, query) = (self.0.clone(), query.clone());
+            let attempt = move || inner.attempt(query);
+            let (attempt, lacking) = blocking(attempt).await.map_err(name_damage)?;
+            if !lacking.is_empty() {
+                match store.message_writer.store(Job::Want(lacking)).await {
+                    Ok(()) => _ = store.setbacks.fetch_add(1, Relaxed),
+                    // Reading goes on after closing.
+                    Err(Error::Stopped(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            match attempt {
+                Attempt::Answered(answer) => return Ok(answer),
+                Attempt::Closed => sleep(REWRITE_POLL).await,
+                Attempt::Damaged(error) if mendings == MENDINGS => return Err(name_damage(error)),
+                Attempt::Damaged(_) => mendings += 1,
+            }
+        }
+    }
+
+    pub(super) async fn read_note(&self, note: Note) -> Result<Vec<u8>> {
+        let notes = self.0.dispatch.store.notes.clone();
+        blocking(move || Ok(notes.read(note))).await
+    }
+
+    pub(super) async fn write_note(&self, note: Note, contents: Vec<u8>) -> Result<()> {
+        let notes = self.0.dispatch.store.notes.clone();
+        blocking(move || notes.write(note, &contents)).await
+    }
+
+    /// Take it before a read that looks at the gaps first, and then at the posts.
+    pub(super) fn footing(&self) -> Footing<'_> {
+        let setbacks = &*self.0.dispatch.store.setbacks;
+        Footing { setbacks, seen: setbacks.load(Relaxed) }
+    }
+}
+
+pub(super) struct Footing<'a> {
+    setbacks: &'a AtomicU64,
+    seen: u64,
+}
+
+impl Footing<'_> {
+    /// If not, gaps may have opened behind the read, and it has to begin again. Each damaged page and each undo causes that
+    /// only once, so it ends.
+    pub fn has_held(&mut self) -> bool {
+        std::mem::replace(&mut self.seen, self.setbacks.load(Relaxed)) == self.seen
+    }
+}
+
+/// An idle reader has to close the archive too, when that is to be rewritten.
+pub(super) async fn give_way(running: Weak<Running>) {
+    loop {
+        sleep(CHORE_INTERVAL).await;
+        let Some(running) = running.upgrade() else { return };
+        match blocking(move || running.attempt(|_| Ok(()))).await {
+            Err(Error::Stopped(_)) => return,
+            Err(error) => tracing::debug!("cannot open the archive again: {error}"),
+            Ok(_) => {}
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! An open database, and how its file is replaced by a better copy while programs run.
+//!
+//! A file is *unfit* if it is less protected than it should be, or has been marked as damaged. Whoever has it open notices
+//! that in [`Database::is_ready`], and closes it. The first to find it closed everywhere rewrites it. A copy takes the file's
+//! name only once it is whole and synced, so a crash leaves one or the other.
+
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use folkmoot_protocol::crypto::Secret;
+use folkmoot_sqlite::Pages;
+use rusqlite::Connection;
+
+use super::files::{self, Shared, read_file, remove_file, take_turn};
+use super::format::{self, Layout};
+use super::{copy, encryption};
+use crate::host::lane::{self, Instant};
+use crate::limits::{REWRITE_AGAIN, REWRITE_LOOK, REWRITE_PATIENCE, REWRITE_POLL};
+use crate::{Error, Result};
+
+#[derive(Debug)]
+pub(super) struct Opened {
+    pub connection: Connection,
+    pub pages: Pages,
+}
+
+/// All that it takes to open a database.
+#[derive(Debug, Clone)]
+pub(super) struct Location {
+    pub path: PathBuf,
+    pub layout: &'static Layout,
+    /// Nothing for a database that holds only ciphertext, or that is needed to get the key.
+    pub key: Option<Secret>,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum State {
+    Open {
+        next_look: Instant,
+    },
+    /// It is still unfit, and is used as it is for a while.
+    GaveUp {
+        until: Instant,
+    },
+    /// The connection is a stand-in without tables.
+    Closed {
+        since: Instant,
+    },
+}
+
+#[derive(Debug)]
+pub(crate) struct Database {
+    opened: Shared,
+    pub(super) location: Location,
+    state: State,
+    /// How often it has been opened again.
+    reopenings: u64,
+}
+
+impl Deref for Database {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        &self.opened.connection
+    }
+}
+
+/// The path of a file that belongs to a database. Whoever deletes the database and its logs deletes these too.
+pub(super) fn beside(database: &Path, suffix: &str) -> PathBuf {
+    let mut path = database.as_os_str().to_owned();
+    path.push(format!("-{suffix}"));
+    path.into()
+}
+
+pub(super) fn draft_of(database: &Path) -> PathBuf {
+    beside(database, "draft")
+}
+
+impl Location {
+    pub fn open(self) -> Result<Database> {
+        // Two threads that switch a new database to WAL at once can fail without waiting for each other.
+        let _turn = self.take_turn()?;
+        let opened = match self.prepared() {
+            Ok(opened) if opened.pages >= self.wanted_pages() && !self.is_marked() => opened,
+            Err(error) if !(error.is_corruption() && self.layout.may_lose_rows) => {
+                return Err(error);
+            }
+            unfit => {
+                drop(unfit);
+                match self.rewrite() {
+                    Ok(()) | Err(Error::Busy) => {}
+                    Err(error) => tracing::warn!("cannot rewrite {}: {error}", self.path.display()),
+                }
+                self.prepared()?
+            }
+        };
+        let state = State::Open { next_look: Instant::now() };
+        Ok(Database { opened, location: self, state, reopenings: 0 })
+    }
+
+    /// Returns once the file is fit, if whoever has it open gives way in time. For a lane to wait for.
+    pub async fn make_fit(&self) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            match self.rewrite_if_unfit() {
+                // They may be slow to look, and wait for as long again themselves.
+                Err(Error::Busy) if began.elapsed() < 2 * REWRITE_PATIENCE => {}
+                outcome => return outcome,
+            }
+            lane::pause(REWRITE_POLL).await;
+        }
+    }
+
+    fn take_turn(&self) -> Result<files::Turn> {
+        take_turn(&self.path.with_file_name("opening.lock"))
+    }
+
+    fn wanted_pages(&self) -> Pages {
+        let is_encrypted =
+            self.key.is_some() && self.path.parent().is_some_and(encryption::is_wanted_in);
+        if is_encrypted { Pages::Encrypted } else { self.layout.least_pages }
+    }
+
+    fn mark(&self) -> PathBuf {
+        beside(&self.path, "damaged")
+    }
+
+    fn is_marked(&self) -> bool {
+        self.layout.may_lose_rows && read_file(self.mark()).is_ok()
+    }
+
+    /// Checksums are added only if nobody has the file open, and nobody is asked to close it for them.
+    fn is_unfit(&self, pages: Pages) -> bool {
+        pages < Pages::Encrypted && self.wanted_pages() == Pages::Encrypted || self.is_marked()
+    }
+
+    fn connect(&self, path: &Path, new: Pages) -> Result<Opened> {
+        let opened = files::connect(path, self.key.as_ref().map_or(&[0; _], |key| &key.0), new)?;
+        if opened.pages == Pages::Encrypted && !self.layout.may_lose_rows {
+            opened.connection.pragma_update(None, "hmac_check", false)?;
+        }
+        Ok(opened)
+    }
+
+    fn prepared(&self) -> Result<Shared> {
+        files::share(&self.path, || {
+            let mut opened = self.connect(&self.path, self.wanted_pages())?;
+            format::prepare(&mut opened.connection, self.layout)?;
+            Ok(opened)
+        })
+    }
+
+    fn rewrite_if_unfit(&self) -> Result<()> {
+        let _turn = self.take_turn()?;
+        let pages = match files::shared_pages(&self.path) {
+            Some(pages) => pages,
+            None => self.connect(&self.path, self.wanted_pages())?.pages,
+        };
+        if self.is_unfit(pages) { self.rewrite() } else { Ok(()) }
+    }
+
+    /// Fails with [`Error::Busy`] while anyone has the file open.
+    fn rewrite(&self) -> Result<()> {
+        if files::shared_pages(&self.path).is_some() {
+            return Err(Error::Busy);
+        }
+        let (old, draft) = (self.connect(&self.path, Pages::Bare)?, draft_of(&self.path));
+        old.connection.busy_timeout(Duration::ZERO)?;
+        old.connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT")?;
+        // The log must go before the copy takes the name, and a crash may come in between.
+        if let Err(error) = format::empty_log(&old.connection)
+            && !(error.is_corruption() && self.layout.may_lose_rows)
+        {
+            return Err(error);
+        }
+        _ = remove_file(&draft);
+        let written = self
+            .connect(&draft, old.pages.max(self.wanted_pages()))
+            .and_then(|new| copy::all(&old.connection, &new.connection, self.layout.may_lose_rows));
+        if written.is_err() {
+            _ = remove_file(&draft);
+        }
+        drop(old);
+        written?;
+        files::replace_database(&draft, &self.path).map_err(Error::at(&self.path))?;
+        let mark = self.mark();
+        _ = remove_file(&mark);
+        Ok(())
+    }
+}
+
+impl Database {
+    /// Call it about every second, outside any transaction. While it says no, the database is closed: ask again soon.
+    pub(super) fn is_ready(&mut self) -> Result<bool> {
+        let now = Instant::now();
+        let since = match self.state {
+            State::Closed { since } => since,
+            State::Open { next_look } if now < next_look => return Ok(true),
+            _ if !self.location.is_unfit(self.opened.pages) => {
+                self.state = State::Open { next_look: now + REWRITE_LOOK };
+                return Ok(true);
+            }
+            State::GaveUp { until } if now < until => return Ok(true),
+            _ => {
+                self.opened = files::share(Path::new(""), || {
+                    Ok(Opened { connection: Connection::open_in_memory()?, pages: Pages::Bare })
+                })?;
+                self.state = State::Closed { since: now };
+                now
+            }
+        };
+        let state = match self.location.rewrite_if_unfit() {
+            Ok(()) => State::Open { next_look: now },
+            Err(Error::Busy) if since.elapsed() < REWRITE_PATIENCE => return Ok(false),
+            Err(error) => {
+                tracing::warn!("cannot rewrite {}: {error}", self.location.path.display());
+                State::GaveUp { until: now + REWRITE_AGAIN }
+            }
+        };
+        let _turn = self.location.take_turn()?;
+        (self.opened, self.state) = (self.location.prepared()?, state);
+        self.reopenings += 1;
+        Ok(true)
+    }
+
+    /// The same, for a lane to wait for.
+    pub(super) async fn ready(&mut self) -> Result<()> {
+        while !self.is_ready()? {
+            lane::pause(REWRITE_POLL).await;
+        }
+        Ok(())
+    }
+
+    pub(super) fn reopenings(&self) -> u64 {
+        self.reopenings
+    }
+
+    /// Has the file rewritten if `outcome` shows damage. Says whether to try again once it is ready.
+    pub(super) fn note_damage<T>(&mut self, outcome: &Result<T>) -> bool {
+        let is_damaged = outcome.as_ref().is_err_and(Error::is_corruption)
+            && files::open_file(&self.location.mark()).is_ok();
+        if let (true, State::Open { next_look }) = (is_damaged, &mut self.state) {
+            *next_look = Instant::now();
+        }
+        is_damaged
+    }
+}
