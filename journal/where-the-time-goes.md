@@ -59,7 +59,7 @@ These cover the whole run, and were not split at the 90%.
   Each of the 11 rotations made such a second. The one that came with the demotion was the worst, at 1.1 s. Four more slow seconds fell among the returners. The other six are not traced.
   So it is more work, all at once: every member opens the new epoch in the same instant. Idle members are also kept to a quarter of the cores, which is part of their wait.
 - **One sender's median was 5.2 s.** [It has been seen before](the-peak-on-many-machines.md#what-is-left). A returner's first send waits for her catching up, and she may send only one, but this run does not show that.
-- **Silence has a step at about 1 s.** That is the pace at which relays other than a reader's primary announce ids, so it fits a primary that had dropped the ban. It was not traced.
+- **Silence has a step at about 1 s.** Our guess is a lying primary that had dropped the ban, which then came from another relay. It was not traced.
 
 ## What follows
 

@@ -579,7 +579,8 @@ async fn server_keeps_its_damaged_copy() {
     world.post(std::slice::from_ref(&file)).await;
     new[0].be(Mood::Alters);
     let copy = new[0].folder(&file.blob);
-    std::fs::create_dir_all(&copy).and_then(|()| std::fs::write(copy.join("cut"), "")).unwrap();
+    let cut = copy.join("ab".repeat(32));
+    std::fs::create_dir_all(&copy).and_then(|()| std::fs::write(cut, "")).unwrap();
     let refused = world.owner.set_file_servers(urls(&new), false).await;
     assert!(matches!(refused, Err(Error::Files(FileError::NotCopied(_)))), "{refused:?}");
 }
