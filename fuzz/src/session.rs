@@ -135,6 +135,7 @@ impl Session {
                 }
                 Output::Store(Write::Put { key, value }) => _ = self.records.insert(key, value),
                 Output::Store(Write::Delete { key }) => _ = self.records.remove(&key),
+                Output::Event(Event::WantsStored) => self.client.handle_stored(self.now),
                 Output::Event(event) => self.events.push(event),
                 _ => {}
             }

@@ -14,7 +14,7 @@ So the look that precedes a sealing goes back to when the post was written, if i
 
 **Tests.** `hostile::slow_mode::nor_one_that_another_device_has_deleted` and `nor_one_whose_deletion_it_has_to_ask_for`.
 
-## Still open
+## What was left
 
 A model that tested the fix from outside found two neighbouring cases. The causes are read from the code, and no fix has been tried.
 
@@ -33,8 +33,10 @@ The fix caused this one, which the same model found. One post was queued offline
 | 400 and 200 | Each command took 20 s or more and began the look afresh, so the post stayed queued through four. A running app sent it within 45 s | Sent within 5 s |
 
 Read from the code: `own_posts::search` names one author for each pair of epochs, though only about their sum were ever current together. No fix has been tried.
-`hostile::slow_mode::look_names_every_pair_of_keys` counts those authors, and is expected to fail.
+`hostile::slow_mode::look_names_every_pair_of_keys` counts those authors, and was expected to fail.
 
 ## Closed by a third verdict
 
 Slow mode sends no saved post again, which ends `resent-post-lacks-its-edit`. See [the decision](../a-third-verdict.md).
+
+**Closed** by [one queue](../one-queue.md). In any channel, a post's amendments are read before it is sealed again. They have an address of their own, so no look names every pair of keys. The test is a plain assertion.

@@ -14,10 +14,12 @@ A running client now judges another process's work at once. It used to leave it 
 
 **Cost.** On relays that tell no time, work that is queued within 5 minutes after a removal that its device has missed lapses, with a warning. 0fc936e dropped all such work.
 
-**Still open.** The clock is set right while no client runs, and the date has passed when one next does. The disk and the relays then hold just what they would if a true clock had dated the work later. The first test's last line is expected to show it.
+**What was left.** The clock is set right while no client runs, and the date has passed when one next does. The disk and the relays then hold just what they would if a true clock had dated the work later. The first test's last line was expected to show it.
 The same goes for a clock that is over 5 minutes fast on relays that tell no time.
 
 | Considered | Why not |
 | --- | --- |
 | Use no date, and end all work whose device had missed a removal | It brings back [the commoner bug](offline-leave-vanishes.md), which takes no wrong clock |
 | Store the correction with the work | Offline there is none |
+
+**Closed** by [one queue](../one-queue.md). Work that a removal or another decision has overtaken is now held, and no date is asked. The test is a plain assertion.

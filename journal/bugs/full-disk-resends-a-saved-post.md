@@ -15,8 +15,10 @@ Another found two holes. A private channel's newcomer was not counted if she had
 
 **Rejected.** Holding sends while the disk is known to be full: the sealing can be the first write that fails. Having every sealing wait for the disk would add a sync to each send.
 
-**What is left.** It looks under the first 16 keys from the post's writing on. A run that stays offline through more rotations than that, and then sends from a full disk, is not noticed. Nor is a post that was queued under a clock over 15 s fast, since the look begins at its date.
+**What was left.** It looks under the first 16 keys from the post's writing on. A run that stays offline through more rotations than that, and then sends from a full disk, is not noticed. Nor is a post that was queued under a clock over 15 s fast, since the look begins at its date.
 
 **Test.** `hostile::resent_posts::nor_does_one_whose_sending_never_reached_the_disk`.
 
 **Cost.** One query for each channel, at a start that finds a queued post whose audience has grown. Later posts wait for its answer.
+
+**Closed** by [one queue](../one-queue.md). A post that waits is stored as never sent, and is not sealed until the disk has taken that back. One that may be out, and would reach new readers, is held. The test is `hostile::resent_posts::full_disk_resends_a_saved_post`. The test is a plain assertion.

@@ -12,5 +12,7 @@
 
 **Cost.** None.
 
-**Still open.** A move to another disk cannot be told from a copy, which must do none of its work. Nor can a `chown` that changes nothing be told from a restore in place.
+**What was left.** A move to another disk cannot be told from a copy, which must do none of its work. Nor can a `chown` that changes nothing be told from a restore in place.
 That the old folder has gone is no sign either: it has also gone when a backup is restored after the loss of a disk, and that backup may hold work that was since cancelled. So no fix was tried. The expected failure is `a_moved_home_keeps_its_outbox`.
+
+**Closed** by [one queue](../one-queue.md). A copied or moved home holds its work, and `moot outbox --resume` sends it. The test is a plain assertion.

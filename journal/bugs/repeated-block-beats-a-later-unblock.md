@@ -10,4 +10,6 @@
 
 **Why no fix was built.** Let the phone unblock at 10:05. The laptop may have blocked at 10:00, or at 10:10 by a clock that was ten minutes slow and was set right before it came back. Both leave the same bytes on every device, so one of the two must be answered wrongly.
 
-**Test.** `hostile::direct_lists::repeated_block_beats_a_later_unblock` is expected to fail.
+**Test.** `hostile::direct_lists::repeated_block_beats_a_later_unblock` was expected to fail.
+
+**Closed** by [one queue](../one-queue.md). A block that has waited is held if the member's choices show an unblock that its device had not seen. The test is a plain assertion.

@@ -13,9 +13,11 @@ Staff who could take the role from themselves make such a request too while any 
 
 **Cost.** A message that cannot go holds the drop up until it is cancelled. `moot role drop` exits with 3 meanwhile.
 
-## Still open
+## What was left
 
 The fix caused `staff-drop-needs-a-second-command`, which a model found that compared two builds from outside. With no steward online, an admin queued a post and a drop offline. Her next command sent the post and left her the role, and the one after took it. Before the fix one did both.
 As a request, her drop can no longer be cancelled either. Probably the command ends before its own steward has answered. No fix has been tried.
 
-`hostile::wishes::staff_drop_needs_a_second_command` is expected to fail.
+`hostile::wishes::staff_drop_needs_a_second_command` was expected to fail.
+
+**Closed** by [one queue](../one-queue.md). Staff sign their own drop when its turn in the queue comes, so it needs no second command. The test is a plain assertion.

@@ -15,10 +15,12 @@ A model that tried to break this found that, on relays that tell no time, one re
 
 **Cost.** One small write for each request to join, to leave or about a role.
 
-**Still open.** A device cannot date a wish after a decision that it has not heard of. So under a slow clock, an offline pick, drop or leave gives way to an earlier one on another device, or to an earlier decision of staff.
-If the clock has been set right since, the disk and the relays hold just what they would if a true clock had dated the wish earlier. `hostile::wishes::slow_clock_loses_a_drop` is expected to show it.
+**What was left.** A device cannot date a wish after a decision that it has not heard of. So under a slow clock, an offline pick, drop or leave gives way to an earlier one on another device, or to an earlier decision of staff.
+If the clock has been set right since, the disk and the relays hold just what they would if a true clock had dated the wish earlier. `hostile::wishes::slow_clock_loses_a_drop` was expected to show it.
 
 | Considered | Why not |
 | --- | --- |
 | Keep the last correction on the disk | Once the clock is set right it dates wishes ahead, and they overrule later decisions |
 | Add the correction that is found on reconnecting | The same, if the clock fell behind only after the wish, as when a battery runs out |
+
+**Closed** by [one queue](../one-queue.md). Such a drop is now held, whatever the clock says, and takes effect when it is resumed. The test is a plain assertion.

@@ -8,4 +8,6 @@
 
 **Fix.** None has been tried.
 
-**Test.** `hostile::wishes::staff_pick_leaves_a_queued_drop` is expected to fail.
+**Test.** `hostile::wishes::staff_pick_leaves_a_queued_drop` was expected to fail.
+
+**Closed** by [one queue](../one-queue.md). A pick is one kind of item for staff and members alike, and replaces an earlier one about the same role. The test is a plain assertion.

@@ -36,12 +36,12 @@ test("a queued action that a later decision has overtaken is set aside", async (
   }).toPass();
 
   await bede.restart();
-  await expect(bede.text("earlier was set aside")).toBeVisible();
+  await expect(bede.text("that you queued is held")).toBeVisible();
   await bede.menu("Audit log");
-  await expect(bede.text(/^Set aside$/)).toBeVisible();
-  await bede.inspect("set-aside");
-  await bede.button("Dismiss").click();
-  await expect(bede.text("earlier was set aside")).toBeHidden();
+  await expect(bede.text(/^Held$/)).toBeVisible();
+  await bede.inspect("held");
+  await bede.button("Cancel").click();
+  await expect(bede.text("that you queued is held")).toBeHidden();
   expect(bede.bot.community?.name).toBe("High Tide");
 });
 

@@ -7,12 +7,12 @@ use crate::history::page::LogSearches;
 use crate::io::Notice;
 use crate::keys::unplaced::Unplaced;
 use crate::log::conversations::bar_to_beginning;
-use crate::log::roles;
+use crate::queue::Subject;
+use crate::staff::Turn;
 use crate::steward::Tools;
 use crate::sync::Readiness;
 use crate::sync::floods::Floods;
 use crate::wake::{Change, Part, Parts};
-use crate::withdrawals;
 use crate::{Client, Command, Hold, Setting, StaffCommand};
 
 /// What is worked out once in a pass.
@@ -88,14 +88,7 @@ impl Client {
                 Notice::CrowdMentioned(post) => self.calls.note_received(post),
                 Notice::Call(field, call) => {
                     let setting = Setting::Text(call.to_text());
-                    self.staff.push(
-                        &mut self.core,
-                        &self.fold,
-                        &self.signer.pen(),
-                        None,
-                        StaffCommand::Edit(vec![(field, setting)]),
-                    );
-                    self.core.io.raise(Change::Progress(Part::Staff));
+                    self.queue_own(StaffCommand::Edit(vec![(field, setting)]));
                 }
                 Notice::JunkWeighed => self.reader.junk = 0,
                 Notice::Said(said) => self.direct.note_said(&mut self.core, &mut self.fold, said),
@@ -103,6 +96,11 @@ impl Client {
                     self.direct.note_announced(&mut self.core, &mut self.fold, channel, sent_ms)
                 }
                 Notice::Withdrawn(name) => _ = self.withdrawals.withdrawn.note(name),
+                Notice::Ended(message) => _ = self.queue.end(&mut self.core, message.into()),
+                Notice::Decided(scope, at) => self.queue.note_decided(&mut self.core, scope, at),
+                Notice::Found(message) => self.queue.hear_of_copy(message),
+                Notice::Amended(amended) => self.queue.hear_of_amendment(&mut self.core, amended),
+                Notice::Chosen(choice) => self.queue.hear_of_choice(&mut self.core, choice),
             }
         }
     }
@@ -128,12 +126,15 @@ impl Client {
                 self.epochs.drive(core, &self.fold, &mut self.keys, &mut self.pieces);
                 if self.fold.news.in_fold()
                     || pass.has_settled_or_ceased_to
-                    || self.standing.wish.is_some()
+                    || self.standing.has_wish()
                 {
                     self.standing.assess(core, &self.fold, &self.keys);
                 }
             }
-            Part::Direct => self.direct.drive(core, &mut self.fold, &self.keys, &self.following),
+            Part::Direct => {
+                self.direct.withhold(&mut self.fold, self.queue.withheld_choices());
+                self.direct.drive(core, &mut self.fold, &self.keys, &self.following)
+            }
             Part::Following => self.following.drive(core, &self.fold, &self.keys, &self.epochs),
             Part::Reader => {
                 self.reader.drive(core, &self.fold, &self.keys, &self.epochs);
@@ -174,29 +175,12 @@ impl Client {
                     );
                 }
             }
-            Part::Withdrawals => self.drive_withdrawals(),
-            Part::Outbox => self.drive_outbox(pass),
-            Part::Membership => {
-                self.hold_role_drops();
-                let (readiness, hold) = self.readiness(pass);
-                let awaits_rotation = *hold == Some(Hold::AwaitingRotation);
-                let in_doubt = self.withdrawals.is_in_doubt() || self.leave_awaits_messages();
-                self.standing.drive(
-                    &mut self.core,
-                    &self.fold,
-                    &self.keys,
-                    readiness,
-                    awaits_rotation,
-                    in_doubt,
-                );
-                self.picks.drive(
-                    &mut self.core,
-                    &self.fold,
-                    &self.keys,
-                    readiness,
-                    &self.withdrawals,
-                );
+            Part::Queue => {
+                let (readiness, _) = self.readiness(pass);
+                self.drive_queue(readiness)
             }
+            Part::Outbox => self.drive_outbox(pass),
+            Part::Membership => self.drive_membership(pass),
             Part::Steward => self.drive_steward(pass),
             Part::Staff => self.drive_staff(pass),
             Part::Dealer => self.drive_dealer(pass),
@@ -259,8 +243,7 @@ impl Client {
         self.reader.marked.note_waiting_removals(&mut self.core, &self.fold);
         self.epochs.unjudged = self.catch_up.unjudged_scopes().collect();
         self.epochs.is_likely_current = self.catch_up.has_likely_epoch(&self.core, &self.fold);
-        self.epochs.is_recovering =
-            self.catch_up.awaits_first_packs() && self.standing.wish.is_none();
+        self.epochs.is_recovering = self.catch_up.awaits_first_packs() && !self.standing.has_wish();
         self.successions.drive(&mut self.core, &self.fold);
         self.listen_to_staff(&ignored);
         self.floods.clear_line(&mut self.core, &self.fold);
@@ -320,18 +303,16 @@ impl Client {
         }
     }
 
-    fn drive_withdrawals(&mut self) {
-        // A snapshot can hold a running process too, which then reads nothing back from its disk.
-        if self.staff.len() > 0 && self.core.net.open().len() < self.core.net.quorum() {
-            self.withdrawals.doubt(&mut self.core);
-        }
-        if self.standing.recheck.begins() | self.picks.begins_recheck() {
-            self.withdrawals.doubt(&mut self.core);
-        }
-        if self.withdrawals.drive(&mut self.core, &self.fold, &self.keys) {
-            let withdrawn = self.withdrawals.withdrawn.clone();
-            self.give_up_work(&withdrawals::refusal(), &|name| withdrawn.contains(name));
-            self.standing.heed(&mut self.core, &self.fold, &self.keys, &withdrawn);
+    fn drive_membership(&mut self, pass: &mut Pass) {
+        let (readiness, hold) = self.readiness(pass);
+        let Self { core, fold, keys, standing, picks, queue, withdrawals, .. } = self;
+        let relays = (readiness, &*withdrawals);
+        standing.drive(core, fold, keys, relays, *hold == Some(Hold::AwaitingRotation));
+        let is_queued = |role: folkmoot_protocol::ids::RoleId| {
+            queue.about(Subject::Standing(role.scope())).any(|it| it.held.is_none())
+        };
+        for (role, on) in picks.drive(core, fold, keys, relays, is_queued) {
+            self.hold_lapsed_pick(role, on);
         }
     }
 
@@ -346,14 +327,8 @@ impl Client {
             &self.following,
             !self.idle.holds_chat(),
         );
-        let sought = Some(&self.reader.sought).filter(|_| !self.idle.holds_chat());
-        self.outbox.resending.unrecorded.drive(
-            core,
-            &self.fold,
-            (&self.keys, &self.epochs),
-            sought,
-        );
-        let ((readiness, _), in_doubt) = (self.readiness(pass), self.withdrawals.is_in_doubt());
+        let (readiness, _) = self.readiness(pass);
+        let in_doubt = self.queue.has_unread(|item| item.is_message());
         let has_queued = self.outbox.queued_scopes(&self.fold).next().is_some();
         let in_doubt = in_doubt
             || has_queued
@@ -362,7 +337,6 @@ impl Client {
                     || self.signer.has_delayed(&self.core));
         let in_doubt = in_doubt || self.awaits_a_conversation();
         let outside = self.standing.refusal().filter(|_| readiness.has_heard_all());
-        let held_a_leave = self.leave_awaits_messages();
         self.outbox.drive(
             &mut self.core,
             &self.fold,
@@ -375,24 +349,6 @@ impl Client {
         if self.outbox.queued_scopes(&self.fold).any(|scope| scope != Scope::Community) {
             self.core.io.raise(Change::Progress(Part::Dealer));
         }
-        if self.hold_role_drops() || held_a_leave && !self.leave_awaits_messages() {
-            self.core.io.raise(Change::Progress(Part::Membership));
-        }
-    }
-
-    /// Giving up a role waits for the messages that need it, and returns whether that is news. Another process hears of the wish,
-    /// and knows what its own messages need.
-    fn hold_role_drops(&mut self) -> bool {
-        let Self { core, fold, outbox, standing, picks, .. } = self;
-        picks.await_messages(|role| {
-            let needs_it = |channel| {
-                fold.scope_of(channel) == role.scope()
-                    || roles::posters(&fold.authority, channel).contains(&role)
-            };
-            roles::holds(&fold.authority, core.key(), role)
-                && (standing.has_messages_elsewhere
-                    || outbox.unsaved().any(|(content, _)| needs_it(content.channel)))
-        })
     }
 
     /// Whether queued messages wait to learn if one of them begins a conversation, which the member may not do now.
@@ -411,12 +367,6 @@ impl Client {
             || self.idle.holds_chat()
             || self.following.has_backlog() && !self.following.is_backlog_stuck();
         !self.direct.knows_all() || all.heard.contains(&channel) && is_coming
-    }
-
-    /// Nothing can be sent once the member has left.
-    fn leave_awaits_messages(&self) -> bool {
-        matches!(self.standing.wish, Some(crate::membership::Wish::Leave { .. }))
-            && (self.outbox.unsaved_count() > 0 || self.standing.has_messages_elsewhere)
     }
 
     fn drive_steward(&mut self, pass: &mut Pass) {
@@ -443,15 +393,17 @@ impl Client {
 
     fn drive_staff(&mut self, pass: &mut Pass) {
         if !self.fold.news.in_fold() {
-            let ready = self.readiness(pass).0.may_sign()
-                && !self.withdrawals.is_in_doubt()
-                && !self.signer.has_delayed(&self.core);
-            let Self { core, fold, keys, signer, staff, steward, .. } = self;
+            let ready = self.readiness(pass).0.may_sign() && !self.signer.has_delayed(&self.core);
+            let Self {
+                core, fold, keys, signer, staff, steward, queue, outbox, withdrawals, ..
+            } = self;
             signer.confirm(core, fold);
             let (mut pen, ready) = (signer.pen(), ready && !signer.log.signed.in_fold());
-            for errand in staff.drive(core, fold, keys, &mut pen, steward, ready) {
+            let withdrawn = &withdrawals.withdrawn;
+            let mut turn = Turn { fold, keys, queue, pen: &mut pen, steward, withdrawn, outbox };
+            for errand in staff.drive(core, &mut turn, ready) {
                 if let Some(answer) = steward.run_errand(core, fold, keys, &mut pen, errand) {
-                    staff.take_answer(core, fold, answer);
+                    staff.take_answer(core, fold, queue, answer);
                 }
             }
             signer.take(core, fold, pen.finish());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use folkmoot_pool::Backoff;
 use folkmoot_protocol::codec::Codec;
-use folkmoot_protocol::ids::{ChannelId, EventId};
+use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
 use folkmoot_protocol::wire::ShortId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -34,6 +34,15 @@ pub struct Said {
     pub is_history: bool,
 }
 
+/// An edit or a deletion by this member.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Amended {
+    pub id: MessageId,
+    pub post: MessageId,
+    pub written_ms: u64,
+    pub is_deletion: bool,
+}
+
 /// What a part has found out for another, whose state it may not touch. It is handed over before any other part runs.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Notice {
@@ -44,6 +53,14 @@ pub enum Notice {
     Announced(ChannelId, u64),
     /// The queued work of this name must never be done.
     Withdrawn([u8; 16]),
+    /// A message of the outbox is saved, or never will be.
+    Ended(MessageId),
+    /// This device has asked, with this date, to be in or out of a scope.
+    Decided(Scope, u64),
+    /// These three have come from the relays.
+    Found(MessageId),
+    Amended(Amended),
+    Chosen(folkmoot_protocol::direct::Choice),
     /// A post that mentions us as one of many has been passed on, so its call needs no fetch.
     CrowdMentioned(folkmoot_protocol::ids::MessageId),
     /// A saved message of ours needs this [call](crate::chat::calls) in the log.
@@ -71,8 +88,6 @@ pub struct Io {
     pub correction_ms: i64,
     /// What that would be if the relays that have told the time were enough.
     pub suspected_correction_ms: i64,
-    /// The furthest that the local clock has been set back in this run.
-    pub set_back_ms: u64,
     /// When the client last ran again after being suspended, or starved of processor time.
     pub resumed: Option<Duration>,
     pub agenda: Agenda,
@@ -89,7 +104,6 @@ impl Io {
             outputs: VecDeque::new(),
             correction_ms: 0,
             suspected_correction_ms: 0,
-            set_back_ms: 0,
             resumed: None,
             notices: VecDeque::new(),
             local_ms: now.unix_ms,
@@ -107,9 +121,6 @@ impl Io {
         }
         (self.now, self.local_ms) = (self.now + passed, now.unix_ms);
         self.paused &= passed.is_zero();
-        if jump_ms <= -CLOCK_JUMP_MS {
-            self.set_back_ms = self.set_back_ms.max(jump_ms.unsigned_abs());
-        }
         (jump_ms.abs() >= CLOCK_JUMP_MS).then_some(jump_ms)
     }
 

@@ -17,7 +17,10 @@ use crate::log::{roles, rules, thiefs_guests};
 use crate::record::Key;
 use crate::signing::Pen;
 use crate::wake::Change;
-use crate::{Client, Event, Now, Outcome, Refusal, Setting, StaffCommand, Succession, Task, View};
+use crate::{
+    Client, Event, Now, Outcome, Queued, Refusal, Setting, StaffCommand, Succession, Task, View,
+    Work, WorkId,
+};
 
 #[derive(Debug, Default)]
 pub struct Ownership {
@@ -43,6 +46,7 @@ enum Stage {
 
 #[derive(Debug)]
 struct Order {
+    id: WorkId,
     keys: OwnerKeys,
     heir: MemberKey,
     last_good: Option<EventId>,
@@ -68,6 +72,21 @@ impl Ownership {
     /// Whether a succession that makes us the owner waits to be signed.
     pub fn is_heir(&self, core: &Core) -> bool {
         matches!(&self.pending, Some((_, Stage::Unsigned(order))) if order.heir == core.key())
+    }
+
+    /// The change of owner that has yet to be signed.
+    pub fn queued(&self) -> Option<Queued> {
+        let Some((_, Stage::Unsigned(order))) = &self.pending else { return None };
+        Some(Queued { id: order.id, work: Work::HandOver { heir: order.heir }, held: None })
+    }
+
+    /// Says whether `id` was that.
+    pub fn cancel(&mut self, core: &mut Core, id: WorkId) -> bool {
+        let is_it = self.queued().is_some_and(|queued| queued.id == id);
+        if let Some((task, _)) = self.pending.take_if(|_| is_it) {
+            core.io.emit(Event::Finished { task, result: Err(Refusal::Cancelled) });
+        }
+        is_it
     }
 
     pub fn has_work(&self, core: &Core, fold: &Fold) -> bool {
@@ -142,6 +161,7 @@ impl Client {
         let (bans, follow_up) = (fallout.named, fallout.follow_up);
         let last_good = succession.theft.map(|theft| theft.last_good);
         let order = Order {
+            id: WorkId(rand::Rng::random(&mut core.io.rng)),
             keys,
             heir: succession.heir,
             last_good,
@@ -177,10 +197,10 @@ impl Client {
             let targets = Vec::from_iter(thiefs_guests::members(&authority, judged));
             if !targets.is_empty() {
                 let reason = "came by an invite that a stolen key had made or opened".into();
-                self.queue(StaffCommand::Ban { targets, purge: false, reason });
+                self.queue_own(StaffCommand::Ban { targets, purge: false, reason });
             }
             let picks = thiefs_guests::picks(&authority, judged);
-            thiefs_guests::take_back(picks).for_each(|kick| self.queue(kick));
+            thiefs_guests::take_back(picks).for_each(|kick| self.queue_own(kick));
         }
     }
 
@@ -240,16 +260,15 @@ impl Client {
             self.epochs.inherit(founder.clone());
         }
         self.steward.inherit_request_keys(founder.clone());
-        for command in &order.follow_up {
-            self.staff.push(core, &self.fold, &self.signer.pen(), None, command.clone());
-        }
+        order.follow_up.iter().for_each(|command| self.queue_own(command.clone()));
+        let core = &self.core;
         // No admission has given an heir from outside a name.
         if View::of(core, &self.fold, &self.keys.keyring)
             .member(order.heir)
             .is_some_and(|me| me.name.is_empty())
         {
             let name = Setting::Text(core.name.clone());
-            self.queue(StaffCommand::Edit(vec![(Field::OwnerName, name)]));
+            self.queue_own(StaffCommand::Edit(vec![(Field::OwnerName, name)]));
         }
         Ok(id)
     }
@@ -294,9 +313,9 @@ impl Client {
         for &scope in &stranded {
             let members = vec![heir];
             match (scope, scope.role()) {
-                (_, Some(role)) => self.queue(StaffCommand::GiveRole { role, members }),
+                (_, Some(role)) => self.queue_own(StaffCommand::GiveRole { role, members }),
                 (Scope::Channel(channel), None) => {
-                    self.queue(StaffCommand::AddToChannel { channel, members })
+                    self.queue_own(StaffCommand::AddToChannel { channel, members })
                 }
                 (Scope::Community, None) => {}
             }
@@ -307,10 +326,5 @@ impl Client {
     fn has_owners_work(&self) -> bool {
         self.core.is_owner(&self.fold)
             && (self.staff.len() + self.signer.unsaved() > 0 || self.steward.is_delivering())
-    }
-
-    fn queue(&mut self, command: StaffCommand) {
-        self.staff.push(&mut self.core, &self.fold, &self.signer.pen(), None, command);
-        self.core.io.raise(Change::Command);
     }
 }

@@ -1,7 +1,7 @@
 //! Comparing our delayed decisions with what has been decided since, before they are published.
 //!
-//! One that has been overtaken, or whose parent is lost, is discarded, with all that we signed after it. What those events were to do goes back into the queue
-//! of staff work, which sets aside what no longer applies and signs the rest anew.
+//! One that has been overtaken, or whose parent is lost, is discarded, with all that we signed after it. What those events were to do goes back into the queue,
+//! which holds what no longer applies. The rest is signed anew.
 
 use std::sync::Arc;
 
@@ -10,7 +10,8 @@ use folkmoot_protocol::ids::Scope;
 use tracing::warn;
 
 use crate::limits::FRESH;
-use crate::staff::{Known, StaffQueue};
+use crate::queue::Known;
+use crate::staff::Jobs;
 use crate::wake::Change;
 use crate::{Client, StaffCommand};
 
@@ -40,7 +41,7 @@ impl Client {
             }
             let overtaken = self.signer.unpublished(&self.core, &self.fold).find(|event| {
                 let mut known = Known::by_signer_of([&***event]);
-                self.signer.unsaved_ids().for_each(|own| known.add_own(own));
+                self.signer.unsaved_ids().for_each(|own| _ = known.add_own(own));
                 self.is_overtaken(event, &known)
             });
             if let Some(id) = overtaken.map(|event| event.id()) {
@@ -114,14 +115,16 @@ impl Client {
         {
             let reason = "so that a withdrawn grant cannot bring them back".into();
             let kick = StaffCommand::Kick { scope: Scope::Community, targets: vec![to], reason };
-            self.staff.push(&mut self.core, &self.fold, &self.signer.pen(), None, kick);
+            self.queue_own(kick);
         }
     }
 
     fn settle_suspended(&mut self) {
         let events = self.signer.take_suspended();
-        for (place, event) in events.iter().enumerate() {
-            let mut known = Known::by_signer_of(events[..=place].iter().map(Arc::as_ref));
+        let first_place = self.queue.room_in_front(events.len());
+        for (index, event) in events.iter().enumerate() {
+            let place = first_place + index as u64;
+            let mut known = Known::by_signer_of(events[..=index].iter().map(Arc::as_ref));
             let authority = self.fold.authority.clone();
             known.assume_until(&authority, event.at());
             known.anchor(&authority, self.signer.pen().unsaved());
@@ -142,8 +145,14 @@ impl Client {
             if !self.signer.discard(&mut self.core, event.id()) {
                 // Its own process queues it again, but our messages must not overtake a removal meanwhile. Twice does no harm.
                 let command = self.view().command_for(event.action());
-                if let Some(command) = command.filter(|it| StaffQueue::shuts_out(&self.fold, it)) {
-                    self.staff.take_back(&mut self.core, (event, place), command, known);
+                if let Some(command) = command.filter(|it| Jobs::shuts_out(&self.fold, it)) {
+                    self.staff.take_back(
+                        &mut self.core,
+                        &self.fold,
+                        &mut self.queue,
+                        (event, place),
+                        (command, known),
+                    );
                 }
                 continue;
             }
@@ -169,7 +178,13 @@ impl Client {
                 action => self.view().command_for(action),
             };
             if let Some(command) = command {
-                self.staff.take_back(&mut self.core, (event, place), command, known);
+                self.staff.take_back(
+                    &mut self.core,
+                    &self.fold,
+                    &mut self.queue,
+                    (event, place),
+                    (command, known),
+                );
             }
         }
         self.fold.news.revised = true;

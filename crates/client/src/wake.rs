@@ -25,7 +25,7 @@ pub enum Part {
     Calls,
     Marks,
     Amendments,
-    Withdrawals,
+    Queue,
     Outbox,
     Membership,
     Steward,
@@ -55,7 +55,7 @@ impl Part {
             Calls,
             Marks,
             Amendments,
-            Withdrawals,
+            Queue,
             Outbox,
             Membership,
             Steward,
@@ -84,7 +84,7 @@ impl Part {
             Signer => &[Steward, Staff, Moving],
             Replication => &[VoidSearch, Moving],
             Moving => &[VoidSearch, Replication],
-            Intake | Sync | Epochs | Following | Reader | Withdrawals | Membership => &Self::ALL,
+            Intake | Sync | Epochs | Following | Reader | Queue | Membership => &Self::ALL,
         };
         Parts::of(readers) | Parts::of(&[Status])
     }

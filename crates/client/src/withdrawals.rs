@@ -15,6 +15,8 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{MemberKey, PublicKey, Scope};
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{Envelope, NostrId, Payload, Place, Received};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 use tracing::debug;
 
 use crate::core::Core;
@@ -32,25 +34,42 @@ use crate::{Connection, Refusal};
 /// Stands for one piece of work, and means nothing without the member's secret key.
 pub type Name = [u8; 16];
 
-/// Chooses pieces of work.
-pub type Picks<'a> = &'a dyn Fn(Name) -> bool;
-
 pub fn name(core: &Core, work: &impl Codec) -> Name {
     core.me.secret().tag("folkmoot/1/withdrawal", &[&work.to_bytes()])
 }
 
-/// Stands for every request of a `kind` up to a Unix second. A device cannot know which the others hold, so it ends in that date.
-pub fn all_until(mut kind: Name, until: u64) -> Name {
-    let date = u32::try_from(until).unwrap_or(u32::MAX).to_be_bytes();
+/// What the names of markers begin with. A marker withdraws nothing, and says that something of some kind was done at some date.
+const MARKER: [u8; 4] = [0; 4];
+
+pub fn marker_kind(core: &Core, what: &impl Codec) -> Name {
+    let mut kind = name(core, what);
+    kind[..MARKER.len()].copy_from_slice(&MARKER);
+    kind
+}
+
+fn marker(mut kind: Name, at: u64) -> Name {
+    let date = u32::try_from(at).unwrap_or(u32::MAX).to_be_bytes();
     *kind.last_chunk_mut().expect("a name is longer than a date") = date;
     kind
+}
+
+/// It names no member, since only staff may know who has asked for what. So nobody copies it, and whoever needs it to last posts
+/// it again. That makes the same envelope.
+pub fn post_marker(core: &mut Core, kind: Name, at: u64) {
+    let (key, name) = (key(core), marker(kind, at));
+    let mut rng = ChaCha20Rng::from_seed(key.secret().derive("folkmoot/1/marker", &[&name]).0);
+    let date = at.min(core.io.unix_s());
+    let publisher = Publisher { control: &core.address.control, key: &key, date };
+    let places = [Place::Withdrawals(key.public())];
+    let list = publisher.payload(&Payload::Withdrawals(vec![name]), &places, &mut rng);
+    core.post(Priority::Admission, list);
 }
 
 /// Notes that some work must never be done.
 pub fn withdraw(core: &mut Core, name: Name) {
     core.io.put(Key::Withdrawn(name), &true);
     core.io.notify(Notice::Withdrawn(name));
-    core.io.raise(Change::Progress(Part::Withdrawals));
+    core.io.raise(Change::Progress(Part::Queue));
 }
 
 pub fn refusal() -> Refusal {
@@ -158,9 +177,10 @@ impl Withdrawn {
         self.all.contains(&name)
     }
 
-    /// Whether a request with this date is withdrawn by [`all_until`].
-    pub fn covers(&self, kind: Name, at: u64) -> bool {
-        self.all.range(all_until(kind, at)..=all_until(kind, u64::MAX)).next().is_some()
+    /// The date of the last marker of a kind.
+    pub fn last_marker(&self, kind: Name) -> Option<u64> {
+        let last = self.all.range(marker(kind, 0)..=marker(kind, u64::MAX)).next_back()?;
+        Some(u32::from_be_bytes(*last.last_chunk()?).into())
     }
 }
 
@@ -202,8 +222,9 @@ pub struct Withdrawals {
 }
 
 impl Withdrawals {
-    /// Some work has been read from a disk, or has waited offline.
+    /// Has the relays asked afresh.
     pub fn doubt(&mut self, core: &mut Core) {
+        core.io.raise(Change::Progress(Part::Queue));
         if let Check::Asking(search) = std::mem::replace(&mut self.check, Check::Due(core.io.now)) {
             core.net.cancel(search);
         }
@@ -222,7 +243,9 @@ impl Withdrawals {
     pub fn receive(&mut self, core: &mut Core, event: &Received) {
         for name in open(core, event) {
             self.withdrawn.all.insert(name);
-            self.keep(core, name);
+            if !name.starts_with(&MARKER) {
+                self.keep(core, name);
+            }
         }
     }
 
@@ -268,8 +291,7 @@ impl Withdrawals {
         }
     }
 
-    /// Returns true when a check ends. Queued work must then be compared with [`Self::withdrawn`] before any is done.
-    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) -> bool {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
         self.audit(core, fold, keys);
         self.tell(core, fold, keys);
         match self.check {
@@ -282,7 +304,7 @@ impl Withdrawals {
             Check::Asking(search) => match core.net.finished(search) {
                 Some(found) if found.meets(Need::Witnessed, &core.net) => {
                     (self.check, self.failures) = (Check::Done, 0);
-                    return true;
+                    core.io.raise(Change::Progress(Part::Queue));
                 }
                 Some(_) => {
                     let again = core.io.now + core.io.backoff(SEARCH_AGAIN, self.failures);
@@ -293,7 +315,6 @@ impl Withdrawals {
             },
             Check::Due(_) | Check::Done => {}
         }
-        false
     }
 
     fn tell(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {

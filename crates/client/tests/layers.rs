@@ -23,6 +23,7 @@ const LAYERS: &[&[&str]] = &[
     &["membership"],
     &["signing"],
     &["steward"],
+    &["queue"],
     &["staff"],
     &["moving"],
     &[
@@ -33,7 +34,9 @@ const LAYERS: &[&[&str]] = &[
         "relocation",
         "ownership",
         "review",
+        "queued_records",
         "uploading",
+        "working",
         "lab",
         "testing",
         "lib",

@@ -613,9 +613,19 @@ async fn a_record_from_elsewhere_is_sent_only_with_its_file() {
     // A fresh copy would leave the first on the servers after the post's deletion.
     assert_eq!(restarted.attach(file.clone()).await.unwrap().blob, file.blob);
 
+    let sound = world.upload(b"sound").await.unwrap();
     world.servers[0].be(Mood::Down);
-    let sent = restarted.attach(other.upload(b"agenda").await.unwrap()).await;
-    known_bug("send-saves-a-post-without-its-file", sent.is_err());
+    let general = names::channel(&restarted.view().await.unwrap(), "general").unwrap().id;
+    let send = async |file| {
+        let body = captioned(&[restarted.attach(file).await.unwrap()]);
+        restarted.send_tracked(general, body).await.unwrap()
+    };
+    send(sound).await.saved().await.unwrap();
+    let mut sent = send(other.upload(b"agenda").await.unwrap()).await;
+    assert!(tokio::time::timeout(Duration::from_secs(5), sent.saved()).await.is_err());
+    assert_eq!(sent.hold(), Some(folkmoot_runtime::client::Hold::Uploading));
+    world.servers[0].be(Mood::Honest);
+    assert!(sent.saved().await.unwrap_err().to_string().contains("attach it again"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,8 +1,5 @@
 //! What a command answers stays true, whichever write the disk fails at, and whether the home is then reopened or copied.
 
-#[path = "../../lab/tests/hostile/known_bug.rs"]
-mod known_bug;
-
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -198,18 +195,25 @@ async fn play(deed: Deed, fate: Fate) -> Result<()> {
     is_open.store(true, Ordering::SeqCst);
     let allowed = match (fate, &answer) {
         (Fate::Copied, _) => 0..=0,
-        (Fate::Moved { renames: false }, _) => 0..=1,
         (_, Ok(())) => 1..=1,
         (_, Err(error)) if error.to_string().contains("may or may not") => 0..=1,
         (_, Err(_)) => 0..=0,
     };
+    if let Fate::Copied | Fate::Moved { renames: false } = fate {
+        let meg = home.connect(id, Duty::Member).await?;
+        assert_eq!(deed.count(&meg, &objects).await?, 0, "{deed:?}, {fate:?}");
+        let queue = meg.queue().await?;
+        assert!(matches!(&queue[..], [item] if item.held.is_some()), "{deed:?}: {queue:?}");
+        if let Fate::Moved { .. } = fate {
+            meg.command(Command::ResumeWork(queue[0].id)).await?;
+            meg.until(is_idle).await?;
+        }
+        meg.close().await?;
+    }
     for _ in 0..2 {
         let meg = home.connect(id, Duty::Member).await?;
         let times = deed.count(&meg, &objects).await?;
         assert!(allowed.contains(&times), "{deed:?}, {fate:?}: {answer:?}, and done {times} times");
-        if let Fate::Moved { renames: false } = fate {
-            known_bug::known_bug("moved-home-drops-outbox", times == 1);
-        }
         meg.close().await?;
     }
     Ok(())

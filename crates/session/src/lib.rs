@@ -8,6 +8,7 @@
 //! | [`timeline`] | Posts, places among them, and the updates of an open community |
 //! | [`history`] | Reads a page that has no holes, or says why it may have some |
 //! | [`status`] | What the client is waiting for, in a member's words |
+//! | [`queue`] | The same of the work that waits on this device |
 //! | [`channel_keys`] | Which private channels need a new key, and who can make one |
 //! | [`names`] | Finds the member, channel or role that someone typed |
 //! | [`label`] | Checks the name of a community, channel, category or role |
@@ -29,6 +30,7 @@ pub mod names;
 pub mod order;
 pub mod plan;
 pub mod present;
+pub mod queue;
 pub mod staff;
 pub mod status;
 pub mod timeline;

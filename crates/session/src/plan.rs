@@ -1,6 +1,6 @@
 //! Turns the API's calls into what the client is asked to send or sign.
 
-use folkmoot_client::{Command, InviteTerms, Setting, StaffCommand, Succession, Theft, View};
+use folkmoot_client::{InviteTerms, Setting, StaffCommand, Succession, Theft, View};
 use folkmoot_protocol::control::{Field, Rank};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, RoleId, Scope};
 use folkmoot_protocol::limits::MAX_PINS;
@@ -32,16 +32,6 @@ pub fn mentions(
     let mentions = Vec::from_iter(mentions);
     names::check_mentions(&mentions)?;
     Ok(mentions)
-}
-
-/// Picks a member role for this member, or gives it up. Staff who manage it need no steward for that.
-pub fn pick_role(view: &View, role: RoleId, on: bool) -> Command {
-    let me = view.me();
-    match view.may_take(role, me) && view.holds(me, role) != on {
-        true if on => Command::Staff(StaffCommand::GiveRole { role, members: vec![me] }),
-        true => Command::Staff(staff::take_role(role, vec![me])),
-        false => Command::PickRole { role, on },
-    }
 }
 
 /// What carries out a staff call.

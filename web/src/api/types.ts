@@ -40,7 +40,7 @@ files: Array<string> | null,
 /**
  * Those of them that were given with `later`, and that `place` has not uploaded.
  */
-unplaced: Array<string> | null, } | { "method": "converse", member: string, stance: Stance | null, } | { "method": "takeRequests", on: boolean, } | { "method": "place", record: string, transfer: string | null, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "forgetRecoveryKey" } | { "method": "cancelWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, };
+unplaced: Array<string> | null, } | { "method": "converse", member: string, stance: Stance | null, } | { "method": "takeRequests", on: boolean, } | { "method": "place", record: string, transfer: string | null, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "forgetRecoveryKey" } | { "method": "cancelWork", work: string, } | { "method": "resumeWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, };
 
 export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, 
 /**
@@ -58,7 +58,7 @@ pager: number | null, limit: number, fetch: boolean, } | { "method": "post", cha
 /**
  * Only the holders of this member role.
  */
-role: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" } | { "method": "fileServers" } | { "method": "recoveryKey" } | { "method": "planRecovery", recoveryKey: string, stolenAfter: string, };
+role: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queue" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" } | { "method": "fileServers" } | { "method": "recoveryKey" } | { "method": "planRecovery", recoveryKey: string, stolenAfter: string, };
 
 export type StaffCall = { "method": "grant", member: string, role: string, 
 /**
@@ -250,7 +250,11 @@ behindLink: boolean,
  */
 floodedBy: Array<Person> | null, 
 /**
- * Staff actions from an earlier run that will never be signed. `queuedWork` says why.
+ * Items that wait for `resumeWork` or `cancelWork`. `queue` says why.
+ */
+held: number, 
+/**
+ * The staff actions among those.
  */
 setAside: number, 
 /**
@@ -296,7 +300,7 @@ waiting: boolean, needsApproval: boolean, };
 
 export type Hold = { kind: HoldKind, reason: string, };
 
-export type HoldKind = "offline" | "relaysEmptied" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "outdated" | "slowMode" | "uploading" | "earlierMessages";
+export type HoldKind = "offline" | "relaysEmptied" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "outdated" | "slowMode" | "uploading" | "earlierMessages" | "held";
 
 export type Permission = "admit" | "kick" | "ban" | "unban" | "grant" | "demote" | "rotate" | "channels" | "roles" | "invites" | "settings" | "moderate";
 
@@ -831,7 +835,7 @@ export type KeyReach = { holders: number, needed: number, relays: number, };
 
 export type QueuedWork = { id: string, summary: string, 
 /**
- * Why it never will be. Absent while it is only waiting for the relays.
+ * Why it is held. Absent while it is only waiting for the relays.
  */
 setAside: string | null, };
 
@@ -844,3 +848,15 @@ id: string,
  * Follows the member's name: "banned ana#1a2b3c4d".
  */
 summary: string, };
+
+export type QueuedItem = { id: string, kind: WorkKind, summary: string, 
+/**
+ * What it says, if it is a message.
+ */
+text: string | null, 
+/**
+ * Why it waits for `resumeWork` or `cancelWork`.
+ */
+held: string | null, };
+
+export type WorkKind = "message" | "staff" | "join" | "leave" | "pick" | "block" | "handOver";

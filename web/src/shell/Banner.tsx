@@ -17,6 +17,7 @@ import type { Community } from "../api/types";
 import { AtRiskNotice } from "../chat/AtRisk";
 import { GivenUpNotice } from "../chat/GivenUp";
 import { RecoveryReminder } from "../manage/Ownership";
+import { HeldNotice } from "../manage/QueuedWork";
 import { BackupReminder } from "../site/BackupReminder";
 import { isSite } from "../site/mode";
 import { UpdateOffer } from "../site/UpdateOffer";
@@ -140,11 +141,6 @@ function flooded({ floodedBy, me }: Community): Notice | undefined {
   return trouble(ShieldAlert, "A member is flooding the chat with junk.", me.rank > 0 ? `${effect} ${advice}` : effect);
 }
 
-function setAside({ setAside }: Community): Notice | undefined {
-  if (setAside > 0)
-    return waiting(ScrollText, "An action that you queued earlier was set aside.", "The audit log says why.");
-}
-
 /** An action that was reported as done can lose a race with its signer's demotion at any time afterwards. */
 function VoidNotice() {
   const seen = usePreferences((preferences) => preferences.voidSeen) ?? [];
@@ -203,7 +199,6 @@ export function Banner() {
       behindLink(community) ??
       flooded(community) ??
       outdated(community) ??
-      setAside(community) ??
       (community.lockedDown
         ? waiting(ShieldAlert, "Locked down.", "For now only staff can post, and newcomers need approval.")
         : undefined));
@@ -217,6 +212,7 @@ export function Banner() {
           </span>
         </p>
       )}
+      <HeldNotice />
       <GivenUpNotice />
       <AtRiskNotice />
       <VoidNotice />

@@ -230,7 +230,7 @@ async fn release(community: &Community) -> Result<()> {
     community.stop_joining().await?;
     let status = community.stored_snapshot().await?.status;
     let has_leave = status.membership == Membership::Leaving && !status.leave_saved;
-    let has_work = status.unsaved > 0 || !status.picks.is_empty() || has_leave;
+    let has_work = status.unsaved > 0 || !status.picks.is_empty() || status.held > 0 || has_leave;
     ensure!(
         (!has_work || is_out(status.membership)) && status.untold_choices == 0,
         "some of what you wrote or did there is still queued or unanswered, and would be lost"

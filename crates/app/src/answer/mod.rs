@@ -74,9 +74,10 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
         ChatCall::ForgetRecoveryKey => return command(Command::ForgetRecoveryKey).await,
         ChatCall::DismissAtRisk => return command(Command::DismissAtRisk).await,
         ChatCall::CancelWork { work } => return command(Command::CancelWork(work.parse()?)).await,
+        ChatCall::ResumeWork { work } => return command(Command::ResumeWork(work.parse()?)).await,
         ChatCall::Leave => return command(Command::Leave).await,
         ChatCall::PickRole { role, on } => {
-            return command(seat.community.plan_pick(role.0, on).await?).await;
+            return command(Command::PickRole { role: role.0, on }).await;
         }
         ChatCall::Send { channel, text, reply_to, mentions, thread, files, unplaced } => {
             for record in unplaced.iter().flatten() {

@@ -57,6 +57,8 @@ pub enum Event {
     Conversations,
     /// Answer with [`crate::Client::handle_kept`].
     WantsKept,
+    /// Call [`crate::Client::handle_stored`] once every write so far would survive a power cut.
+    WantsStored,
     Finished {
         task: Task,
         result: Result<Outcome, Refusal>,
@@ -178,6 +180,9 @@ pub enum Hold {
     Uploading,
     #[error("waiting for earlier messages")]
     EarlierMessages,
+    /// See [`super::Queued::held`].
+    #[error("held until you resume or cancel it")]
+    Held,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

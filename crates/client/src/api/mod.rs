@@ -7,6 +7,7 @@ mod gap;
 mod gaps;
 mod io;
 mod status;
+mod work;
 
 pub use command::*;
 pub use event::*;
@@ -15,3 +16,4 @@ pub use gap::*;
 pub use gaps::Gaps;
 pub use io::*;
 pub use status::*;
+pub use work::*;

@@ -55,7 +55,9 @@ pub struct Status {
     pub given_up: usize,
     /// Saved messages that so few relays have taken that all may be liars. They are kept, and offered again.
     pub at_risk: usize,
-    /// Staff commands from an earlier run that will never be signed, and that the member has yet to dismiss.
+    /// Items of the queue that wait for the member to resume or cancel them.
+    pub held: usize,
+    /// The staff commands among those.
     pub set_aside: usize,
     /// The member roles that the member has asked to have, or to be rid of, and for which no steward has answered.
     pub picks: Vec<(folkmoot_protocol::ids::RoleId, bool)>,

@@ -15,6 +15,7 @@ use super::table::{Table, chosen};
 use crate::chat::dates::is_plausible;
 use crate::chat::following::enough_in_reach;
 use crate::core::Core;
+use crate::io::Notice;
 use crate::keys::Keys;
 use crate::limits::{
     CHOICE_AGAIN, CONTROL_LIFETIME, MARK_SLACK_S, ONLY_HOLDER_WAIT, SEARCH_AGAIN, STRAGGLER_WAIT,
@@ -24,6 +25,7 @@ use crate::log::earlier_lists::EarlierList;
 use crate::log::fold::Fold;
 use crate::net::{Need, Purpose, RelaySet, Search, SearchId, Topic, saved_acks_among};
 use crate::record::Key;
+use crate::wake::{Change, Part};
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 enum Reading {
@@ -117,8 +119,24 @@ impl Choices {
         false
     }
 
-    pub fn are_told(&self) -> bool {
-        self.untold.is_empty()
+    /// Leaves out those that the queue holds back.
+    pub fn are_told(&self, fold: &Fold) -> bool {
+        self.untold.keys().all(|peer| fold.conversations.withheld.contains(peer))
+    }
+
+    pub fn is_untold(&self, peer: MemberKey) -> bool {
+        self.untold.contains_key(&peer)
+    }
+
+    /// Forgets a choice that was never published. The list is read again for what that had overruled.
+    pub fn forget(&mut self, core: &mut Core, peer: MemberKey) {
+        if let Some(Some((envelope, _))) = self.untold.remove(&peer) {
+            core.net.withdraw(&envelope);
+        }
+        self.taken_up.remove(&peer);
+        self.sealed.remove(&peer);
+        self.may_have_missed = true;
+        core.io.delete(Key::UntoldChoice(peer));
     }
 
     /// Leaves out the note that choices were carried, which is no decision of the member's.
@@ -203,6 +221,9 @@ impl Choices {
         let Some(Ok(choice)) = is_here.then(|| Choice::open(&event.content, &core.me)) else {
             return false;
         };
+        if self.is_untold(choice.peer) {
+            core.io.notify(Notice::Chosen(choice));
+        }
         table.adopt(core, fold, choice);
         true
     }
@@ -283,7 +304,15 @@ impl Choices {
                 Some((envelope, expires)) if core.net.acks(&envelope) >= core.net.majority() => {
                     core.net.release(envelope, expires);
                     core.io.delete(Key::UntoldChoice(peer));
+                    core.io.raise(Change::Progress(Part::Queue));
                     return false;
+                }
+                _ if fold.conversations.withheld.contains(&peer) => {
+                    telling
+                        .take()
+                        .into_iter()
+                        .for_each(|(envelope, _)| core.net.withdraw(&envelope));
+                    return true;
                 }
                 Some((_, expires)) if !core.io.due(expires) => return true,
                 Some((envelope, _)) => core.net.withdraw(&envelope),
@@ -328,7 +357,9 @@ pub fn seal<const N: usize>(
     })
 }
 
-/// All that the member has decided.
+/// All that the member has decided, less what the queue holds back.
 pub fn all(fold: &Fold) -> impl Iterator<Item = Choice> {
-    fold.conversations.iter().filter_map(|entry| entry.choice).chain(fold.conversations.requests)
+    let all = fold.conversations.iter().filter_map(|entry| entry.choice);
+    all.chain(fold.conversations.requests)
+        .filter(|it| !fold.conversations.withheld.contains(&it.peer))
 }

@@ -161,6 +161,44 @@ impl Direct {
         Ok(())
     }
 
+    pub fn chosen(&self, core: &Core, fold: &Fold, peer: MemberKey) -> Option<Choice> {
+        table::chosen(core, fold, peer)
+    }
+
+    pub fn is_untold(&self, peer: MemberKey) -> bool {
+        self.choices.is_untold(peer)
+    }
+
+    /// Says about whom no choice may be published for now.
+    pub fn withhold(&mut self, fold: &mut Fold, peers: BTreeSet<MemberKey>) {
+        if fold.conversations.withheld != peers {
+            edit(fold).withheld = peers;
+        }
+    }
+
+    /// Makes a choice that overrules all that this device knows.
+    pub fn choose_again(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        peer: MemberKey,
+        stance: Stance,
+    ) {
+        self.choices.make(core, fold, &mut self.table, peer, stance);
+    }
+
+    /// Undoes the unpublished choice about `peer`. `known` is the last that others have.
+    pub fn take_back(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        peer: MemberKey,
+        known: Option<Choice>,
+    ) {
+        self.choices.forget(core, peer);
+        self.table.replace(core, fold, peer, known);
+    }
+
     /// Whoever decides this goes on with the choices that there are, and gives up any that were left behind.
     pub fn take_requests(&mut self, core: &mut Core, fold: &mut Fold, on: bool) {
         if fold.conversations.lacks_choices {
@@ -277,7 +315,8 @@ impl Direct {
     }
 
     pub fn is_busy(&self, core: &Core, fold: &Fold) -> bool {
-        let is_telling = !self.choices.are_told() || self.vouching.is_busy() && fold.is_member();
+        let is_telling =
+            !self.choices.are_told(fold) || self.vouching.is_busy() && fold.is_member();
         is_telling && fold.is_settled()
             || self.is_parting()
             || self.keeping.is_fetching()
@@ -336,7 +375,7 @@ impl Direct {
             }
             let has_choices = choices::all(fold).next().is_some();
             let is_all_kept = !self.keeping.is_fetching()
-                && self.choices.are_told()
+                && self.choices.are_told(fold)
                 && self.parting.lacks_nothing();
             if has_choices {
                 self.restoring.drive(core, fold, keys, is_all_kept && fold.is_member());

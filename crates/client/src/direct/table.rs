@@ -209,6 +209,31 @@ impl Table {
         true
     }
 
+    /// Puts `known` in the place of all that has been chosen about `peer`, though that overrules it.
+    pub fn replace(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        peer: MemberKey,
+        known: Option<Choice>,
+    ) {
+        let entry = fold.conversations.with(peer);
+        let (channel, hidden_ms) =
+            (entry.map(|it| it.channel), entry.and_then(|it| it.blocked_since(peer)));
+        if peer == core.key() {
+            edit(fold).requests = None;
+            self.owe_closed(core, fold);
+        } else if let Some(entry) = channel.and_then(|channel| edit(fold).get_mut(channel)) {
+            (entry.choice, entry.before_block) = (None, Vec::new());
+        }
+        [Key::Choice(peer), Key::BeforeBlock(peer)].into_iter().for_each(|key| core.io.delete(key));
+        self.note_change(core, None);
+        known.into_iter().for_each(|choice| _ = self.adopt(core, fold, choice));
+        if let Some(from_ms) = hidden_ms {
+            core.io.emit(Event::skipped(channel, from_ms / 1000, core.io.unix_s()));
+        }
+    }
+
     /// Nobody listens to a closed conversation while requests are off, and its other end may have sent no note.
     fn owe_closed(&mut self, core: &mut Core, fold: &mut Fold) {
         let closed = fold

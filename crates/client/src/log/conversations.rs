@@ -193,6 +193,8 @@ pub struct Conversations {
     by_peer: BTreeMap<MemberKey, ChannelId>,
     /// What the member has decided about requests from anyone.
     pub requests: Option<Choice>,
+    /// The members about whom the queue holds a choice back. It applies on this device alone.
+    pub withheld: BTreeSet<MemberKey>,
     /// See [`Choice::CARRIED`].
     pub carried: Option<Choice>,
     /// Every relay that saved a message before this Unix second may have lost its store since. 0 if too few have.

@@ -15,7 +15,7 @@ impl Recheck {
     pub fn is_awaited(&mut self, core: &mut Core) -> bool {
         if *self == Self::Needed {
             *self = Self::Wanted;
-            core.io.raise(Change::Progress(Part::Withdrawals));
+            core.io.raise(Change::Progress(Part::Queue));
         }
         *self != Self::Begun
     }

@@ -29,8 +29,8 @@ impl Outbox {
         let waits =
             |it: &&Intent| it.id == post && it.content.channel == channel && it.acks().is_none();
         let is_deletion = matches!(intent.content.body, Body::Delete { .. });
-        if is_deletion {
-            self.slow_mode.note_deleted(channel, post);
+        if is_deletion && self.held.get(&post).is_some_and(|it| it.content.channel == channel) {
+            self.unhold(post);
         }
         let cancelled =
             self.queued.iter().find(waits).filter(|_| is_deletion).map(|it| it.exposure);

@@ -264,7 +264,8 @@ impl Outbox {
             // One that has been sealed twice is behind later ones among the flights.
             let is_earlier = |other: &&Intent| {
                 other.exposure == Exposure::Sealed
-                    && other.content.written_ms < intent.content.written_ms
+                    && (other.place, other.content.written_ms)
+                        < (intent.place, intent.content.written_ms)
             };
             self.queued.insert(self.queued.iter().take_while(is_earlier).count(), intent);
         }

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use folkmoot_protocol::codec::{Codec, DecodeError};
-use folkmoot_protocol::ids::{MemberKey, MessageId, Scope};
+use folkmoot_protocol::ids::{MemberKey, MessageId};
 use folkmoot_protocol::message::Content;
 use folkmoot_protocol::{codec_enum, codec_struct};
 
 use super::given_up::{Entry, GivenUp};
+use super::never_sent::Copies;
 use super::resending::Sealed;
 use crate::chat::dates::Date;
 use crate::core::Core;
+use crate::io::Notice;
 use crate::log::fold::Fold;
-use crate::log::rounds::is_of_this_round;
 use crate::log::rules;
 use crate::record::Key;
 use crate::withdrawals::{self, Name};
@@ -22,7 +23,7 @@ use crate::{Event, Progress, Refusal};
 #[derive(Debug)]
 pub struct Stored {
     pub content: Content,
-    /// The author's [`rules::round`] at the time of writing.
+    /// The author's [`rules::round`] when this was stored.
     pub round: u32,
     pub stage: Stage,
     /// See [`Intent::mentioned`].
@@ -43,9 +44,11 @@ pub enum Stage {
     },
     /// See [`super::at_risk`].
     AtRisk,
+    /// See [`super::never_sent`].
+    NeverSent,
 }
 
-codec_enum!(Stage { 0 => Unsaved, 1 => Saved { acks, relays }, 2 => AtRisk });
+codec_enum!(Stage { 0 => Unsaved, 1 => Saved { acks, relays }, 2 => AtRisk, 3 => NeverSent });
 
 impl Stored {
     pub fn new(core: &Core, fold: &Fold, intent: &Intent, stage: Stage) -> Self {
@@ -57,15 +60,17 @@ impl Stored {
     pub fn into_intent(self) -> Intent {
         // A post is written after what it follows, too.
         let after_ms = self.content.written_ms.saturating_sub(1);
+        let never_sent = matches!(self.stage, Stage::NeverSent);
         Intent {
             after_ms,
+            copies: if never_sent { Copies::NoneOnRecord } else { Copies::MayBeOut },
             sealed: self.sealed,
             ..Intent::new(self.content, self.mentioned, Exposure::Restored { round: self.round })
         }
     }
 
     pub fn is_unsaved(&self) -> bool {
-        matches!(self.stage, Stage::Unsaved)
+        matches!(self.stage, Stage::Unsaved | Stage::NeverSent)
     }
 
     /// Earlier versions did not store the sealing, and the first did not store who is mentioned.
@@ -103,6 +108,9 @@ pub struct Intent {
     pub date: Option<Date>,
     pub sealed: Option<Arc<Sealed>>,
     pub exposure: Exposure,
+    pub copies: Copies,
+    /// That of its item in the queue. One that was saved before this run has 0.
+    pub place: u64,
     /// What the member was last told.
     pub told: Option<Progress>,
     /// How often its acknowledgements did not come in time, and how often it has been sealed since it was saved.
@@ -122,6 +130,8 @@ impl Intent {
             content,
             mentioned,
             exposure,
+            copies: if exposure == Exposure::NeverSealed { Copies::None } else { Copies::MayBeOut },
+            place: 0,
             told: None,
             timeouts: 0,
             reseals: 0,
@@ -129,10 +139,9 @@ impl Intent {
         }
     }
 
-    /// An earlier run may have told the member that such a message was refused, so an old backup must not send it.
+    /// For a saved message, which is then offered no further.
     pub fn predates_a_removal(&self, core: &Core, fold: &Fold) -> bool {
         matches!(self.exposure, Exposure::Restored { round } if round < rules::round(&fold.authority, core.key()))
-            && !is_of_this_round(core, fold, Scope::Community, self.content.written_ms / 1000)
     }
 
     /// See [`Sealed::has_its_place`].
@@ -153,6 +162,11 @@ impl Intent {
             .acks()
             .is_none_or(|before| matches!(progress, Progress::Saved { acks, .. } if acks > before));
         if news && self.told.as_ref() != Some(&progress) {
+            if self.acks().is_none()
+                && !matches!(progress, Progress::Queued(_) | Progress::Sending { .. })
+            {
+                core.io.notify(Notice::Ended(self.id));
+            }
             self.told = Some(progress.clone());
             core.io.emit(Event::Outbox { id: self.id, channel: self.content.channel, progress });
         }

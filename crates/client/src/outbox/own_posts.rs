@@ -9,7 +9,7 @@ use folkmoot_protocol::wire::Tag;
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::keys::epochs::Epochs;
-use crate::limits::{OWN_POSTS_EPOCHS, SLOW_SAVE};
+use crate::limits::SLOW_SAVE;
 use crate::log::fold::Fold;
 use crate::net::{Purpose, Search, SearchId};
 
@@ -59,10 +59,4 @@ pub fn in_use(fold: &Fold, scope: Scope, from: u64) -> impl Iterator<Item = Even
     counting.scan(false, move |is_over, rotation| {
         (!std::mem::replace(is_over, rotation.event.at() < from)).then(|| rotation.event.id())
     })
-}
-
-/// The oldest of those, as many as one look takes.
-pub fn first_in_use(fold: &Fold, scope: Scope, from: u64) -> Vec<EventId> {
-    let mut epochs = Vec::from_iter(in_use(fold, scope, from));
-    epochs.split_off(epochs.len().saturating_sub(OWN_POSTS_EPOCHS))
 }

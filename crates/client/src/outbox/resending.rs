@@ -13,8 +13,7 @@ use folkmoot_protocol::keys::may_deliver;
 use folkmoot_protocol::message::{Content, KeyRef, Sealing, epoch_ref};
 use folkmoot_protocol::wire::{Envelope, Received, Tag};
 
-use super::intent::{Exposure, Intent};
-use super::unrecorded::Unrecorded;
+use super::intent::Intent;
 use crate::chat::dates::Date;
 use crate::core::Core;
 use crate::history::unrefilled::{Lack, Unrefilled};
@@ -66,8 +65,6 @@ impl Earlier {
 pub enum Way {
     Afresh,
     AsItWas(Box<Earlier>),
-    /// It has been out, and we have no envelope to offer again.
-    Never,
     /// Every relay has lost the time of the earlier envelope, which readers would take for a sign that all of it is back.
     NotWhileLost,
     /// The relays are being asked whether they have the earlier envelope.
@@ -85,7 +82,6 @@ pub struct Resending {
     widens: BTreeMap<(ChannelId, Vec<EventId>), bool>,
     /// [`Authority::held`] at that time.
     events: [u8; 32],
-    pub unrecorded: Unrecorded,
 }
 
 impl Resending {
@@ -100,14 +96,7 @@ impl Resending {
         waits: bool,
     ) -> Way {
         let afresh = if waits { Way::Unknown } else { Way::Afresh };
-        let Some(sealed) = &intent.sealed else {
-            let is_restored = matches!(intent.exposure, Exposure::Restored { .. });
-            if !is_restored || !reaches_others(fold, intent) {
-                return afresh;
-            }
-            let was_sent = self.unrecorded.was_sent(core, intent);
-            return was_sent.map_or(Way::Unknown, |sent| if sent { Way::Never } else { afresh });
-        };
+        let Some(sealed) = &intent.sealed else { return afresh };
         let (is_saved, moves) = (intent.acks().is_some(), date.ms != sealed.sent_ms);
         // Within the seconds that it keeps its date, an unsaved message is as new as any member who has just come.
         let widens = (is_saved || moves) && self.widens(fold, intent, sealed);
@@ -175,8 +164,7 @@ impl Resending {
     }
 
     pub fn is_asking(&self, core: &Core) -> bool {
-        self.unrecorded.is_asking()
-            || self.losses.values().any(|it| it.is_asking(core))
+        self.losses.values().any(|it| it.is_asking(core))
             || self.searches.values().any(|&it| core.net.is_running(it))
     }
 
@@ -188,7 +176,7 @@ impl Resending {
 }
 
 /// The scopes whose epochs make the key of a channel in `scope`, in the order of [`Sealed::epochs`].
-fn keyed_by(scope: Scope) -> impl Iterator<Item = Scope> {
+pub fn keyed_by(scope: Scope) -> impl Iterator<Item = Scope> {
     [scope].into_iter().chain((scope != Scope::Community).then_some(Scope::Community))
 }
 
@@ -196,22 +184,30 @@ pub fn current_epochs(authority: &Authority, scope: Scope) -> Vec<EventId> {
     keyed_by(scope).filter_map(|scope| authority.epoch(scope)).collect()
 }
 
-/// Whether today's key would open a message to someone who may not read its earlier copy.
-pub fn reaches_others(fold: &Fold, intent: &Intent) -> bool {
-    let (authority, content) = (&*fold.authority, &intent.content);
-    let scope = fold.scope_of(content.channel);
-    // Earlier versions did not store the sealing, and a full disk does not.
+/// For a message that an earlier version stored without its sealing.
+pub fn epochs_when_written(fold: &Fold, content: &Content) -> Vec<EventId> {
+    let authority = &*fold.authority;
     let when_written = |scope| {
         let mut rotations = authority.rotations(scope).rev();
         let rotation = rotations.find(|each| each.event.at() < content.written_ms / 1000);
         rotation.map(|each| each.event).or(authority.genesis()).map(|event| event.id())
     };
-    let before = match &intent.sealed {
-        Some(sealed) => sealed.epochs.clone(),
-        None => keyed_by(scope).filter_map(when_written).collect(),
-    };
+    keyed_by(fold.scope_of(content.channel)).filter_map(when_written).collect()
+}
+
+/// Whether today's key would open a message to someone who may not read its earlier copy.
+pub fn reaches_others(fold: &Fold, Intent { content, sealed, .. }: &Intent) -> bool {
+    match sealed {
+        Some(sealed) => gains_readers(fold, content.channel, &sealed.epochs),
+        None => gains_readers(fold, content.channel, &epochs_when_written(fold, content)),
+    }
+}
+
+/// Whether a channel's present key opens to someone who may not have the one that was made of the epochs `before`.
+pub fn gains_readers(fold: &Fold, channel: ChannelId, before: &[EventId]) -> bool {
+    let (authority, scope) = (&*fold.authority, fold.scope_of(channel));
     let now = current_epochs(authority, scope);
-    if before == now || fold.conversations.contains(content.channel) {
+    if before == now || fold.conversations.contains(channel) {
         return false;
     }
     let audiences =
@@ -224,7 +220,7 @@ pub fn reaches_others(fold: &Fold, intent: &Intent) -> bool {
             })
         })
     };
-    let (of_before, of_now) = (audiences(&before), audiences(&now));
+    let (of_before, of_now) = (audiences(before), audiences(&now));
     // A member may hold a present key that could not be delivered to her today, as from before history was withheld.
     let is_in = |member| keyed_by(scope).all(|scope| authority.is_member(scope, member));
     let gains =

@@ -2,16 +2,14 @@
 //!
 //! Readers mark a member's further posts in an interval. So before a device seals a post, it looks on the relays for those of her
 //! other devices, and waits until the interval after the newest is over.
-//!
-//! Before a post is sealed again, the look goes back to its first copy, since another device may have deleted it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_protocol::ids::{ChannelId, MessageId, Scope};
-use folkmoot_protocol::message::{Body, Message};
+use folkmoot_protocol::message::Message;
 
-use super::intent::{Exposure, Intent};
+use super::intent::Intent;
 use super::own_posts::{in_use, search};
 use crate::Hold;
 use crate::chat::Following;
@@ -53,11 +51,7 @@ struct Channel {
     last: Option<(MessageId, u64)>,
     /// The newest of the member's envelopes that have come from the relays, by date.
     heard: BTreeSet<(u64, MessageId)>,
-    /// The member's posts that she is known to have deleted.
-    deleted: BTreeSet<MessageId>,
     look: Look,
-    /// If that is also for deletions, the Unix second from which it finds them.
-    deletions_from: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -66,22 +60,7 @@ pub struct SlowMode {
 }
 
 impl Channel {
-    /// The Unix second from which an unsaved post may have been out, so that another device could delete it.
-    fn out_since(&self, intent: &Intent) -> Option<u64> {
-        // It may have been written offline, by a fast clock.
-        let sealed_ms = self.last.filter(|&(id, _)| id == intent.id).map_or(u64::MAX, |(_, ms)| ms);
-        let from = (intent.content.written_ms.min(sealed_ms) / 1000).saturating_sub(RESUME_SLACK_S);
-        (intent.exposure != Exposure::NeverSealed && intent.acks().is_none()).then_some(from)
-    }
-
-    /// Whether this device may have sealed the post in slow mode, and has no envelope of it any more.
-    fn may_have_waited(&self, intent: &Intent) -> bool {
-        self.last.is_some_and(|(id, ms)| id == intent.id || intent.content.written_ms <= ms)
-            && intent.sealed.is_none()
-            && self.out_since(intent).is_some()
-    }
-
-    fn look_again(&mut self, core: &mut Core, seconds: u64, deletions_from: Option<u64>) {
+    fn look_again(&mut self, core: &mut Core, seconds: u64) {
         let is_due = match self.look {
             Look::None | Look::Done { .. } => true,
             Look::Failed { ended } => core.io.due(ended + SLOW_SAVE),
@@ -89,9 +68,7 @@ impl Channel {
         };
         if is_due {
             let from = core.io.unix_s().saturating_sub(seconds.saturating_add(RESUME_SLACK_S));
-            let from = from.min(deletions_from.unwrap_or(from));
             self.look = Look::Wanted { began: core.io.now, from };
-            self.deletions_from = deletions_from;
             core.io.raise(Change::Progress(Part::Outbox));
         }
     }
@@ -110,20 +87,8 @@ impl SlowMode {
 
     /// Why a message may not be sealed yet.
     pub fn hold(&mut self, core: &mut Core, fold: &Fold, intent: &Intent) -> Option<Hold> {
-        let id = intent.content.channel;
-        let (channel, seconds) =
-            match rules::slow_mode(&fold.authority, &intent.content, core.io.unix_s()) {
-                Some(slow_mode) => (self.channels.entry(id).or_default(), slow_mode.seconds),
-                None => (
-                    self.channels
-                        .get_mut(&id)
-                        .filter(|it| intent.content.body.is_post() && it.may_have_waited(intent))?,
-                    0,
-                ),
-            };
-        let out_since = channel.out_since(intent);
-        let covers_it =
-            out_since.is_none_or(|since| channel.deletions_from.is_some_and(|from| from <= since));
+        let seconds = rules::slow_mode(&fold.authority, &intent.content, core.io.unix_s())?.seconds;
+        let channel = self.channels.entry(intent.content.channel).or_default();
         let own_ms = channel.last.filter(|&(id, _)| id != intent.id).map(|(_, ms)| ms);
         let is_another = |&&(ms, id): &&(u64, MessageId)| {
             id != intent.id && dates::is_plausible(ms, core.io.unix_ms())
@@ -134,10 +99,10 @@ impl SlowMode {
             (Some(wait), _) => {
                 core.io.wake_at(core.io.now + Duration::from_millis(wait + 1).min(ATTENTIVE))
             }
-            (None, Look::Done { ended }) if covers_it && core.io.now <= ended + OWN_POSTS_FRESH => {
+            (None, Look::Done { ended }) if core.io.now <= ended + OWN_POSTS_FRESH => {
                 return None;
             }
-            (None, _) => channel.look_again(core, seconds, out_since),
+            (None, _) => channel.look_again(core, seconds),
         }
         Some(Hold::SlowMode)
     }
@@ -150,21 +115,9 @@ impl SlowMode {
         }
     }
 
-    /// The member has deleted a post, so it is never sent again.
-    pub fn note_deleted(&mut self, channel: ChannelId, id: MessageId) {
-        self.channels.get_mut(&channel).into_iter().for_each(|it| _ = it.deleted.insert(id));
-    }
-
-    pub fn is_deleted(&self, channel: ChannelId, id: MessageId) -> bool {
-        self.channels.get(&channel).is_some_and(|it| it.deleted.contains(&id))
-    }
-
-    /// Takes in one of the member's posts or deletions that has come from the relays, whichever device sent it.
+    /// Takes in one of the member's posts that has come from the relays, whichever device sent it.
     pub fn hear_of(&mut self, post: &Message) {
         let channel = self.channels.entry(post.content.channel).or_default();
-        if let Body::Delete { of } = post.content.body {
-            return self.note_deleted(post.content.channel, of);
-        }
         channel.heard.insert((post.sent_ms, post.id));
         if channel.heard.len() > OWN_SLOW_POSTS {
             channel.heard.pop_first();
@@ -188,8 +141,7 @@ impl SlowMode {
                     Look::Done { ended }
                 }
                 Look::Wanted { began, from } => {
-                    let most = channel.deletions_from.map_or(OWN_POSTS_EPOCHS, |_| usize::MAX);
-                    let newest = |scope| in_use(fold, scope, from).take(most).collect();
+                    let newest = |scope| in_use(fold, scope, from).take(OWN_POSTS_EPOCHS).collect();
                     let under = [Scope::Community, id.scope()].map(newest);
                     match search(core, fold, (keys, epochs), id, under, (from, None), began) {
                         Some(search) => Look::Running { search },

@@ -71,7 +71,7 @@ impl Outbox {
     }
 
     pub fn is_queued(&self, id: MessageId) -> bool {
-        self.queued.iter().any(|intent| intent.id == id)
+        self.held.contains_key(&id) || self.queued.iter().any(|intent| intent.id == id)
     }
 
     pub fn end_uploads(
@@ -83,6 +83,9 @@ impl Outbox {
         let files = self.uploads.remove(&id).unwrap_or_default();
         self.stalled.remove(&id);
         core.io.delete(Key::Uploads(id));
+        if failure.is_some() {
+            self.unhold(id);
+        }
         let place = self.queued.iter().position(|intent| intent.id == id);
         if let Some(refusal) = failure
             && let Some(intent) = place.and_then(|place| self.queued.remove(place))

@@ -13,7 +13,7 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
 use super::{Signer, Unsaved};
 use crate::core::Core;
-use crate::limits::{REFRESH, STAFF_WATCHED};
+use crate::limits::{REFRESH, WATCHED};
 use crate::log::fold::Fold;
 use crate::net::Topic;
 use crate::record::Key;
@@ -55,7 +55,7 @@ impl Unsaved {
         self.sent.is_none()
             && !self.is_suspended
             && (self.is_orphan || is_decision(self.event.action()))
-            && self.checked.is_none_or(|checked| checked + STAFF_WATCHED <= core.io.now)
+            && self.checked.is_none_or(|checked| checked + WATCHED <= core.io.now)
     }
 }
 

@@ -4,6 +4,7 @@ pub mod actions;
 pub mod confirmation;
 mod delayed;
 mod pen;
+pub mod removals;
 mod reread;
 pub mod steps;
 
@@ -175,6 +176,10 @@ impl Signer {
 
     pub fn is_saved(&self, id: EventId) -> bool {
         self.unsaved_ids().all(|unsaved| unsaved != id)
+    }
+
+    pub fn unsaved_events(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        self.unsaved.iter().map(|each| &each.event)
     }
 
     pub fn unsaved_ids(&self) -> impl Iterator<Item = EventId> {

@@ -3,7 +3,7 @@
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Unverified};
 
-use super::StaffQueue;
+use super::Jobs;
 use crate::View;
 use crate::core::Core;
 use crate::keys::Keys;
@@ -28,10 +28,12 @@ impl RemovalElsewhere {
             matches!(action, Action::Rotate { .. })
                 || View::of(core, fold, &keys.keyring)
                     .command_for(action)
-                    .is_some_and(|command| StaffQueue::shuts_out(fold, &command))
+                    .is_some_and(|command| Jobs::shuts_out(fold, &command))
         };
         let is_pending = work.iter().any(|(key, value)| match Key::from_bytes(key) {
-            Ok(Key::Staff(_)) => StaffQueue::record_shuts_out(fold, value),
+            Ok(Key::Queued(_)) => crate::queue::Item::from_bytes(value).is_ok_and(|item| {
+                item.held.is_none() && item.command().is_some_and(|it| Jobs::shuts_out(fold, it))
+            }),
             Ok(Key::Unsaved(id)) if !fold.authority.is_placed(id) => Unverified::from_bytes(value)
                 .is_ok_and(|event| shuts_out(event.checked_before().action())),
             _ => false,

@@ -1,10 +1,7 @@
-//! What staff ask for: checking it, queueing it, and reporting how it ended.
+//! What staff ask for: checking it, signing it when the [queue](crate::queue) lets it go, and reporting how it ended.
 
 mod elsewhere;
+mod jobs;
 mod overruled;
-mod overtaken;
-mod queue;
-mod removals;
 
-pub use overtaken::Known;
-pub use queue::StaffQueue;
+pub use jobs::{Jobs, Turn};

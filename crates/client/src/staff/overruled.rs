@@ -7,12 +7,13 @@ use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Edit, Field};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
-use super::{Known, removals};
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::{DECISIONS_UPHELD, RESUME_SLACK_S};
 use crate::log::fold::Fold;
+use crate::queue::Known;
 use crate::signing::actions::check;
+use crate::signing::removals;
 use crate::{StaffCommand, View};
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -86,7 +87,7 @@ fn remedies(core: &Core, fold: &Fold, keys: &Keys) -> Vec<StaffCommand> {
             let voided = voided_removals(authority, ours).map(|event| (event, event.action()));
             for (event, action) in voided.chain([(&**ours, &action)]) {
                 let mut known = Known::by_signer_of([event]);
-                to.iter().for_each(|&older| known.add_own(older));
+                to.iter().for_each(|&older| _ = known.add_own(older));
                 let command = View::of(core, fold, &keys.keyring).command_for(action);
                 let command = command.and_then(|it| less_second_thoughts(authority, event, it));
                 remedies.extend(command.filter(|command| {

@@ -276,6 +276,13 @@ impl World {
                     self.members[account].store.write(write.clone());
                     self.observe(account, Observation::Stored(write));
                 }
+                Some(Output::Event(Event::WantsStored)) => {
+                    let now = self.members[account].clocks(self.now);
+                    self.members[account]
+                        .awake()
+                        .into_iter()
+                        .for_each(|it| it.client.handle_stored(now));
+                }
                 Some(Output::Event(event)) => self.told(account, event),
                 None => {
                     let elapsed = process.client.poll_timeout();

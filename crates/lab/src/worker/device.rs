@@ -46,6 +46,13 @@ impl Storage for Store {
         }
     }
 
+    fn once_stored(&mut self, callback: Box<dyn FnOnce() + Send>) {
+        match self {
+            Self::Memory(memory) => memory.once_stored(callback),
+            Self::Sqlite(sqlite, _) => sqlite.once_stored(callback),
+        }
+    }
+
     fn folded(&self, client: &Client) {
         if let Self::Sqlite(sqlite, _) = self {
             sqlite.folded(client);

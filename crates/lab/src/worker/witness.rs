@@ -153,6 +153,10 @@ impl<S: Storage> Storage for Witnessed<S> {
         self.0.folded(client);
     }
 
+    fn once_stored(&mut self, callback: Box<dyn FnOnce() + Send>) {
+        self.0.once_stored(callback)
+    }
+
     fn commit(&mut self) {
         self.0.commit();
     }

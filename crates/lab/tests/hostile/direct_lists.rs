@@ -251,8 +251,7 @@ fn repeated_block_beats_a_later_unblock() {
         let (channel, now_ms) = (conversation(&mut moot, YUL, XAN), moot.now().unix_ms);
         moot.members[phone].client.view().rules_out(moot.key(XAN), channel, Act::Write, now_ms)
     });
-    assert!(!is_blocked[0]);
-    known_bug("repeated-block-beats-a-later-unblock", !is_blocked[1]);
+    assert_eq!(is_blocked, [false; 2]);
 }
 
 #[test]

@@ -55,6 +55,8 @@ pub struct Member {
     /// Its other records on disk.
     pub records: BTreeMap<Vec<u8>, Vec<u8>>,
     pub running: bool,
+    /// It takes no more writes.
+    pub is_disk_full: bool,
     /// Whose device it is.
     identity: usize,
     /// Whether it does a steward's work once it has been restarted.
@@ -280,6 +282,7 @@ impl Moot {
             log: Vec::new(),
             records: BTreeMap::new(),
             running: true,
+            is_disk_full: false,
             identity: self.members.len(),
             is_steward: self.members.len() == OWNER,
             beside: None,
@@ -372,7 +375,7 @@ impl Moot {
     }
 
     /// By a member's own clock.
-    fn now_for(&self, member: usize) -> Now {
+    pub fn now_for(&self, member: usize) -> Now {
         let now = self.now();
         Now {
             unix_ms: now.unix_ms + self.members[member].fast_ms - self.members[member].slow_ms,
@@ -925,6 +928,12 @@ impl Moot {
                         Frame::Text(text) => self.send_text(self.links[link].relay, link, &text),
                         Frame::Binary(message) => self.send_binary(link, &message),
                     }
+                }
+                Output::Store(_) | Output::Event(Event::WantsStored)
+                    if self.members[member].is_disk_full => {}
+                Output::Event(Event::WantsStored) => {
+                    let now = self.now_for(member);
+                    self.members[member].client.handle_stored(now);
                 }
                 Output::Store(Write::Control(event)) => self.members[member].log.push(event),
                 Output::Store(Write::Discard(id)) => {

@@ -19,9 +19,9 @@ use crate::refills::{self, stop_all_but, wipe};
 use crate::traffic::{BOTH_KINDS, withhold};
 use crate::whole_copies::visit;
 
-struct Backup {
-    log: Vec<Arc<ControlEvent>>,
-    records: BTreeMap<Vec<u8>, Vec<u8>>,
+pub struct Backup {
+    pub log: Vec<Arc<ControlEvent>>,
+    pub records: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
 fn ban(target: MemberKey) -> StaffCommand {
@@ -417,7 +417,7 @@ fn a_rolled_back_disk_does_not_readmit_a_member_who_has_left() {
     assert!(is_member(&moot));
 }
 
-fn back_up(moot: &Moot, member: usize) -> Backup {
+pub fn back_up(moot: &Moot, member: usize) -> Backup {
     Backup { log: moot.members[member].log.clone(), records: moot.members[member].records.clone() }
 }
 
@@ -673,7 +673,7 @@ fn a_queued_revoke_or_unban_of_two_is_not_dropped_for_one() {
         vec![StaffCommand::Edit(vec![a.clone(), b.clone()]), StaffCommand::Unban(vec![xan, yul])];
     let done = [StaffCommand::Edit(vec![a]), StaffCommand::Unban(vec![xan])];
     let meanwhile = |moot: &mut Moot| done.iter().for_each(|it| _ = moot.order(OWNER, it.clone()));
-    assert_eq!(set_aside(&mut moot, queued, meanwhile), done);
+    assert_eq!(set_aside(&mut moot, queued, meanwhile), []);
     assert_eq!((view(&moot, OWNER).setting(b.0), moot.fold(OWNER).banned_count()), (Some(b.1), 0));
 }
 

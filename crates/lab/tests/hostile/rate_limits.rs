@@ -169,7 +169,8 @@ fn a_restored_ban_that_once_shared_an_event_is_not_signed_again() {
     moot.restart_with_records(MEG);
     moot.wait(10);
     assert!(!moot.fold(OWNER).is_banned(first));
-    assert_eq!(moot.members[MEG].client.status().set_aside, 2);
+    // The second is in force, so it has ended.
+    assert_eq!(moot.members[MEG].client.status().set_aside, 1);
 }
 
 #[test]

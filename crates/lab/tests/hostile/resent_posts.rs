@@ -11,7 +11,6 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
 
 use crate::hidden_pasts::sealed_under;
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, NEW, OLD, VAULT, with_a_private_channel};
 
@@ -211,9 +210,9 @@ fn a_post_whose_acknowledgements_were_all_lost_is_found_at_its_first_date() {
     }
 }
 
-/// Meg queues a post offline, and her disk takes nothing more. A newcomer without history joins before her next start.
+/// Meg queues a post offline, and her disk is later rolled back to then. A newcomer without history joins before her next start.
 /// Says whether the newcomer reads it, and gives what Meg is last told. The `rotations` come before and after her return.
-fn restart_from_a_full_disk(feeds: bool, is_sent: bool, rotations: [usize; 2]) -> (bool, Progress) {
+fn restart_from_an_old_disk(feeds: bool, is_sent: bool, rotations: [usize; 2]) -> (bool, Progress) {
     let mut moot = Moot::on(8, feeds);
     moot.part(MEG, 0..8);
     moot.wait(60);
@@ -256,12 +255,44 @@ fn restart_from_a_full_disk(feeds: bool, is_sent: bool, rotations: [usize; 2]) -
 #[test]
 fn nor_does_one_whose_sending_never_reached_the_disk() {
     for (feeds, rotations) in [(true, [0, 0]), (false, [0, 0]), (true, [0, 20])] {
-        let (is_read, told) = restart_from_a_full_disk(feeds, true, rotations);
+        let (is_read, told) = restart_from_an_old_disk(feeds, true, rotations);
         assert!(!is_read && matches!(told, Progress::Unconfirmed(_)), "{feeds}, {told:?}");
-        let (is_read, told) = restart_from_a_full_disk(feeds, false, rotations);
+        let (is_read, told) = restart_from_an_old_disk(feeds, false, rotations);
         assert!(is_read && matches!(told, Progress::Saved { .. }), "{feeds}, {told:?}");
     }
-    known_bug("full-disk-resends-a-saved-post", !restart_from_a_full_disk(true, true, [20, 0]).0);
+}
+
+/// However many keys there have been since, no copy need be found.
+#[test]
+fn full_disk_resends_a_saved_post() {
+    for is_offline in [true, false] {
+        let mut moot = Moot::on(8, true);
+        moot.part(MEG, (0..8).filter(|_| is_offline));
+        moot.wait(60);
+        moot.members[MEG].lag = Duration::from_secs(if is_offline { 0 } else { 60 });
+        let before = moot.members[MEG].records.clone();
+        moot.command(MEG, Command::Send { channel: moot.general(), body: Body::text(WORDS) });
+        moot.wait(1);
+        assert_ne!(moot.members[MEG].records, before);
+        (moot.members[MEG].is_disk_full, moot.members[MEG].lag) = (true, Duration::ZERO);
+        (0..20).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
+        moot.part(MEG, 0..0);
+        moot.wait(90);
+        // One that is stored as never sent stays so until the disk has taken that back.
+        assert_eq!(moot.shown(YUL).contains(&WORDS), !is_offline);
+        moot.members[MEG].running = false;
+        let terms = InviteTerms { withholds_history: true, ..InviteTerms::default() };
+        let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else {
+            panic!("no invite")
+        };
+        let nia = moot.arrive(&invite);
+        moot.wait(60);
+        moot.members[MEG].is_disk_full = false;
+        moot.restart_with_records(MEG);
+        moot.wait(90);
+        assert_eq!(dates_read_by(&mut moot, nia).len(), usize::from(is_offline));
+        assert_eq!(dates_read_by(&mut moot, YUL).len(), 1);
+    }
 }
 
 /// She has the community's key, since she came before history was withheld. The post's first sending is not on Yul's disk.

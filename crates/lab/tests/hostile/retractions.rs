@@ -60,7 +60,7 @@ fn restored_home_leaves_again() {
         moot.members[MEG].records = backup;
         moot.restart_with_records(MEG);
         if is_noticed {
-            moot.members[MEG].client.give_up_copied_work();
+            moot.members[MEG].client.hold_copied_work();
         }
         moot.restart_with_records(OWNER);
         moot.wait(60);

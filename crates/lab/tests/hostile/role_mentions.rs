@@ -212,5 +212,5 @@ fn a_resignation_overtakes_a_mention_of_everyone() {
         notified(&moot, YUL) == ["hear ye"]
     };
     assert!(is_notified(false));
-    crate::known_bug::known_bug("resignation-overtakes-a-call", is_notified(true));
+    assert!(is_notified(true));
 }

@@ -10,7 +10,6 @@ use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{MessageId, Scope};
 use folkmoot_protocol::message::Body;
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{VAULT, with_a_private_channel};
 use crate::traffic::{BOTH_KINDS, general_address, withhold};
@@ -291,9 +290,9 @@ fn restored_home_deletes_a_saved_posts_file() {
     let (mut moot, post) = amend_a_waiting_post(|_| Vec::new());
     let client = &mut moot.members[XAN].client;
     client.await_uploads(post, Vec::new());
-    client.give_up_copied_work();
+    client.hold_copied_work();
     // The servers are told to delete what is listed for a post that has left the queue.
-    assert!(!client.is_queued(post) && client.awaited_uploads().is_empty());
+    assert!(client.is_queued(post) && client.abandoned_uploads().is_empty());
 }
 
 #[test]
@@ -311,14 +310,14 @@ fn cancel_after_upgrade_deletes_a_saved_posts_file() {
             PostParts { text: "", reply_to: None, mentions: &[], thread: None, files }.into();
         moot.command(XAN, Command::Send { channel: moot.general(), body });
         moot.wait(1);
+        let post = moot.members[XAN].client.outbox()[0].0.id();
         for (key, record) in &mut moot.members[XAN].records {
-            if is_upgraded && folkmoot_client::is_work(key) {
+            if is_upgraded && key.ends_with(&post.0) && folkmoot_client::is_work(key) {
                 // 0fc936e did not store whether it had sealed a post.
                 record.pop();
             }
         }
         moot.restart_with_records(XAN);
-        let post = moot.members[XAN].client.outbox()[0].0.id();
         moot.command(XAN, Command::Cancel(post));
         assert_eq!(moot.members[XAN].client.abandoned_uploads().is_empty(), is_upgraded);
     }
@@ -380,7 +379,7 @@ fn deleted_post_is_sent_again() {
         is_shown_without(&moot, follower, &body)
     });
     assert!(!in_slow_mode);
-    known_bug("deleted-post-is-sent-again", !outside_it);
+    assert!(!outside_it);
 }
 
 #[test]
@@ -441,5 +440,5 @@ fn look_names_every_pair_of_keys() {
     // The newest 16 of each are paired in any look.
     let most = 16 * 16 + 4 * ROTATIONS;
     assert!(outside_it <= most, "{outside_it}");
-    known_bug("look-names-every-pair-of-keys", in_slow_mode <= most);
+    assert!(in_slow_mode <= most, "{in_slow_mode}");
 }

@@ -1,6 +1,6 @@
 //! What a member asks for is done, though her device is behind, offline or soon closed, unless she has decided otherwise since.
 
-use folkmoot_client::{Command, ConversationState, Membership, Setting, StaffCommand};
+use folkmoot_client::{Command, ConversationState, Event, Membership, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Admission, Field};
 use folkmoot_protocol::direct::Stance;
 use folkmoot_protocol::ids::{RoleId, Scope};
@@ -42,6 +42,14 @@ fn come_back(moot: &mut Moot, restarts: bool) {
     moot.wait(90);
 }
 
+/// The device holds its work, since it cannot tell which decision was the later. The member says that this one stands.
+fn insist(moot: &mut Moot, device: usize) {
+    let queue = moot.members[device].client.queue();
+    assert!(!queue.is_empty() && queue.iter().all(|item| item.held.is_some()), "{queue:?}");
+    queue.iter().for_each(|item| moot.command(device, Command::ResumeWork(item.id)));
+    moot.wait(30);
+}
+
 fn ask(moot: &mut Moot, device: usize, command: Command) {
     moot.command(device, command);
     moot.wait(15);
@@ -75,6 +83,7 @@ fn offline_leave_vanishes() {
         rejoin(&mut moot, phone);
         ask(&mut moot, XAN, Command::Leave);
         come_back(&mut moot, restarts);
+        insist(&mut moot, XAN);
         assert_eq!(moot.members[XAN].client.status().membership, Membership::Left);
     });
 }
@@ -130,6 +139,7 @@ fn offline_pick_vanishes() {
         pick(&mut moot, phone, blue, false);
         pick(&mut moot, XAN, blue, true);
         come_back(&mut moot, restarts);
+        insist(&mut moot, XAN);
         assert!(ends_with(&moot, blue));
 
         moot.part(XAN, 0..3);
@@ -137,6 +147,7 @@ fn offline_pick_vanishes() {
         pick(&mut moot, phone, blue, true);
         pick(&mut moot, XAN, blue, false);
         come_back(&mut moot, restarts);
+        insist(&mut moot, XAN);
         assert!(!ends_with(&moot, blue));
     });
 }
@@ -168,8 +179,11 @@ fn offline_post_of_a_returner_is_given_up() {
     rejoin(&mut moot, phone);
     ask(&mut moot, XAN, Command::Send { channel, body: Body::text("back") });
     come_back(&mut moot, true);
+    assert_eq!((moot.shown(YUL).len(), moot.members[XAN].client.status().held), (0, 3));
+    let last = moot.members[XAN].client.queue()[2].id;
+    ask(&mut moot, XAN, Command::ResumeWork(last));
     assert_eq!(moot.shown(YUL), ["back"]);
-    assert_eq!(moot.members[XAN].client.status().given_up, 2);
+    assert_eq!(moot.members[XAN].client.status().held, 2);
 }
 
 #[test]
@@ -278,55 +292,6 @@ fn read_disk(moot: &mut Moot, notices: &[(Vec<u8>, Vec<u8>)]) {
 }
 
 #[test]
-fn a_running_client_takes_up_the_pick_of_another_on_its_disk() {
-    let (mut moot, blue, _) = offline(true);
-    let notices = left_by(&mut moot, Command::PickRole { role: blue, on: true });
-    // The disk may be read again before the answered pick is deleted from it.
-    for waiting in [1, 0] {
-        read_disk(&mut moot, &notices);
-        assert_eq!(moot.members[XAN].client.status().picks.len(), waiting);
-        come_back(&mut moot, false);
-        assert!(ends_with(&moot, blue));
-    }
-}
-
-#[test]
-fn a_running_client_soon_ends_a_pick_that_a_command_has_taken_back() {
-    let (mut moot, blue, command) = offline(true);
-    stop(&mut moot, [OWNER]);
-    pick(&mut moot, XAN, blue, true);
-    come_back(&mut moot, true);
-    moot.wait(2_000);
-    moot.command(command, Command::PickRole { role: blue, on: false });
-    for _ in 0..5 {
-        read_disk(&mut moot, &[]);
-        moot.wait(1);
-    }
-    assert!(!ends_with(&moot, blue));
-}
-
-#[test]
-fn app_leaves_a_queued_join() {
-    for knows_of_the_leave in [true, false] {
-        let (mut moot, _, phone) = offline(true);
-        ask(&mut moot, phone, Command::Leave);
-        if knows_of_the_leave {
-            come_back(&mut moot, true);
-            moot.part(XAN, 0..3);
-        }
-        moot.restart_with_records(XAN);
-        let invite = moot.invite();
-        let notices = left_by(&mut moot, Command::Join(Box::new(invite)));
-        for joins in [true, false] {
-            read_disk(&mut moot, &notices);
-            come_back(&mut moot, false);
-            assert_eq!(is_in(&moot), joins);
-            ask(&mut moot, phone, Command::Leave);
-        }
-    }
-}
-
-#[test]
 fn stay_is_never_recorded() {
     let (mut moot, ..) = offline(true);
     let invite = moot.invite();
@@ -355,6 +320,7 @@ fn a_queued_join_undoes_a_leave_that_two_stewards_answered() {
         moot.wait(15);
         assert_eq!(moot.fold(OWNER).removals(Scope::Community, moot.key(XAN)).len(), 2);
         come_back(&mut moot, restarts);
+        insist(&mut moot, XAN);
         assert!(is_in(&moot));
     });
 }
@@ -435,6 +401,7 @@ fn an_offline_join_undoes_an_earlier_leave_that_was_answered_later() {
         moot.wait(30);
         assert!(!is_in(&moot));
         come_back(&mut moot, restarts);
+        insist(&mut moot, XAN);
         assert!(is_in(&moot));
     });
 }
@@ -483,7 +450,7 @@ fn gives_way(clock: Clock) -> [bool; 3] {
 fn fast_clock_revives_old_work() {
     let clocks = [Clock::SetRightSoon, Clock::SetRightUnderTheApp, Clock::NeverChecked];
     assert_eq!(clocks.map(gives_way), [[true; 3]; 3]);
-    known_bug("fast-clock-revives-old-work", gives_way(Clock::SetRightLate) == [true; 3]);
+    assert_eq!(gives_way(Clock::SetRightLate), [true; 3]);
 }
 
 #[test]
@@ -495,6 +462,7 @@ fn an_offline_leave_stands_on_relays_that_tell_no_time() {
     moot.wait(300);
     ask(&mut moot, XAN, Command::Leave);
     come_back(&mut moot, true);
+    insist(&mut moot, XAN);
     assert!(!is_in(&moot));
 }
 
@@ -606,6 +574,7 @@ fn an_offline_drop_takes_back_an_earlier_pick_of_another_device_that_was_answere
         moot.restart_with_records(OWNER);
         moot.wait(30);
         come_back(&mut moot, restarts);
+        insist(&mut moot, XAN);
         assert!(!ends_with(&moot, blue));
     });
 }
@@ -675,6 +644,7 @@ fn an_offline_leave_undoes_an_earlier_join_that_was_answered_later() {
         moot.wait(70);
         assert!(is_in(&moot));
         come_back(&mut moot, restarts);
+        insist(&mut moot, XAN);
         assert!(!is_in(&moot));
     });
 }
@@ -707,6 +677,7 @@ fn a_join_that_is_given_again_undoes_a_leave_in_between() {
         ask(&mut moot, phone, Command::Leave);
         ask(&mut moot, XAN, join);
         come_back(&mut moot, restarts);
+        insist(&mut moot, XAN);
         assert!(is_in(&moot));
     });
 }
@@ -789,6 +760,9 @@ fn a_leave_under_a_fast_clock_is_taken_back_on_another_device() {
             moot.part(phone, []);
             moot.restart_with_records(phone);
             moot.wait(90);
+            if is_answered {
+                insist(&mut moot, phone);
+            }
             assert!(is_in(&moot));
         });
     }
@@ -945,10 +919,10 @@ fn slow_clock_loses_a_drop() {
         moot.restart_with_records(XAN);
         pick(&mut moot, XAN, blue, false);
         catch_up(&mut moot, true);
+        insist(&mut moot, XAN);
         !ends_with(&moot, blue)
     });
-    assert!(is_dropped[0]);
-    known_bug("slow-clock-loses-a-drop", is_dropped[1]);
+    assert_eq!(is_dropped, [true; 2]);
 }
 
 #[test]
@@ -1026,7 +1000,7 @@ fn staff_pick_leaves_a_queued_drop() {
         assert!(view(&moot, who).holds(moot.key(who), blue));
         moot.part(who, 0..3);
         for on in [false, true] {
-            let command = folkmoot_session::plan::pick_role(&view(&moot, who), blue, on);
+            let command = Command::PickRole { role: blue, on };
             ask(&mut moot, who, command);
         }
         moot.part(who, []);
@@ -1035,7 +1009,7 @@ fn staff_pick_leaves_a_queued_drop() {
         view(&moot, OWNER).holds(moot.key(who), blue)
     });
     assert!(member_keeps_it);
-    known_bug("staff-pick-leaves-a-queued-drop", staff_keep_it);
+    assert!(staff_keep_it);
 }
 
 /// Ann's command is the only steward. It ends once it has sent all and is not busy.
@@ -1063,5 +1037,41 @@ fn staff_drop_needs_a_second_command() {
         view(&moot, YUL).holds(moot.key(ANN), blue)
     });
     assert!(!after_two);
-    known_bug("staff-drop-needs-a-second-command", !after_one);
+    assert!(!after_one);
+}
+
+#[test]
+fn offline_edit_loses_to_a_fast_clock() {
+    each_way(|mut moot, _, phone, restarts| {
+        come_back(&mut moot, false);
+        let channel = moot.general();
+        moot.command(XAN, Command::Send { channel, body: Body::text("first") });
+        let of = moot.members[XAN].client.outbox()[0].0.id();
+        moot.wait(15);
+        moot.part(XAN, 0..3);
+        for (device, fast_ms, text) in [(phone, 900_000, "earlier"), (XAN, 500_000, "later")] {
+            moot.part(device, 0..3);
+            moot.members[device].fast_ms = fast_ms;
+            moot.restart_with_records(device);
+            let (body, mentioned) = (Body::Edit { of, text: text.into() }, Vec::new());
+            ask(&mut moot, device, Command::Amend { channel, body, mentioned });
+        }
+        moot.part(phone, []);
+        moot.wait(90);
+        come_back(&mut moot, restarts);
+        assert_eq!(last_edit(&moot), "earlier");
+        insist(&mut moot, XAN);
+        assert_eq!(last_edit(&moot), "later");
+    });
+}
+
+/// The text of the edit that Yul has been sent, and that says it was written last.
+fn last_edit(moot: &Moot) -> &str {
+    let edits = moot.members[YUL].events.iter().filter_map(|event| match event {
+        Event::Message(it) if let Body::Edit { text, .. } = &it.message.content.body => {
+            Some((it.message.content.written_ms, text.as_str()))
+        }
+        _ => None,
+    });
+    edits.max().unwrap().1
 }

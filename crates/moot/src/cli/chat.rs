@@ -298,6 +298,7 @@ async fn await_saved(session: &Session<'_>, mut sent: Sent) -> Result<Value> {
     };
     let waiting = session.wait_explained_by(explain, session.patience(), sent.saved());
     let Some(saved) = waiting.await? else {
+        session.ensure_not_held(|item| item.id == sent.id.into()).await?;
         let reason = sent.hold().map_or(session.queued().await?.reason, |hold| hold.to_string());
         return Err(Queued { id: Some(sent.id), reason }.into());
     };

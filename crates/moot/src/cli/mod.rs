@@ -33,7 +33,7 @@ use folkmoot_runtime::Duty;
 pub use self::options::Options;
 pub use self::output::note;
 use self::session::Session;
-pub use self::session::{Incomplete, Queued};
+pub use self::session::{Held, Incomplete, Queued};
 use crate::owner::{Life, caller};
 
 #[derive(Debug, clap::Subcommand)]

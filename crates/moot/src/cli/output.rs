@@ -6,7 +6,7 @@ use folkmoot_runtime::Error;
 use serde::Serialize;
 use serde_json::json;
 
-use super::{Incomplete, Options, Queued};
+use super::{Held, Incomplete, Options, Queued};
 use crate::owner::{Ending, caller};
 
 const FAILED: u8 = 1;
@@ -17,6 +17,8 @@ const QUEUED: u8 = 3;
 const INCOMPLETE: u8 = 4;
 /// A message was given up after it may have gone out, or the disk or the home's owner failed after the client had the command.
 const UNCONFIRMED: u8 = 5;
+/// The work was overtaken, and is done only if it is resumed.
+const HELD: u8 = 6;
 /// As Rust has it.
 const PANICKED: u8 = 101;
 
@@ -39,6 +41,8 @@ impl Options {
         let Err(error) = result else { return Ending::default() };
         let (code, json) = if let Some(Queued { id, reason }) = error.downcast_ref() {
             (QUEUED, json!({ "state": "queued", "id": id, "reason": reason }))
+        } else if let Some(Held { id, reason }) = error.downcast_ref() {
+            (HELD, json!({ "state": "held", "id": id.to_string(), "reason": reason }))
         } else if let Some(Incomplete { reasons, partial }) = error.downcast_ref() {
             (INCOMPLETE, json!({ "incomplete": reasons, "partial": partial }))
         } else if let Some(Error::Unconfirmed { id, reason }) = error.downcast_ref() {

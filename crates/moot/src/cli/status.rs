@@ -132,7 +132,7 @@ async fn status(session: &Session<'_>) -> Result<()> {
         "members": log.member_count(Scope::Community), "bans": log.banned_count(),
         "awaiting_lockout": status.awaiting_lockout, "held_up_by": status.held_up_by, "queued": queued,
         "newer_version_used_by": status.newer_version_used_by,
-        "given_up": status.given_up, "at_risk": status.at_risk,
+        "held": status.held, "given_up": status.given_up, "at_risk": status.at_risk,
         "relays": Vec::from_iter(status.relays.iter().map(relay)),
         "former_relays": Vec::from_iter(status.former_relays.iter().map(|relay| &relay.url)),
     });
@@ -152,6 +152,7 @@ async fn status(session: &Session<'_>) -> Result<()> {
         ("awaiting lockout", unless_zero(status.awaiting_lockout)),
         ("held up by", held_up_by.join(", ")),
         ("queued", unless_zero(queued)),
+        ("held", unless_zero(status.held)),
         ("given up", unless_zero(status.given_up)),
         ("at risk", unless_zero(status.at_risk)),
     ];

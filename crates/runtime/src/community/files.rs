@@ -111,6 +111,7 @@ impl Community {
 
     /// What to put in a new post for `file`. If another post has it, it is [packed](Self::pack) afresh, since any of the member's
     /// devices deletes a post's files with it. So is one that every listed server denies having. It fails for one that has been deleted or that none gives.
+    /// The post of any other that this process has not uploaded waits until a server shows it.
     pub async fn attach(&self, file: Attachment) -> Result<Attachment> {
         let hash = file.blob.hash;
         if self.note_attached(hash) && lock(&self.0.blossom.uploaded).contains(&file.blob) {
@@ -128,6 +129,7 @@ impl Community {
             let servers = Server::listed(&self.latest_view().await?);
             if !self.0.blossom.all_deny(&file.blob, &servers).await {
                 self.note_foreign(hash).await?;
+                self.0.dispatch.parcels.doubt(file.clone());
                 return Ok(file);
             }
         }

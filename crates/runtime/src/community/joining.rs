@@ -1,7 +1,7 @@
 //! Invites and requests to join that must not take effect once nobody is waiting for them.
 
 use folkmoot_client::{
-    Accepted, Command, Hold, InviteTerms, Membership, Outcome, Refusal, StaffCommand, Status,
+    Accepted, Command, Hold, InviteTerms, Membership, Outcome, Refusal, StaffCommand, Status, Work,
 };
 use folkmoot_protocol::invite::Invite;
 use folkmoot_session::status::obstacle;
@@ -48,7 +48,7 @@ impl Community {
     }
 
     /// Takes back the request to join, if one is waiting, and returns once the relays know. Call it before
-    /// [`crate::Home::forget`], or staff may admit a member who is not there.
+    /// [`crate::Home::forget`], or staff may admit a member who is not there. If it fails, the request stands.
     pub async fn stop_joining(&self) -> Result<()> {
         let is_asking = async || self.0.handle.call(|client, _| client.is_asking_to_join()).await;
         if !is_asking().await? {
@@ -64,6 +64,9 @@ impl Community {
             Ok(status) => status?,
             Err(_) => self.status().await?,
         };
+        if let Some(leave) = self.queue().await?.into_iter().find(|it| it.work == Work::Leave) {
+            self.command(Command::CancelWork(leave.id)).await?;
+        }
         match is_asking().await? {
             true => Err(Error::invalid(format!(
                 "your request to join could not be taken back yet ({})",

@@ -45,7 +45,7 @@ impl Parcel {
 pub(super) struct Parcels {
     /// Those that this process has packed, oldest first.
     unplaced: Mutex<VecDeque<Arc<Parcel>>>,
-    /// Those that have gone to the disk for a post that is about to be queued.
+    /// What a post that is about to be queued must wait for: those that have gone to the disk, and those from elsewhere.
     kept: Mutex<Vec<Attachment>>,
     queued: Notify,
     /// The ciphertext of the last uploads, oldest first, so that one can be sent again with no server in reach.
@@ -62,6 +62,14 @@ impl Parcels {
             || all.iter().map(|(blob, _)| blob.size).sum::<u64>() > BYTES_AT_HAND
         {
             all.pop_front();
+        }
+    }
+
+    /// For a file that is said to be on the servers.
+    pub fn doubt(&self, file: Attachment) {
+        let mut kept = lock(&self.kept);
+        if !kept.contains(&file) {
+            kept.push(file);
         }
     }
 
@@ -198,6 +206,10 @@ impl Community {
                 self.place(file, |_| ()).await?;
                 continue;
             }
+            let Some(sealed) = disk::read(&self.0.folder, &file.blob).await? else {
+                self.find_on_a_server(file).await?;
+                continue;
+            };
             let read = async |blob: Blob| -> Result<_> {
                 let sealed = disk::read(&self.0.folder, &blob).await?;
                 Ok((blob, sealed.ok_or_else(gone)?))
@@ -206,14 +218,23 @@ impl Community {
                 Some(blob) => Some(read(blob.clone()).await?),
                 None => None,
             };
-            let prepared = Prepared {
-                attachment: file.clone(),
-                file: read(file.blob.clone()).await?,
-                thumbnail,
-            };
+            let prepared =
+                Prepared { attachment: file.clone(), file: (file.blob.clone(), sealed), thumbnail };
             self.put_prepared(&prepared, true, |_| ()).await?;
         }
         Ok(())
+    }
+
+    /// For a file of which this device has only the record.
+    async fn find_on_a_server(&self, file: &Attachment) -> Result<()> {
+        let (blossom, servers) = (&self.0.blossom, Server::listed(&self.latest_view().await?));
+        if !blossom.prompt_holders(&file.blob, &servers).await.is_empty() {
+            Ok(())
+        } else if blossom.all_deny(&file.blob, &servers).await {
+            Err(gone())
+        } else {
+            Err(FileError::Unavailable(Default::default()).into())
+        }
     }
 
     /// Whether a queued post's files are on their way, so that it is worth staying for.

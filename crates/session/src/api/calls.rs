@@ -182,8 +182,12 @@ pub enum ChatCall {
     DismissAtRisk,
     /// The recovery key has been written down, so this device deletes it.
     ForgetRecoveryKey,
-    /// Takes a staff action out of the queue before it is signed, or dismisses one that was set aside.
+    /// Takes an item out of the `queue`.
     CancelWork {
+        work: String,
+    },
+    /// Lets a held one go on.
+    ResumeWork {
         work: String,
     },
     Leave,
@@ -287,7 +291,9 @@ pub enum ReadCall {
     Lockout,
     Invites,
     Applicants,
-    /// This device's staff actions that are not signed.
+    /// All that waits on this device, in order.
+    Queue,
+    /// The staff actions among that.
     QueuedWork,
     Audit {
         by: Option<Id<MemberKey>>,

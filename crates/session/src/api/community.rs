@@ -45,7 +45,9 @@ pub struct Community {
     pub behind_link: bool,
     /// Set while a member floods a followed channel with junk. It lists those who have signed any, which may be nobody.
     pub flooded_by: Option<Vec<Person>>,
-    /// Staff actions from an earlier run that will never be signed. `queuedWork` says why.
+    /// Items that wait for `resumeWork` or `cancelWork`. `queue` says why.
+    pub held: usize,
+    /// The staff actions among those.
     pub set_aside: usize,
     /// Own messages that are saved, but on so few relays that all may be lying. The app keeps offering them to the others.
     pub at_risk: usize,
@@ -133,6 +135,7 @@ pub enum HoldKind {
     SlowMode,
     Uploading,
     EarlierMessages,
+    Held,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, TS)]

@@ -72,7 +72,8 @@ mod tests {
             Gap, GapCause, PostMark, Replies, Thread, Pins, News<Post>, NewsCursor, Attached, Pixels, Upload, Uploaded, Download, FilePart, FileServers,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
             Conversations, Conversation, ConversationState, Stance, ExportIndex, ExportedChannel, ExportPage, ExportedFile,
-            AuditEntry, Grant, UndoPlan, RecoveryPlan, Lockout, KeyReach, QueuedWork, VoidAction
+            AuditEntry, Grant, UndoPlan, RecoveryPlan, Lockout, KeyReach, QueuedWork, VoidAction,
+            QueuedItem, WorkKind
         );
         let text = format!("// Generated from crates/session/src/api. Do not edit.\n\n{types}");
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../web/src/api/types.ts");

@@ -175,6 +175,31 @@ pub struct Lockout {
 pub struct QueuedWork {
     pub id: String,
     pub summary: String,
-    /// Why it never will be. Absent while it is only waiting for the relays.
+    /// Why it is held. Absent while it is only waiting for the relays.
     pub set_aside: Option<String>,
+}
+
+/// Anything that waits on this device.
+#[derive(Debug, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct QueuedItem {
+    pub id: String,
+    pub kind: WorkKind,
+    pub summary: String,
+    /// What it says, if it is a message.
+    pub text: Option<String>,
+    /// Why it waits for `resumeWork` or `cancelWork`.
+    pub held: Option<String>,
+}
+
+#[derive(Debug, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub enum WorkKind {
+    Message,
+    Staff,
+    Join,
+    Leave,
+    Pick,
+    Block,
+    HandOver,
 }

@@ -205,6 +205,7 @@ pub fn hold(hold: Hold) -> api::Hold {
         Hold::SlowMode => api::HoldKind::SlowMode,
         Hold::Uploading => api::HoldKind::Uploading,
         Hold::EarlierMessages => api::HoldKind::EarlierMessages,
+        Hold::Held => api::HoldKind::Held,
     };
     api::Hold { kind, reason: hold.to_string() }
 }

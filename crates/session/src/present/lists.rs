@@ -1,16 +1,19 @@
 //! Answers to the calls that list people, invites, the audit log and relays.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
-use folkmoot_client::{Applicant, Member, QueuedWork, Status};
+use folkmoot_client::{Applicant, Member, Queued, QueuedWork, Status, WorkId};
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
+use folkmoot_protocol::message::Content;
 
 use super::{Describer, Listed};
 use crate::api::{self, Id, to_ms};
 use crate::audit;
 use crate::label::unaccented;
+use crate::queue;
 use crate::staff::Selection;
 
 pub fn people(
@@ -79,6 +82,19 @@ pub fn queued_work(now: &Describer, queued: Vec<QueuedWork>) -> Vec<api::QueuedW
         set_aside: work.set_aside,
     };
     queued.into_iter().map(describe).collect()
+}
+
+/// `messages` are those of the outbox.
+pub fn queue(now: &Describer, queue: Vec<Queued>, messages: &[Content]) -> Vec<api::QueuedItem> {
+    let bodies = BTreeMap::from_iter(messages.iter().map(|it| (WorkId::from(it.id()), &it.body)));
+    let describe = |Queued { id, work, held }| api::QueuedItem {
+        id: id.to_string(),
+        kind: queue::kind(&work),
+        summary: queue::describe(&now.view, &work),
+        text: bodies.get(&id).map(|body| queue::text(body)),
+        held,
+    };
+    queue.into_iter().map(describe).collect()
 }
 
 pub fn applicants(now: &Describer, applicants: Vec<Applicant>) -> Vec<api::Applicant> {

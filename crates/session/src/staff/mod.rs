@@ -5,7 +5,10 @@ mod pardons;
 mod removal;
 mod roles;
 
-use folkmoot_client::{InviteInfo, Member, Refusal, Setting, StaffCommand, View};
+use std::collections::BTreeMap;
+use std::mem::discriminant;
+
+use folkmoot_client::{InviteInfo, Member, QueuedWork, Refusal, Setting, StaffCommand, View};
 use folkmoot_protocol::control::{Field, Permissions, Rank};
 use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey};
 use rand::CryptoRng;
@@ -33,6 +36,22 @@ pub fn name_channel(view: &View, channel: ChannelId, name: &str) -> Result<(Fiel
     let channels = view.channels();
     let used = channels.iter().filter(|other| other.id != channel).map(|other| other.name.as_str());
     Ok((Field::ChannelName(channel), Setting::Text(label::unused("channel", name, used)?)))
+}
+
+/// Fails if `commands` give a channel or a role a name that queued work is about to give to another.
+pub fn ensure_names_are_not_queued(queued: &[QueuedWork], commands: &[StaffCommand]) -> Result<()> {
+    let waiting = queued.iter().filter(|work| work.set_aside.is_none());
+    let names = BTreeMap::from_iter(waiting.flat_map(|work| work.command.names()));
+    for (field, name) in commands.iter().flat_map(StaffCommand::names) {
+        let is_rival =
+            |other: &Field| discriminant(other) == discriminant(&field) && *other != field;
+        let used = names.iter().filter(|(other, _)| is_rival(other)).map(|(_, name)| *name);
+        let what = if matches!(field, Field::ChannelName(_)) { "channel" } else { "role" };
+        if let Err(taken @ Error::Taken { .. }) = label::unused(what, name, used) {
+            return Err(taken);
+        }
+    }
+    Ok(())
 }
 
 /// A new channel at the end of the list, with `extra` fields. Its maker is the first member of a private one.

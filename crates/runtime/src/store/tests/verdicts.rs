@@ -203,19 +203,3 @@ async fn an_offline_edit_does_not_lose_to_a_fast_clock() {
         }
     }
 }
-
-#[tokio::test]
-async fn the_later_edit_wins_between_two_fast_clocks() {
-    let folder = tempdir().unwrap();
-    let (mut process, first) = (Process::open(folder.path()), post(1_000, "v1"));
-    let of = first.message.id;
-    let edit = |text: &str, written_ms, at_ms| Arrival {
-        at_ms,
-        ..arrival(ANA, HALL, written_ms, Body::Edit { of, text: text.into() })
-    };
-    process.keep([first, edit("earlier", 900_000, 10_000), edit("later", 500_000, 70_000)]).await;
-    known_bug(
-        "offline-edit-loses-to-a-fast-clock",
-        process.reader.post(of).unwrap().unwrap().text == "later",
-    );
-}

@@ -1,7 +1,4 @@
-//! Whether a staff command that was read back from the disk still says what its author wants.
-//!
-//! The disk may be an old backup, whose commands were carried out long ago and have since been reversed. So a stored
-//! command remembers what the log held when it was given, and is checked against everything that came after.
+//! What a device had seen of the log, and which later events settle what a staff command is about.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,15 +9,14 @@ use folkmoot_protocol::control::{Action, ControlEvent, Field, Value};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
 
-use super::removals;
 use crate::core::Core;
 use crate::log::fold::Fold;
 use crate::log::{roles, rules};
 use crate::signing::actions::only_takes_away;
-use crate::signing::{confirmation, former_staff_among, steps};
-use crate::{Setting, StaffCommand};
+use crate::signing::{confirmation, former_staff_among, removals, steps};
+use crate::{Setting, StaffCommand, View};
 
-/// The control events that a command's author had taken into account.
+/// The control events that an item's author had taken into account.
 #[derive(Debug, Clone)]
 pub struct Known {
     /// The newest events when the command was given, and the parents of any that may be discarded. Their past is known too.
@@ -34,6 +30,14 @@ codec_struct!(Known { heads, own });
 impl Known {
     pub fn now(authority: &Authority) -> Self {
         Self { heads: authority.heads().collect(), own: Vec::new() }
+    }
+
+    pub fn only(heads: impl IntoIterator<Item = EventId>) -> Self {
+        Self { heads: heads.into_iter().collect(), own: Vec::new() }
+    }
+
+    pub fn newest_date(&self, authority: &Authority) -> Option<u64> {
+        self.heads.iter().filter_map(|&head| Some(authority.event(head)?.at())).max()
     }
 
     /// What the signer of these events knew. They are all of one device, in the order of signing.
@@ -100,13 +104,14 @@ impl Known {
             })
     }
 
-    pub fn add_own(&mut self, event: EventId) {
-        if !self.own.contains(&event) {
-            self.own.push(event);
-        }
+    /// Says whether it was new.
+    pub fn add_own(&mut self, event: EventId) -> bool {
+        let is_new = !self.own.contains(&event);
+        self.own.extend(is_new.then_some(event));
+        is_new
     }
 
-    fn includes(&self, authority: &Authority, event: EventId) -> bool {
+    pub(super) fn includes(&self, authority: &Authority, event: EventId) -> bool {
         self.own.contains(&event) || self.is_under_heads(authority, event)
     }
 
@@ -127,6 +132,26 @@ impl Known {
         })
     }
 
+    /// Whether a later edit has given another channel or role the name that `field` is to get.
+    pub(super) fn has_lost_name(&self, view: &View, (field, name): (Field, &str)) -> bool {
+        let others: Vec<_> = match field {
+            Field::ChannelName(_) => {
+                view.channels().into_iter().map(|it| (Field::ChannelName(it.id), it.name)).collect()
+            }
+            _ => {
+                let of_members = view.member_roles().into_iter().map(|it| (it.id, it.name));
+                let all = view.roles().into_iter().map(|it| (it.id, it.name)).chain(of_members);
+                all.map(|(id, name)| (Field::RoleName(id), name)).collect()
+            }
+        };
+        let authority = view.authority();
+        others.into_iter().any(|(other, used)| {
+            other != field
+                && used.to_lowercase() == name.to_lowercase()
+                && authority.edition(other).is_some_and(|(_, edit)| !self.includes(authority, edit))
+        })
+    }
+
     /// Whether a grant was given to someone who then held more. If they have only got it since, nobody chose to take it away.
     fn was_meant_to_lower(&self, authority: &Authority, command: &StaffCommand) -> bool {
         let &StaffCommand::Grant { to, rank, permissions, .. } = command else { return false };
@@ -138,7 +163,7 @@ impl Known {
     }
 
     /// A later event that has settled what `command` is about.
-    pub fn overtaken_by(
+    pub(super) fn overtaken_by(
         &self,
         core: &Core,
         fold: &Fold,
@@ -154,7 +179,12 @@ impl Known {
     }
 
     /// What later decisions have left of a command that names several accounts or settings, or that gives way only to peers.
-    pub fn divide(&self, core: &Core, fold: &Fold, command: &StaffCommand) -> Option<Division> {
+    pub(super) fn divide(
+        &self,
+        core: &Core,
+        fold: &Fold,
+        command: &StaffCommand,
+    ) -> Option<Division> {
         let spared = self.spared(core, fold, command);
         if let Some(&by) = spared.values().next() {
             let part =
@@ -226,7 +256,7 @@ impl Known {
 }
 
 #[derive(Debug)]
-pub struct Division {
+pub(super) struct Division {
     /// One of the decisions.
     pub by: EventId,
     /// The part that is settled and the rest, unless all of it is settled.
@@ -261,7 +291,7 @@ fn may_answer_a_pick(authority: &Authority, event: &ControlEvent) -> bool {
 /// The targets of a removal on whom `event` is another decision.
 ///
 /// An admission to the community is none, since stewards sign those unasked for whoever leaves and comes back.
-pub fn reconsidered(event: &ControlEvent, me: MemberKey, command: &StaffCommand) -> Vec<MemberKey> {
+fn reconsidered(event: &ControlEvent, me: MemberKey, command: &StaffCommand) -> Vec<MemberKey> {
     use StaffCommand::{Ban, Demote, Dismiss, Kick, Resign, Revoking};
     let among = |targets: &[MemberKey], decided: &[MemberKey]| {
         Vec::from_iter(decided.iter().copied().filter(|key| targets.contains(key)))
@@ -292,7 +322,7 @@ pub fn reconsidered(event: &ControlEvent, me: MemberKey, command: &StaffCommand)
 
 /// A command that takes something away is overtaken only by the author's own signature of it, so that its target cannot
 /// make it lapse. One that gives or sets something gives way to anyone's decision on the same account or setting.
-pub fn overtakes(fold: &Fold, event: &ControlEvent, me: MemberKey, command: &StaffCommand) -> bool {
+fn overtakes(fold: &Fold, event: &ControlEvent, me: MemberKey, command: &StaffCommand) -> bool {
     let (action, is_mine) = (event.action(), event.signer() == me);
     // Short lists may share an event. A long one is signed in full batches, all at once.
     let is_batch_of = |batch: &[MemberKey], all: &[MemberKey]| {
@@ -374,6 +404,51 @@ fn decides_on(action: &Action, scope: Scope, accounts: &[MemberKey]) -> bool {
         }
         Action::Ban { targets, .. } | Action::Unban { targets } => any_of(targets),
         Action::Succeed { bans, .. } => any_of(bans),
+        _ => false,
+    }
+}
+
+/// Whether an event of the member's own could be taken to have overtaken a command that was queued behind it.
+pub fn bears_on(fold: &Fold, event: &ControlEvent, me: MemberKey, command: &StaffCommand) -> bool {
+    use StaffCommand::{Dismiss, Edit, Grant};
+    // A demotion, a lowering or the change of a staff role may take a member role among its steps.
+    let gives_a_role =
+        matches!(event.action(), Action::Admit { scope, .. } if scope.role().is_some());
+    gives_a_role && matches!(command, Dismiss(_) | Grant { .. } | Edit(_))
+        || overtakes(fold, event, me, command)
+        || !reconsidered(event, me, command).is_empty()
+}
+
+/// Whether the log already says what a command would have it say.
+pub(super) fn is_in_force(view: &View, command: &StaffCommand) -> bool {
+    let authority = view.authority();
+    let are_in = |scope, keys: &[MemberKey], is_in| {
+        keys.iter().all(|&key| authority.is_member(scope, key) == is_in)
+    };
+    match command {
+        StaffCommand::Ban { targets, purge, .. } => {
+            targets.iter().all(|&key| authority.is_banned(key) && (!purge || view.is_purged(key)))
+        }
+        StaffCommand::Unban(targets) => !targets.iter().any(|&key| authority.is_banned(key)),
+        StaffCommand::Kick { scope, targets, .. } => are_in(*scope, targets, false),
+        StaffCommand::Approve(members) => are_in(Scope::Community, members, true),
+        StaffCommand::AddToChannel { channel, members } => {
+            rules::channel_exists(authority, *channel) && are_in(channel.scope(), members, true)
+        }
+        StaffCommand::GiveRole { role, members } => are_in(role.scope(), members, true),
+        StaffCommand::Demote(target) | StaffCommand::Dismiss(target) => {
+            authority.terms(*target).is_empty()
+        }
+        StaffCommand::Resign => !authority.has_powers(view.me()),
+        &StaffCommand::Grant { to, rank, permissions, role } => matches!(
+            &authority.terms(to)[..],
+            [term] if (term.rank, term.permissions, term.role) == (rank, permissions, role)
+        ),
+        // A ban closes an invite without an edit, so its reopening may be needed though the field says so already.
+        StaffCommand::Edit(edits) => edits.iter().all(|(field, setting)| {
+            !matches!(field, Field::InviteNeedsApproval(_))
+                && view.setting(*field).as_ref() == Some(setting)
+        }),
         _ => false,
     }
 }

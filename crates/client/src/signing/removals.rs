@@ -54,12 +54,3 @@ pub fn only(command: &StaffCommand, keep: impl Fn(&MemberKey) -> bool) -> Option
     targets.retain(keep);
     (!targets.is_empty()).then_some(part)
 }
-
-/// Those of a kick or a ban.
-pub fn targets(command: &StaffCommand) -> Option<&[MemberKey]> {
-    match command {
-        Revoking { removal, .. } => targets(removal),
-        Ban { targets, .. } | Kick { targets, .. } => Some(targets),
-        _ => None,
-    }
-}

@@ -2,24 +2,23 @@
 
 use folkmoot_protocol::control::{Action, Permissions};
 use folkmoot_protocol::crypto;
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::keys::TextError;
 
-use super::{Done, Job, Order, StaffQueue};
+use super::{Done, Job, Jobs, Turn};
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::rules;
-use crate::record::Key;
+use crate::queue::judge::Verdict;
+use crate::queue::{Item, Queue};
 use crate::signing::actions::{actions, check, editions, ended_terms, invite_edits};
 use crate::signing::steps::{self, bears_on_holders};
-use crate::signing::{Pen, Reread};
-use crate::staff::overtaken::Division;
-use crate::staff::removals;
-use crate::steward::{Errand, Steward};
-use crate::{Refusal, StaffCommand, View};
+use crate::signing::{Reread, removals};
+use crate::steward::Errand;
+use crate::{Refusal, StaffCommand, View, Work};
 
 /// A command cannot be signed yet.
 struct Wait;
@@ -30,75 +29,91 @@ impl From<TextError> for Wait {
     }
 }
 
-impl StaffQueue {
+impl Jobs {
     /// Signs one job or one batch. That must be taken in by everything else before the next job looks at it.
     pub(super) fn sign_next(
         &mut self,
         core: &mut Core,
-        fold: &mut Fold,
-        keys: &Keys,
-        pen: &mut Pen<'_>,
-        steward: &Steward,
+        turn: &mut Turn<'_, '_>,
         errands: &mut Vec<Errand>,
     ) {
-        self.let_remedy_overtake_rotation(core, fold, keys);
-        self.join_before_naming(core, fold, keys);
-        while self.leave_out_spared(core, fold) {}
-        let is_removal = |job: &&Job| removals::can_share(fold, &job.order.command);
+        let (keys, steward) = (turn.keys, turn.steward);
+        self.let_remedy_overtake_rotation(core, turn.fold, keys);
+        self.join_before_naming(core, turn.fold, keys);
+        loop {
+            if !self.let_others_pass(turn.fold, turn.queue) {
+                return;
+            } else if !self.heed_verdict(core, turn) {
+                break;
+            }
+        }
+        let fold = &*turn.fold;
+        let is_removal = |job: &&Job| removals::can_share(fold, &job.command);
         let count = self.jobs.iter().take_while(is_removal).count();
-        let is_pardon = |job: &&Job| matches!(job.order.command, StaffCommand::Unban(_));
+        let is_pardon = |job: &&Job| matches!(job.command, StaffCommand::Unban(_));
         let pardons = self.jobs.iter().take_while(is_pardon).count();
         if count > 0 {
             // Waiting for more must not hold up another command, or make these miss our own rotation.
             let is_urgent = count < self.jobs.len()
                 || steward.preparing_since().is_some_and(|since| !self.removals.any_since(since));
             if (is_urgent || core.io.due(self.removals.next(&core.net, BATCH_INTERVAL)))
-                && self.sign_together(core, fold, keys, pen, count)
+                && self.sign_together(core, turn, count)
             {
                 self.removals.published(core.io.now);
             }
         } else if pardons > 0 {
             let is_urgent = pardons < self.jobs.len();
             if (is_urgent || core.io.due(self.pardons.next(&core.net, BATCH_INTERVAL)))
-                && self.sign_together(core, fold, keys, pen, pardons)
+                && self.sign_together(core, turn, pardons)
             {
                 self.pardons.published(core.io.now);
             }
         } else if let Some(job) = self.jobs.front_mut()
-            && let Ok(done) = carry_out(job, core, fold, keys, pen, steward, errands)
+            && let Ok(done) = carry_out(job, core, turn, errands)
             && let Some(job) = self.jobs.pop_front()
         {
-            self.finish(core, fold, job, done);
+            self.finish(core, turn.fold, turn.queue, job, done);
         }
     }
 
-    /// Sets aside as much of the first job as would overrule a newer decision, and says whether there was any. The rest
-    /// goes on as a job of its own, since one pardon must not save a whole raid.
-    fn leave_out_spared(&mut self, core: &mut Core, fold: &Fold) -> bool {
-        let Some(Division { by, parts }) =
-            self.jobs.front().and_then(|job| job.division(core, fold))
-        else {
-            return false;
-        };
+    /// Brings the first job that need not wait for other work to the front, and says whether there is one.
+    fn let_others_pass(&mut self, fold: &Fold, queue: &Queue) -> bool {
+        let waits = |job: &Job| queue.get(job.id).is_some_and(|it| queue.waits_its_turn(fold, it));
+        let first = self.jobs.iter().position(|job| !waits(job));
+        first
+            .and_then(|index| self.jobs.remove(index))
+            .map(|job| self.jobs.push_front(job))
+            .is_some()
+    }
+
+    /// Ends, holds or divides the first job if it was overtaken, and says whether it was.
+    fn heed_verdict(&mut self, core: &mut Core, turn: &mut Turn<'_, '_>) -> bool {
         let Some(mut job) = self.jobs.pop_front() else { return false };
-        let mut reason = settled_by(by);
-        if let Some((left_out, command)) = parts {
-            let mut name: [u8; 16] = crypto::random(&mut core.io.rng);
-            name[..8].copy_from_slice(&job.name[..8]);
-            let order = Order { command, known: job.order.known.clone(), ..job.order };
-            core.io.put(Key::Staff(name), &order);
-            self.jobs.push_front(Job { task: None, sharers: Vec::new(), name, order, ..job });
-            reason += &match removals::targets(&left_out)
-                .filter(|_| removals::targets(&self.jobs[0].order.command).is_some())
-            {
-                Some(spared) => {
-                    format!(" for {} of its accounts. The others are removed", spared.len())
-                }
-                None => " for this part of it. The rest goes ahead".into(),
-            };
-            job.order.command = left_out;
-        }
-        self.finish(core, fold, job, Err(Refusal::Invalid(reason)));
+        let done = match turn.judge(core, &job) {
+            Verdict::Go => {
+                self.jobs.push_front(job);
+                return false;
+            }
+            Verdict::Done => Ok((Vec::new(), None)),
+            Verdict::Ended(refusal) => Err(refusal),
+            Verdict::Held(reason) => Err(Refusal::Held(reason)),
+            // The rest goes on as a job of its own, since one pardon must not save a whole raid.
+            Verdict::Divided { overtaken, rest } => {
+                let Some(whole) = turn.queue.end(core, job.id) else { return true };
+                let Item { id, name, work, .. } =
+                    turn.queue.draft(core, turn.fold, Work::Staff(rest.clone()));
+                let other = Item { id, name, work, ..whole.clone() };
+                let may_be_out = job.may_be_out;
+                self.jobs.push_front(Job { may_be_out, ..Job::new(&other, rest, Vec::new()) });
+                turn.queue.push_unwatched(core, other);
+                turn.queue
+                    .push_unwatched(core, Item { work: Work::Staff(overtaken.clone()), ..whole });
+                (job.command, job.is_part) = (overtaken, true);
+                self.jobs.push_front(job);
+                return true;
+            }
+        };
+        self.finish(core, turn.fold, turn.queue, job, done);
         true
     }
 
@@ -106,9 +121,8 @@ impl StaffQueue {
     /// Full relays can too, so neither must a change of relays. They can keep an approval waiting as well.
     fn let_remedy_overtake_rotation(&mut self, core: &Core, fold: &Fold, keys: &Keys) {
         let is_remedy = |job: &Job| job.changes_relays() || job.ends_a_term(core, fold, keys);
-        let may_wait = |job: &Job| {
-            matches!(job.order.command, StaffCommand::Rotate(_) | StaffCommand::Approve(_))
-        };
+        let may_wait =
+            |job: &Job| matches!(job.command, StaffCommand::Rotate(_) | StaffCommand::Approve(_));
         if self.jobs.front().is_some_and(may_wait)
             && let Some(remedy) = self.jobs.iter().rposition(is_remedy)
         {
@@ -119,7 +133,7 @@ impl StaffQueue {
     /// 0.1.0 queued a private channel's name ahead of its maker's place in it, which sealing the name needs.
     fn join_before_naming(&mut self, core: &Core, fold: &Fold, keys: &Keys) {
         if let Some(StaffCommand::AddToChannel { channel, members }) =
-            self.jobs.get(1).map(|job| &job.order.command)
+            self.jobs.get(1).map(|job| &job.command)
             && *members == [core.key()]
             && self.jobs[0].awaited_keys(fold, keys).any(|scope| scope == channel.scope())
         {
@@ -128,35 +142,25 @@ impl StaffQueue {
     }
 
     /// Signs the first `count` jobs, which are all removals or all pardons, in as few events as their terms allow. Says whether it signed any.
-    fn sign_together(
-        &mut self,
-        core: &mut Core,
-        fold: &mut Fold,
-        keys: &Keys,
-        pen: &mut Pen<'_>,
-        count: usize,
-    ) -> bool {
+    fn sign_together(&mut self, core: &mut Core, turn: &mut Turn<'_, '_>, count: usize) -> bool {
         let mut has_signed = false;
-        // One that has to be divided waits until it is the first.
-        let mut count = self
-            .jobs
-            .iter()
-            .take(count)
-            .take_while(|job| job.division(core, fold).is_none())
-            .count();
+        // One that was overtaken waits until it is the first.
+        let going =
+            self.jobs.iter().take(count).take_while(|job| turn.judge(core, job) == Verdict::Go);
+        let mut count = going.count();
+        let Turn { fold, keys, queue, pen, .. } = turn;
         while let Some(first) = self.jobs.front().filter(|_| count > 0) {
             if let Err(refusal) = vet(first, core, fold, keys)
                 && let Some(job) = self.jobs.pop_front()
             {
-                self.finish(core, fold, job, Err(refusal));
+                self.finish(core, fold, queue, job, Err(refusal));
                 count -= 1;
                 continue;
             }
-            let (mut shared, mut places) = (self.jobs[0].order.command.clone(), vec![0]);
+            let (mut shared, mut places) = (self.jobs[0].command.clone(), vec![0]);
             for (place, job) in self.jobs.iter().enumerate().take(count).skip(1) {
-                if removals::fits(&shared, &job.order.command) && vet(job, core, fold, keys).is_ok()
-                {
-                    removals::add(&mut shared, &job.order.command);
+                if removals::fits(&shared, &job.command) && vet(job, core, fold, keys).is_ok() {
+                    removals::add(&mut shared, &job.command);
                     places.push(place);
                 }
             }
@@ -169,7 +173,7 @@ impl StaffQueue {
             let done: Vec<_> =
                 done.filter_map(|(gone, place)| self.jobs.remove(place - gone)).collect();
             for job in done {
-                self.finish(core, fold, job, events.clone().map(|events| (events, None)));
+                self.finish(core, fold, queue, job, events.clone().map(|events| (events, None)));
             }
         }
         has_signed
@@ -186,38 +190,26 @@ fn actions_of(
     Ok(all.collect::<Result<Vec<_>, _>>()?.concat())
 }
 
-fn settled_by(later: EventId) -> String {
-    format!("it was queued before log entry {later:.8}, which has settled the matter")
-}
-
 /// Whether a job may still be carried out.
 fn vet(job: &Job, core: &Core, fold: &Fold, keys: &Keys) -> Result<(), Refusal> {
-    if job.task.is_none() && matches!(job.order.command, StaffCommand::Invite(_)) {
+    if job.tasks.is_empty() && matches!(job.command, StaffCommand::Invite(_)) {
         return Err(Refusal::Invalid("nobody is waiting for its link any more".into()));
     }
-    if job.is_unwatched(core)
-        && let Some(later) = job.order.known.overtaken_by(core, fold, &job.order.command)
-    {
-        return Err(Refusal::Invalid(settled_by(later)));
-    }
-    check(core, fold, keys, &job.order.command)
+    check(core, fold, keys, &job.command)
 }
 
 fn carry_out(
     job: &mut Job,
     core: &mut Core,
-    fold: &mut Fold,
-    keys: &Keys,
-    pen: &mut Pen<'_>,
-    steward: &Steward,
+    Turn { fold, keys, queue, pen, steward, .. }: &mut Turn<'_, '_>,
     errands: &mut Vec<Errand>,
 ) -> Result<Done, Wait> {
     if let Err(refusal) = vet(job, core, fold, keys) {
         return Ok(Err(refusal));
     }
-    let steps = job.steps(core, fold, keys);
+    let steps = job.steps(core, fold, keys, queue);
     let ending = steps.iter().any(|step| !ended_terms(fold, step).is_empty());
-    let reread = (ending || bears_on_holders(&job.order.command))
+    let reread = (ending || bears_on_holders(&job.command))
         .then(|| *job.reread.get_or_insert_with(|| Reread::begin(core)));
     let permit = reread.map(|reread| reread.permit(core).ok_or(Wait)).transpose()?;
     let awaited = Vec::from_iter(job.awaited_keys(fold, keys));
@@ -234,7 +226,7 @@ fn carry_out(
         return Err(Wait);
     }
     let mut invite = None;
-    let actions = match job.order.command {
+    let actions = match job.command {
         StaffCommand::Rotate(scope) => {
             job.began.get_or_insert(core.io.now);
             errands.push(Errand::Rotate(scope));
@@ -258,7 +250,7 @@ fn carry_out(
         }
         _ => actions_of(core, fold, keys, &steps)?,
     };
-    let welcomed = match &job.order.command {
+    let welcomed = match &job.command {
         StaffCommand::AddToChannel { channel, members } => Some((channel.scope(), members.clone())),
         StaffCommand::GiveRole { role, members } => Some((role.scope(), members.clone())),
         StaffCommand::Grant { to, .. } if !fold.authority.is_member(Scope::Community, *to) => {

@@ -1,0 +1,52 @@
+//! The work that waits on this device, in a member's words.
+
+use folkmoot_client::{View, Work};
+use folkmoot_protocol::message::Body;
+
+use crate::api::WorkKind;
+use crate::{audit, names};
+
+pub fn kind(work: &Work) -> WorkKind {
+    match work {
+        Work::Message { .. } => WorkKind::Message,
+        Work::Staff(_) => WorkKind::Staff,
+        Work::Join => WorkKind::Join,
+        Work::Leave => WorkKind::Leave,
+        Work::Pick { .. } => WorkKind::Pick,
+        Work::Block { .. } => WorkKind::Block,
+        Work::HandOver { .. } => WorkKind::HandOver,
+    }
+}
+
+/// For a message it says no more than that. See [`text`].
+pub fn describe(view: &View, work: &Work) -> String {
+    match *work {
+        Work::Message { .. } => "send a message".into(),
+        Work::Staff(ref command) => audit::describe_command(view, command),
+        Work::Join => "join".into(),
+        Work::Leave => "leave".into(),
+        Work::Pick { role, on } => {
+            let name = view.member_role(role).map_or_else(|| format!("{role:.8}"), |it| it.name);
+            format!("{} the role {name}", if on { "pick" } else { "drop" })
+        }
+        Work::Block { peer, on } if peer == view.me() => {
+            format!("{} new conversations", if on { "refuse" } else { "allow" })
+        }
+        Work::Block { peer, on } => {
+            format!("{} {}", if on { "block" } else { "unblock" }, names::describe(view, peer))
+        }
+        Work::HandOver { heir } => format!("make {} the owner", names::describe(view, heir)),
+    }
+}
+
+/// What a queued message says.
+pub fn text(body: &Body) -> String {
+    match body {
+        Body::Post { text, .. }
+        | Body::RichPost { text, .. }
+        | Body::Edit { text, .. }
+        | Body::React { emoji: text, .. } => text.clone(),
+        Body::Delete { of } => format!("(deleting {of:.8})"),
+        Body::Unknown(_) => "(written by a newer version)".into(),
+    }
+}
