@@ -20,3 +20,18 @@ The newest date is kept by the client, and read from the store once at the start
 A question that was sealed twice has the later date for a reader who finds only that copy.
 
 The tests are `hostile::order`.
+
+## Naming what was seen
+
+[The switch of format](one-switch-of-format.md) made the first option possible, for display alone. Storage, paging and restrictions still go by dates. A post names up to three that its author had been shown, and is listed below them among the posts that are shown together.
+The wait is gone: a post is dated at most 1.9 s ahead, and its names do the rest.
+
+| Question | Choice | Why not the other |
+| --- | --- | --- |
+| Move the answer down, or the question up | Down | A backdated post could lift another's out of sight |
+| Name the newest by date, or the lowest on the screen | The lowest | An answer from a slow clock is dated before many others, so the answer to that would not name it |
+| Bound how far a post moves | No | A question that is sealed again days later would stay below its answers |
+| Let a page's oldest post move | Not in `moot read`, if there are older ones | Scripts go on from the first post of a page, and would get that one twice |
+
+**What is left.** Across a page's edge the order is that of the dates. A post that is dated far ahead takes those that name it along, so posts of senders who read nothing, such as bots, are then listed above them.
+Before its switch a community has only the dates and replies, and without the wait an answer from a clock that is 2 to 5 s slow can precede its question there.

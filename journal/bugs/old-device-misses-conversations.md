@@ -21,3 +21,5 @@ Any device that sees a post of the member's own, written after the closing was m
 Not chosen: a closing in the short form. To cover the other's posts it needs their date, and would then lift blocks that it did not know of.
 
 **Still open.** While requests are off no upgraded device listens to a closed conversation, so none sees the old device's post. Listening would let in the posts that the switch is meant to keep out, and was not tried. The second half of `old_close_new_answer` is expected to fail.
+
+**Closed.** Earlier programs are no longer provided for, and send nothing after [the switch of format](../one-switch-of-format.md). The short form and its test are gone. So is the second half of `old_close_new_answer`, which needed such a program's post.

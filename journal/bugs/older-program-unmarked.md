@@ -18,3 +18,5 @@ A reader without the key cannot tell the bytes apart, so it must mark both or ne
 **Cost.** A format changes. Any earlier program says of a new link that it is damaged, also for an older community, and must be updated to join or to recover by it.
 
 **Later.** An [independent review](../bugs-said-to-have-no-fix.md) found no fix either, so this is a limit in the threat model.
+
+[The switch of format](../one-switch-of-format.md) does not reach these programs' past messages, which stay as they are. It ends new cases only where such a program stops at an action that it cannot read, which was not tried.

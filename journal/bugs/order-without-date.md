@@ -1,4 +1,4 @@
-# On relays that tell no time, an answer can precede its question (open)
+# On relays that tell no time, an answer can precede its question
 
 Found by the model that wrote [the dating of posts](../order-follows-causes.md).
 
@@ -17,3 +17,5 @@ Found by the model that wrote [the dating of posts](../order-follows-causes.md).
 A fix needs posts that name those before them, which is a new format.
 
 **Test.** `hostile::order::an_answer_follows_its_question_on_relays_that_tell_no_time` is expected to fail.
+
+**Fixed.** Posts now [name what their author had seen](../order-follows-causes.md#naming-what-was-seen), once a community has switched its format. The test is a plain assertion.

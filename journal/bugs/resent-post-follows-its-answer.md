@@ -20,3 +20,5 @@ A short page misses a first copy that lies outside the two stretches, or under m
 **Tests.** `e2e::late_copies::a_resent_post` and `store::tests::moves::a_backlog_with_both_copies`. `a_question_that_a_follower_saw` is expected to fail.
 
 **Cost.** A page with posts that were sent over a second after their writing can take up to four more fetches of 100 messages, side by side. If that changes it, it is read again, at most three times.
+
+**Fixed.** An answer now [names its question](../order-follows-causes.md#naming-what-was-seen), and is shown below it whichever date that has. The test is a plain assertion.

@@ -17,3 +17,5 @@
 An upgraded device then found the block on the new relays, and gave them nothing. Its audit now looks for the lifting too, at no cost in requests. The test is `an_unblocking_is_carried_though_the_block_after_it_is_there_already`.
 
 **Still open**, if no upgraded device has the lifting. The device that has the first block then gets the same bytes as when two devices have blocked with nothing between, so one of the two cases must be answered wrongly. A block that named its lifting would not help: 0fc936e can neither read nor carry one. The fix stays, since showing a blocked sender's words is worse. The expected failure is `stale_block_hides_talk`.
+
+**Narrowed.** After [the switch of format](../one-switch-of-format.md) every device that sends carries liftings. What is left needs the only device that had the lifting to lose its disk before telling the relays, and then to block again. That leaves the same bytes as two blocks with nothing between.

@@ -125,6 +125,15 @@ async def the_invite_admits_all_but_the_banned(stage, facts):
     assert code == 1 and "banned" in answer["error"], f"the banned account's `moot join` gave {code}: {answer}"
 
 
+async def the_owner_switches_the_format(stage):
+    olive, ana = stage.member("olive"), stage.member("ana")
+    before = await ana.texts()
+    assert not (await ana.do("format"))["switched"], "it was switched unasked"
+    assert (await olive.do("format", "switch", "--timeout", "60s"))["switched"]
+    await olive.do("send", "general", "after the switch")
+    assert await ana.texts() == [*before, "after the switch"]
+
+
 async def play(moot, number):
     async with release(moot, number) as stage, asyncio.timeout(300):
         with tarfile.open(stage.archive) as archive:
@@ -145,6 +154,7 @@ async def play(moot, number):
         await queued_work_is_done(stage, facts)
         await what_was_queued_under_a_passphrase_is_sent(stage, facts)
         await the_invite_admits_all_but_the_banned(stage, facts)
+        await the_owner_switches_the_format(stage)
 
 
 if __name__ == "__main__":
