@@ -23,6 +23,14 @@ The store keeps a mark until a copy comes without one. Slow mode never hides a p
 | How do programs ask? | `Update::Marked`, `stored_after_with_marked`, and `marked` in a push | A flag on `Update::Posted` would give existing bots what slow mode used to keep from them |
 | An edit in doubt | It waits, and is fetched again if the doubt outlives the run | Its words would be shown in a post that has no mark |
 
+## Restrictions that wait
+
+Under load, two followers were once shown a post 6 and 8 s into a lockdown, after a partition. No record of that run is left, but reading the code gave three ways to it, and all are closed.
+
+- A lockdown or timeout that waited for its past counted for nothing. It now marks posts as a ban does, but for two minutes only, since a made-up lockdown would mark everyone.
+- Chat that had waited 2 s for a sync was shown.
+- The app pushed what the store had announced, though the log had ruled it out since.
+
 ## Costs and limits
 
 - A post in slow mode takes one request to each relay where it took three, and one small write where it took three. Nothing else changes on the wire. Counted from the code, not measured.

@@ -36,3 +36,7 @@ A steward of an older program does not rotate for a greeter's admission, so besi
 Senders could keep such posts and seal them again once the rotation comes. That was not built: the copy has a later date and key than a moderator's deletion of the post, so the newcomer would read deleted text.
 
 **Left to try.** A greeter could ask a steward to admit, and sign nothing herself. That takes a new kind of request, which older stewards would ignore.
+
+## Later
+
+Staff who may not rotate now ask a steward to admit, and the timed hold is gone. See [the decision](../who-admits-a-newcomer.md). That ends `newcomer-misses-posts-before-her-rotation` and `newcomer-holds-beside-an-old-steward`.

@@ -14,3 +14,7 @@ A request from before a lockdown still waits for its end, since nothing tells it
 **Cost.** One query for each closed conversation when requests come on.
 
 **Why `lockdown-hides-an-earlier-request` has no fix.** Take a note that was sent just before a lockdown, and one that an altered client sends during it under that earlier date. The sender chooses every byte, and relays are trusted with no dates, so a member who was away gets the same input in both runs. Showing it lets a raid write to everyone who is offline. So she is told that the list is incomplete.
+
+## Later
+
+A request that may precede the lockdown or timeout is now listed as *unverified*. Its posts are not fetched unasked, so it notifies nobody. A backdated one looks the same, and gains only a line in that list. One that is dated later still waits.

@@ -13,3 +13,7 @@
 **What is left.** A crowd of accounts can push a request out of the 100 that are kept. Any bound can be filled, and keeping the oldest would let the crowd shut out every later one. The expected failure is `hostile::direct::a_crowd_of_requests…`.
 
 **Considered.** An address of the notes' own could be flooded as well, and earlier programs would not read it.
+
+## Later
+
+A device now stores that it has dropped requests, and says so: `dms` exits with 4. Once the member has answered some, or their senders are banned, it looks through the notes again. A crowd can still keep the list full, for as long as it outpaces her and the staff.

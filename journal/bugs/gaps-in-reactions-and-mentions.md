@@ -30,3 +30,7 @@ At first the call `post` fetched nothing for a post that was stored.
 The test is `old posts say that their reactions` in `holes.spec.ts`.
 
 **What is left.** `caughtUp` does not wait for the mentions that were passed over. Every reported gap opens one in the mentions, so any overload would keep it false for minutes. The expected failure is in `hostile::mentions::a_gap_in_the_mentions_is_filled`.
+
+## Later
+
+The status now says that older mentions are still coming: `mentionsComing` in the local API, and `mentions_coming` in `moot status`.

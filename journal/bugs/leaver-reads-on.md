@@ -26,3 +26,7 @@ A member who leaves and returns can force no more than before: returns already t
 | Over 1,000 members: ten minutes | Tidewater loses 120 members a minute, so it would rotate ten times as often at its peak. That was not measured |
 | Up to a minute after the last rotation | A rotation for each leave would let any member force them |
 | A private channel with none of its staff online waits for the community's key | Its senders could hold their posts and deal a key, as after a kick. Anyone who may pick its role could then hold it up again and again. Not built |
+
+## Later
+
+Every scope now rotates a lone leave out at once, and later ones in batches of 42 s to two minutes. See [the decision](../batching-leaves.md).

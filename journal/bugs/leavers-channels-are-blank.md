@@ -11,3 +11,7 @@ It is right that she cannot read them, but she cannot tell them from ones that a
 and `e2e::moved_history::someone_who_is_out_awaits_no_name` forbids it. Giving the values from when she left would pass old ones off as current. What is left is a field that says which she cannot read.
 
 **Test.** `e2e::incomplete::a_leaver_is_given_no_blank`, expected to fail.
+
+## Later
+
+`moot channels` now gives such a text as null, names it in `unreadable`, and says in words that it was set since she was out.

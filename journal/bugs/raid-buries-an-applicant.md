@@ -21,3 +21,9 @@ If the stored time did not move until all was read, each command would download 
 Reading the rest in a later run was designed and not built. That run has forgotten the newer retractions, so it would grant joins and leaves that were taken back. It needs the retractions stored too, which a flood can make as many as it likes.
 
 Seen once and not traced: 100 junk envelopes of 10 KB under an invite's write key kept its applicant off a restarted steward's list for 60 s.
+
+## Later
+
+The unread span is now stored, with the retractions that have been read. The objection to that was wrong: a running device already kept only the newest 20,000 retractions, so storing those is no weaker, and takes at most 0.8 MB until the span is read.
+A later run goes on with 8 MiB, so that short commands get through a flood between them. Until then `applicants` exits with 4. A first version cut that round off in the middle of a page, and lost the span when one page was larger.
+Picks of roles in the span are passed over, since a later drop may have been forgotten; their members repeat them. The tests are `nor_does_it_for_a_device_that_stops` and `short_runs_read_a_flood`. The 60 s case is still not traced.

@@ -30,3 +30,7 @@ It asks the same of a head that is older than the stores of most relays, once th
 - The relays have lost more than 256 KiB of the log. That bound limits what a relay which keeps nothing can cost. `a_member_gives_back_more_than` is expected to fail.
 - A stock relay does not say that it was restored, so a running member does not check its heads again.
 - Anything at the parent's address counts as its past, so junk there stops members from publishing.
+
+## Later
+
+A member now gives back the whole past, checks its heads on each new connection to stock relays, and takes only a signed event as present. See [the decision](../giving-back-a-lost-past.md). Until a holder has been online, the ban still looks as if it was never made.

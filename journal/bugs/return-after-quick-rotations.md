@@ -23,3 +23,8 @@ It stores none if the log shows that clock to be slow, since old posts would the
 **Tests.** `hostile::moved_addresses::a_channel_that_is_opened_after_quick_rotations`, and `a_follower_who_stops_before_its_first_backlog` in `crates/runtime/tests/reconnecting.rs`. Both failed before.
 
 **Cost.** One more sort of the former addresses while they overflow the filter, and one write a second for a follow that awaits its backlog.
+
+## Later
+
+A first follow now notes on the disk that no relay has confirmed its mark. The next follow then reports a gap, and moves the mark by as much as the relays correct the clock. So a clock that is still as wrong skips nothing and repeats nothing.
+If the clock was mended in between, the skipped posts are reported and fetched as history. The test is `hostile::wrong_clocks::a_first_follow_that_no_relay_answers`.

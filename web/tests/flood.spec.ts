@@ -17,3 +17,22 @@ test("a flood is explained to all, and staff are told what to do", async ({ worl
   await expect(bede.text("A member is flooding the chat")).toBeVisible();
   await expect(bede.text("raid tools")).toBeHidden();
 });
+
+test("a marked post is folded until it is asked for", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  await bede.intercept({
+    toPage(text, pass) {
+      const frame = JSON.parse(text);
+      if (frame.event === "posts" && frame.new[0]?.text === "Buy now")
+        Object.assign(frame, { new: [], marked: [{ ...frame.new[0], mark: "overSlowMode" }] });
+      pass(JSON.stringify(frame));
+    },
+  });
+  await ada.say("Hello");
+  await expect(bede.post("Hello")).toBeVisible();
+  await ada.say("Buy now");
+  await expect(bede.text("Sent faster than slow mode allows")).toBeVisible();
+  await expect(bede.text("Buy now")).toBeHidden();
+  await bede.post("Sent faster").getByRole("button", { name: "Show", exact: true }).click();
+  await expect(bede.post("Buy now")).toBeVisible();
+});

@@ -240,7 +240,6 @@ impl Client {
             &ignored,
             ends_a_term,
         );
-        self.reader.marked.note_waiting_removals(&mut self.core, &self.fold);
         self.epochs.unjudged = self.catch_up.unjudged_scopes().collect();
         self.epochs.is_likely_current = self.catch_up.has_likely_epoch(&self.core, &self.fold);
         self.epochs.is_recovering = self.catch_up.awaits_first_packs() && !self.standing.has_wish();

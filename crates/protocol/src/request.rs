@@ -64,6 +64,10 @@ pub enum Ask {
         role: RoleId,
         on: bool,
     },
+    /// The asker approves these applicants. They need a new epoch, which she may not make, so a steward is to admit them.
+    Approve {
+        members: Vec<MemberKey>,
+    },
 }
 
 /// All of a rotation but its signature.
@@ -83,7 +87,7 @@ pub fn hint(key: PublicKey) -> [u8; 4] {
     std::array::from_fn(|i| key.0[i])
 }
 
-codec_enum!(Ask { 0 => Join { invite, identity, name }, 1 => Leave, 2 => Keys { epochs, rubbish }, 3 => Stuck { events }, 4 => Retract, 5 => Deal(deal), 7 => Role { role, on }, 8 => LargeDeal { deal, pieces } });
+codec_enum!(Ask { 0 => Join { invite, identity, name }, 1 => Leave, 2 => Keys { epochs, rubbish }, 3 => Stuck { events }, 4 => Retract, 5 => Deal(deal), 7 => Role { role, on }, 8 => LargeDeal { deal, pieces }, 9 => Approve { members } });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Request {

@@ -216,7 +216,15 @@ picks: Array<RolePick>, membership: Membership, joining: Joining | null,
 /**
  * What a message would wait for.
  */
-hold: Hold | null, caughtUp: boolean, relays: Array<string>, relaysReached: number, members: number, applicants: number, 
+hold: Hold | null, caughtUp: boolean, 
+/**
+ * Over 500 mentions were missed, and the older ones are still being fetched, even if `caughtUp`.
+ */
+mentionsComing: boolean, 
+/**
+ * A flood of requests is still being read, so some applicants may not be listed yet.
+ */
+applicantsComing: boolean, relays: Array<string>, relaysReached: number, members: number, applicants: number, 
 /**
  * Accounts that have left or been removed, but can still read until the key changes.
  */
@@ -687,7 +695,11 @@ export type Invite = { id: string, by: Person, expiresAt: number | null, maxUses
  */
 leftBehind: boolean, };
 
-export type Applicant = { person: Person, invite: string, askedAt: number, inviteExpired: boolean, wasKicked: boolean, 
+export type Applicant = { person: Person, invite: string, askedAt: number, inviteExpired: boolean, 
+/**
+ * It was revoked in a lockdown while they waited, as when a raid is banned. Approve such requests only one by one.
+ */
+inviteRevoked: boolean, wasKicked: boolean, 
 /**
  * Someone who is banned may have their invite, and so may be this applicant.
  */
@@ -709,7 +721,11 @@ mayLackEarlier: boolean,
 /**
  * Some request is not listed until a lockdown, or its sender's timeout, is over.
  */
-withholdsRequests: boolean, };
+withholdsRequests: boolean, 
+/**
+ * There are more requests than are listed. They come once some of those have been answered.
+ */
+moreRequests: boolean, };
 
 export type Conversation = { 
 /**
@@ -720,6 +736,10 @@ channel: string, with: Person, state: ConversationState,
  * The other is no longer a member, so nothing can be sent.
  */
 ended: boolean, 
+/**
+ * It is a request that claims to precede a lockdown or its sender's timeout, and may be backdated. Do not count it as news.
+ */
+unverified: boolean, 
 /**
  * The time of its last post or decision, or 0.
  */

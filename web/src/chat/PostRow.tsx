@@ -24,7 +24,7 @@ const MOST_REACTIONS = 20;
 
 const MARKS: Record<PostMark, string> = {
   overSlowMode: "Sent faster than slow mode allows",
-  removalPending: "Staff may have removed its author",
+  removalPending: "Staff may have removed or restricted its author",
   unsynced: "Checking that its author may still post",
 };
 

@@ -30,7 +30,10 @@ export function DirectList({ current }: { current?: string }) {
           onClick={uncover}
         >
           <MessageCircle /> <span>Direct messages</span>
-          <Count of={all.filter(({ state }) => state === "request").length} label="requests" />
+          <Count
+            of={all.filter(({ state, unverified }) => state === "request" && !unverified).length}
+            label="requests"
+          />
         </a>
         <IconButton icon={Plus} label="New direct message" onPress={() => openDialog(<NewConversationDialog />)} />
       </header>

@@ -18,8 +18,10 @@ import { NewConversationDialog } from "./DirectList";
 
 export function DirectPage() {
   const ask = useAsk();
-  const { all, takesRequests, mayLackEarlier, withholdsRequests } = useSeat((seat) => seat.conversations);
-  const { request, open, blocked } = Object.groupBy(all, ({ state }) => state);
+  const { all, takesRequests, mayLackEarlier, withholdsRequests, moreRequests } = useSeat((seat) => seat.conversations);
+  const { request, doubted, open, blocked } = Object.groupBy(all, ({ state, unverified }) =>
+    unverified ? "doubted" : state,
+  );
   const begin = (
     <Button tone="primary" icon={Plus} onPress={() => openDialog(<NewConversationDialog />)}>
       Write to someone
@@ -46,6 +48,19 @@ export function DirectPage() {
           <Section title="Requests" about="You can read one before you decide. Its sender sees only your answer.">
             <Rows conversations={request} />
           </Section>
+        )}
+        {doubted && (
+          <Section
+            title="Requests with unverified dates"
+            about="They claim to be from before a lockdown, or their sender's timeout."
+          >
+            <Rows conversations={doubted} />
+          </Section>
+        )}
+        {moreRequests && (
+          <p className="note waiting" role="status">
+            There are more requests. They are listed once you have answered or ignored some of these.
+          </p>
         )}
         <Section
           title="Conversations"

@@ -44,6 +44,7 @@ export function Applicants() {
                   <div className="grow">
                     <Name person={applicant.person} />{" "}
                     {applicant.wasKicked && <span className="chip trouble">Kicked before</span>}{" "}
+                    {applicant.inviteRevoked && <span className="chip trouble">Invite revoked</span>}{" "}
                     {applicant.inviteExpired && <span className="chip trouble">Invite expired</span>}{" "}
                     {applicant.invitePredatesBan && (
                       <span className="chip waiting">Someone banned may have this link</span>
@@ -92,9 +93,9 @@ const people = (applicants: Applicant[]) => applicants.map(({ person }) => perso
 /** The queue can grow at any moment, so this names those whom it answers, and answers no others. */
 function ApproveAll({ applicants }: { applicants: Applicant[] }) {
   const answer = useAnswer();
-  const chosen = withinLimits(applicants);
+  const chosen = withinLimits(applicants.filter(({ inviteRevoked }) => !inviteRevoked));
   const fitting = new Set(chosen);
-  const beyond = applicants.filter((applicant) => !fitting.has(applicant));
+  const beyond = applicants.filter((applicant) => !fitting.has(applicant) && !applicant.inviteRevoked);
   return (
     <FormDialog
       title={`Approve ${count(chosen.length, "request")}?`}
@@ -106,6 +107,11 @@ function ApproveAll({ applicants }: { applicants: Applicant[] }) {
         title="These will need a new invite, since theirs will be used up"
         tone="waiting"
         people={people(beyond)}
+      />
+      <Listing
+        title="These stay in the queue, since their invite is revoked. Approve them one by one"
+        tone="waiting"
+        people={people(applicants.filter(({ inviteRevoked }) => inviteRevoked))}
       />
     </FormDialog>
   );

@@ -83,7 +83,13 @@ export function applyPush(push: Push) {
       return useStore.setState({ account: push.account });
     case "community": {
       const { community } = push;
-      const conversations = { all: [], takesRequests: true, mayLackEarlier: false, withholdsRequests: false };
+      const conversations = {
+        all: [],
+        takesRequests: true,
+        mayLackEarlier: false,
+        withholdsRequests: false,
+        moreRequests: false,
+      };
       const empty = {
         layout: { channels: [], roles: [], memberRoles: [] },
         conversations,

@@ -40,6 +40,12 @@ function steps(community: Community, isDead: boolean, isAskedElsewhere: boolean)
       return { title: "You are not a member", detail: "An address is not enough. You need an invite.", failed: true };
     if (joining?.waiting === false)
       return { title: "You were not let in", detail: messageOf(joining.reason), failed: true };
+    if (hold?.kind === "relaysEmptied")
+      return {
+        title: "Waiting for the owner",
+        detail:
+          "The relays have lost their data, and nobody is let in until the owner’s app has refilled them. Your request stands if you close Folkmoot.",
+      };
     if (joining?.needsApproval)
       return {
         title: "Waiting for a moderator to approve",

@@ -127,7 +127,7 @@ pub enum Hidden {
 pub enum PostMark {
     /// Another post of its author's has this interval of slow mode.
     OverSlowMode,
-    /// Staff have signed a ban or a kick of its author, which cannot be judged until its past has come.
+    /// Staff have signed a removal or a restriction of its author, which cannot be judged until its past has come.
     RemovalPending,
     /// It came while the relays had yet to say whether its author may still post.
     Unsynced,

@@ -18,6 +18,10 @@ pub struct Status {
     pub is_backlog_coming: bool,
     /// The relays have told of every direct conversation that this member has, and of every block.
     pub knows_conversations: bool,
+    /// More mentions were missed than a backlog brings, and the older ones are still being fetched.
+    pub mentions_are_coming: bool,
+    /// A flood of requests has yet to be read to its start, so some applicants may not be listed.
+    pub has_unread_requests: bool,
     /// The key is on its way that opens the name, topic or category of one of the member's private channels.
     pub awaits_names: bool,
     /// The relays are being asked for the pieces of some key, and have not failed to give one.
@@ -195,6 +199,8 @@ pub struct Applicant {
     pub asked_at: u64,
     /// The invite has expired, and only the applicant's own date says that they asked in time.
     pub invite_expired: bool,
+    /// It was revoked in a lockdown while they waited, as when a raid is banned. Approve such requests only one by one.
+    pub invite_revoked: bool,
     pub was_kicked: bool,
     /// Someone who is banned may have their invite, and so may be this applicant.
     pub invite_predates_ban: bool,

@@ -1,9 +1,10 @@
 //! What casts doubt on a post without proving that it must be hidden, and the marked posts that are to be judged again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::message::Body;
@@ -13,7 +14,7 @@ use super::restrictions::Case;
 use super::turns::{Excess, Turns};
 use crate::PostMark;
 use crate::core::Core;
-use crate::limits::LATE_POSTS_OF_ONE;
+use crate::limits::{LATE_POSTS_OF_ONE, WAITING_RESTRICTION};
 use crate::log::fold::Fold;
 use crate::log::rules;
 use crate::wake::{Change, Part};
@@ -23,7 +24,7 @@ use crate::wake::{Change, Part};
 pub enum Until {
     /// A quorum has answered a sync that was sent then.
     Synced(Duration),
-    /// This ban or kick no longer waits, or its signer is no longer believed.
+    /// This event no longer waits, or is no longer believed.
     Decided(EventId),
     /// This event, which the post cites, is in the fold. It may have ended slow mode.
     Placed(EventId),
@@ -34,8 +35,10 @@ pub enum Until {
 #[derive(Debug)]
 pub struct Marked {
     turns: Turns,
-    /// See [`rules::waiting_removals`].
-    removals: Vec<Arc<ControlEvent>>,
+    /// The [`rules::waiting_silencings`], each with the time until which it is believed.
+    silencings: Vec<(Arc<ControlEvent>, Duration)>,
+    /// [`Authority::held`] when they were listed.
+    listed_for: [u8; 32],
     /// When the last sync was sent that chat has stopped waiting for.
     unanswered: Option<Duration>,
     provisional: VecDeque<(Held, Until)>,
@@ -45,7 +48,8 @@ impl Marked {
     pub fn new() -> Self {
         Self {
             turns: Turns::new(),
-            removals: Vec::new(),
+            silencings: Vec::new(),
+            listed_for: [0; 32],
             unanswered: None,
             provisional: VecDeque::new(),
         }
@@ -55,12 +59,21 @@ impl Marked {
         self.unanswered = self.unanswered.max(sync);
     }
 
-    pub fn note_waiting_removals(&mut self, core: &mut Core, fold: &Fold) {
-        let removals = Vec::from_iter(rules::waiting_removals(&fold.authority).cloned());
-        if !removals.iter().map(|it| it.id()).eq(self.removals.iter().map(|it| it.id())) {
-            self.removals = removals;
-            core.io.raise(Change::Progress(Part::Reader));
+    /// A removal is believed for as long as it waits. A restriction is not, since a made-up lockdown would mark everyone.
+    fn list_silencings(&mut self, authority: &Authority, now: Duration) {
+        if authority.waiting().next().is_none() {
+            self.listed_for = [0; 32];
+            return self.silencings.clear();
+        } else if std::mem::replace(&mut self.listed_for, authority.held()) == self.listed_for {
+            return;
         }
+        let known =
+            BTreeMap::from_iter(self.silencings.drain(..).map(|(it, until)| (it.id(), until)));
+        self.silencings.extend(rules::waiting_silencings(authority).map(|event| {
+            let is_removal = !event.action().removed().is_empty();
+            let until = if is_removal { Duration::MAX } else { now + WAITING_RESTRICTION };
+            (event.clone(), known.get(&event.id()).copied().unwrap_or(until))
+        }));
     }
 
     /// Marks a message that is not hidden, if it is in doubt, and keeps it if the doubt can end.
@@ -97,12 +110,15 @@ impl Marked {
             let cited = (!case.authority.is_placed(head)).then_some(Until::Placed(head));
             return Some((PostMark::OverSlowMode, next_turn.map(Until::Turn).or(cited)));
         }
-        let silences = |removal: &&Arc<ControlEvent>| {
-            rules::would_remove(case.authority, removal, content.author)
-                && (held.way != Way::History || case.at >= removal.at())
+        self.list_silencings(case.authority, core.io.now);
+        let silences = |(event, until): &&(Arc<ControlEvent>, Duration)| {
+            core.io.now < *until
+                && (!is_direct || *until == Duration::MAX)
+                && rules::would_silence(case.authority, event, content.author, content.channel)
+                && (held.way != Way::History || case.at >= event.at())
         };
-        if let Some(removal) = self.removals.iter().find(silences) {
-            return Some((PostMark::RemovalPending, Some(Until::Decided(removal.id()))));
+        if let Some((event, _)) = self.silencings.iter().find(silences) {
+            return Some((PostMark::RemovalPending, Some(Until::Decided(event.id()))));
         }
         self.unanswered.take_if(|&mut sync| !core.awaits_answers(sync));
         let is_covered = held.way == Way::History || held.at.is_some();
@@ -121,12 +137,19 @@ impl Marked {
 
     /// Those that are to be judged again now, oldest first.
     pub fn take_due(&mut self, core: &mut Core, fold: &Fold) -> Vec<Held> {
+        if self.provisional.is_empty() {
+            return Vec::new();
+        }
+        self.list_silencings(&fold.authority, core.io.now);
         let mut is_due = |until| match until {
             Until::Synced(sync) => {
                 core.io.look_again();
                 !core.awaits_answers(sync)
             }
-            Until::Decided(removal) => self.removals.iter().all(|it| it.id() != removal),
+            Until::Decided(event) => {
+                let waiting = self.silencings.iter().find(|(it, _)| it.id() == event);
+                waiting.is_none_or(|&(_, until)| until < Duration::MAX && core.io.due(until))
+            }
             Until::Placed(event) => fold.authority.is_placed(event),
             Until::Turn(second) => {
                 let wait_ms = second.saturating_mul(1000).saturating_sub(core.io.unix_ms());

@@ -367,6 +367,7 @@ impl Direct {
         }
         if self.choices.are_read() {
             self.notes.drive(core, fold, &mut self.table, &mut self.keeping);
+            self.notes.seek_dropped(core, fold, keys, &mut self.table);
             for choice in self.implied.choices(fold) {
                 self.choices.take_up(core, fold, &mut self.table, choice);
             }

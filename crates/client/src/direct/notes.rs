@@ -14,11 +14,13 @@ use super::table::Table;
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::{
-    BURIED_NOTES_APART, BURIED_NOTES_READ, CLOCK_SPREAD_MS, MARK_HELD, NOTES_WAITING,
+    BURIED_NOTES_APART, BURIED_NOTES_READ, CLOCK_SPREAD_MS, CONVERSATION_REQUESTS,
+    DROPPED_NOTES_APART, MARK_HELD, NOTES_WAITING, STALE_S,
 };
-use crate::log::conversations::bar_to_beginning;
+use crate::log::conversations::{bar_to_beginning, edit};
 use crate::log::fold::Fold;
 use crate::net::{Found, Need, Purpose, Search, SearchId};
+use crate::record::Key;
 use crate::wake::{Change, Part};
 use crate::{ConversationState, Refusal};
 
@@ -56,6 +58,9 @@ pub struct Notes {
     buried: BTreeMap<Tag, u64>,
     digging: Option<(SearchId, BTreeMap<Tag, u64>)>,
     next_dig: Duration,
+    /// If the search is for requests that there was no room for, [`Table::drops`] when it began.
+    seeks_dropped: Option<u64>,
+    next_dropped: Duration,
 }
 
 impl Notes {
@@ -98,6 +103,34 @@ impl Notes {
     /// No stream has brought those from this Unix second on.
     pub fn note_unheard(&mut self, core: &Core, fold: &Fold, keys: &Keys, since: u64) {
         self.buried.extend(addresses(core, fold, keys).into_iter().map(|address| (address, since)));
+    }
+
+    /// Looks again for the requests that were dropped, once answers or bans have made room for some.
+    pub fn seek_dropped(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        keys: &Keys,
+        table: &mut Table,
+    ) {
+        let Some(from) = fold.conversations.dropped_from else { return };
+        let undecided =
+            fold.conversations.iter().filter(|it| it.choice.is_none() && it.activity.heard_ms > 0);
+        let has_room =
+            undecided.filter(|it| !it.has_ended(&fold.authority)).count() < CONVERSATION_REQUESTS;
+        if self.is_digging() || self.has_buried() {
+            return;
+        }
+        if self.seeks_dropped.take() == Some(table.drops) {
+            edit(fold).dropped_from = None;
+            core.io.delete(Key::DroppedRequests);
+            table.note_change(core, None);
+        } else if has_room && fold.is_settled() && core.io.due(self.next_dropped) {
+            self.note_unheard(core, fold, keys, from.saturating_sub(STALE_S));
+            (self.seeks_dropped, self.next_dig) = (Some(table.drops), core.io.now);
+            self.next_dropped = core.io.now + DROPPED_NOTES_APART;
+            core.io.raise(Change::Progress(Part::Direct));
+        }
     }
 
     pub fn has_buried(&self) -> bool {

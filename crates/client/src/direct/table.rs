@@ -16,6 +16,8 @@ use crate::{ConversationState, Event};
 
 #[derive(Debug, Default)]
 pub struct Table {
+    /// How many members' requests this run has dropped for lack of room.
+    pub drops: u64,
     unstored: BTreeSet<ChannelId>,
     has_changed: bool,
     /// The dates of the other's posts in this run that may be the first after a closing.
@@ -32,7 +34,7 @@ impl Table {
         }
     }
 
-    fn note_change(&mut self, core: &mut Core, channel: Option<ChannelId>) {
+    pub fn note_change(&mut self, core: &mut Core, channel: Option<ChannelId>) {
         self.unstored.extend(channel);
         self.has_changed = true;
         core.io.raise(Change::Progress(Part::Direct));
@@ -259,6 +261,14 @@ impl Table {
             }));
         undecided.sort_unstable();
         undecided.truncate(undecided.len().saturating_sub(CONVERSATION_REQUESTS));
+        let wanted = undecided.iter().filter(|&&(is_member, ..)| is_member);
+        self.drops += wanted.clone().count() as u64;
+        if let Some(from) = wanted.map(|&(.., used_ms, _)| used_ms / 1000).min()
+            && fold.conversations.dropped_from.is_none_or(|known| from < known)
+        {
+            edit(fold).dropped_from = Some(from);
+            core.io.put(Key::DroppedRequests, &from);
+        }
         for (.., channel) in undecided {
             self.posts_ms.remove(&channel);
             let peer = edit(fold).remove(channel);

@@ -37,6 +37,8 @@ pub struct Conversation {
     pub state: ConversationState,
     /// The other is no longer a member, so nothing can be sent.
     pub has_ended: bool,
+    /// It is a request that claims to precede a lockdown or its sender's timeout, and may be backdated. It notifies nobody.
+    pub is_unverified: bool,
     /// The Unix millisecond of its last post or decision.
     pub used_ms: u64,
 }
@@ -50,7 +52,7 @@ pub struct Activity {
     pub written_ms: u64,
     /// Our latest note that a majority of the relays has taken.
     pub noted_ms: u64,
-    /// Its first note came while its sender was timed out or locked down, or requests were off. It is neither shown nor read until that is over.
+    /// Its first note came while its sender was timed out or locked down, or requests were off. It is not read unasked until that is over.
     pub is_deferred: bool,
     /// The Unix second from which it may have envelopes that we have not kept.
     pub unkept_from: Option<u64>,
@@ -203,6 +205,8 @@ pub struct Conversations {
     pub left_until: u64,
     /// Whether this device may lack some of the choices from before then.
     pub lacks_choices: bool,
+    /// The Unix second from which requests have been dropped for lack of room. They are looked for again when there is some.
+    pub dropped_from: Option<u64>,
     /// Those whose messages are received though they are not followed.
     pub heard: BTreeSet<ChannelId>,
 }
@@ -298,7 +302,9 @@ pub fn edit(fold: &mut Fold) -> &mut Conversations {
 impl View {
     fn describe_conversation(&self, entry: &Entry) -> Conversation {
         let has_ended = entry.has_ended(self.authority());
+        let is_unverified = self.is_withheld(entry) && self.may_precede_its_bar(entry);
         let state = match entry.state() {
+            _ if is_unverified => ConversationState::Request,
             // So that a ban clears up after a spammer.
             ConversationState::Request if self.authority().is_banned(entry.pair.peer()) => {
                 ConversationState::Closed
@@ -306,7 +312,25 @@ impl View {
             state => state,
         };
         let (channel, peer, used_ms) = (entry.channel, entry.pair.peer(), entry.used_ms());
-        Conversation { channel, peer, state, has_ended, used_ms }
+        Conversation { channel, peer, state, has_ended, is_unverified, used_ms }
+    }
+
+    /// Whether it would be a request, but for a lockdown or its sender's timeout.
+    fn is_withheld(&self, entry: &Entry) -> bool {
+        entry.activity.is_deferred
+            && entry.state() == ConversationState::Closed
+            && !entry.has_ended(self.authority())
+            && self.takes_requests()
+    }
+
+    /// Whether its note is dated before its sender can have known of that.
+    fn may_precede_its_bar(&self, entry: &Entry) -> bool {
+        let (authority, at) = (self.authority(), entry.activity.heard_ms / 1000);
+        let mut bars =
+            rules::restrictions_on(authority, entry.pair.peer(), ChannelId([0; _]), Act::React);
+        entry.choice.is_none()
+            && bars
+                .all(|bar| !bar.period.contains(&at) || rules::may_precede(authority, bar.edit, at))
     }
 
     /// The member's direct conversations, the last used first.
@@ -346,12 +370,12 @@ impl View {
 
     /// Whether some request is not shown until its sender's timeout, or a lockdown, is over.
     pub fn withholds_requests(&self) -> bool {
-        let is_withheld = |it: &Entry| {
-            it.activity.is_deferred
-                && it.state() == ConversationState::Closed
-                && !it.has_ended(self.authority())
-        };
-        self.takes_requests() && self.conversations.iter().any(is_withheld)
+        self.conversations.iter().any(|it| self.is_withheld(it) && !self.may_precede_its_bar(it))
+    }
+
+    /// Whether there are more requests than are listed. They come once some of those have been answered.
+    pub fn has_more_requests(&self) -> bool {
+        self.conversations.dropped_from.is_some() && self.takes_requests()
     }
 
     /// Whether an account is among those who read and write in a channel or a conversation now.

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{Action, ControlEvent, Edit, Field, Value};
+use folkmoot_protocol::control::{Action, ControlEvent, Edit, Field, Permissions, Value};
 use folkmoot_protocol::ids::{InviteId, MemberKey, Scope};
 use folkmoot_protocol::keys;
 
+use super::fold::Fold;
 use super::rules;
 
 /// Whether a member is handed the keys of epochs from before they last joined.
@@ -30,8 +31,26 @@ pub fn awaits_epoch(authority: &Authority, member: MemberKey) -> bool {
         && leaves_out(authority, scope, admissions.into_iter().filter(is_since))
 }
 
+/// Keeps the list of the admissions for which [`is_half_done`] holds.
+pub fn follow_half_done(all: &mut Vec<Arc<ControlEvent>>, fold: &Fold) {
+    if fold.news.revised {
+        *all = fold.authority.admissions_since_epoch(Scope::Community).cloned().collect();
+    } else if fold.news.in_fold() {
+        all.extend(fold.news.placed.iter().cloned());
+    } else {
+        return;
+    }
+    all.retain(|event| is_half_done(&fold.authority, event));
+}
+
+/// Whether an admission needs a rotation that its signer owes. Nothing is sealed meanwhile, since the newcomer could never read it.
+/// Someone who may not rotate leaves such admissions to a steward, and cannot stop a community by making one up.
+pub fn is_half_done(authority: &Authority, event: &Arc<ControlEvent>) -> bool {
+    takes_epoch(authority, event) && rules::may(authority, event.signer(), Permissions::ROTATE)
+}
+
 /// Whether an event has let someone into the community to whom its current key may not be delivered. It is quick where none is.
-pub fn takes_epoch(authority: &Authority, event: &Arc<ControlEvent>) -> bool {
+fn takes_epoch(authority: &Authority, event: &Arc<ControlEvent>) -> bool {
     let Some((Scope::Community, mut members)) = event.action().admitted() else { return false };
     authority.epoch(Scope::Community).is_some_and(|epoch| !authority.in_past(event.id(), epoch))
         && authority.event_rank(event.id()).is_some()

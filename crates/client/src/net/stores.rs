@@ -181,6 +181,11 @@ impl Net {
         self.relays.get(&relay)?.lost_before()
     }
 
+    /// The listed relays that do not say when their stores began.
+    pub fn dateless(&self) -> RelaySet {
+        self.select(|relay| relay.store_date.is_none()) & self.listed
+    }
+
     /// The listed relays that have lost something from this Unix second or later.
     pub fn renewed_since(&self, unix_s: u64) -> RelaySet {
         self.select(|relay| relay.lost_before() >= Some(unix_s)) & self.listed

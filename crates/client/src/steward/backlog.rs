@@ -2,13 +2,14 @@
 //!
 //! The stream gives the newest [`REQUESTS_BACKLOG`] of the last week. A device pages back from there to its [`Checkpoint`], which holds
 //! the requests that were unanswered when it last read them all. It reads a flood in rounds, and works as usual in between.
+//! What it has yet to read of one is stored too, with the retractions that may end requests in there.
 
 use std::time::Duration;
 
 use folkmoot_protocol::codec_struct;
+use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::request::Request;
 use folkmoot_protocol::wire::Place;
-use tracing::warn;
 
 use crate::core::Core;
 use crate::limits::*;
@@ -25,9 +26,28 @@ pub struct Checkpoint {
 
 codec_struct!(Checkpoint { until, unanswered });
 
+/// Whose requests are taken back, up to which round and date.
+pub type Retraction = (MemberKey, (u32, u64));
+
+/// The Unix seconds before the checkpoint that a flood has kept us from reading.
+#[derive(Debug)]
+pub struct Unread {
+    since: u64,
+    until: Option<u64>,
+    /// Those that have been read, all of which are later.
+    retractions: Vec<Retraction>,
+}
+
+codec_struct!(Unread { since, until, retractions });
+
 #[derive(Debug, Default)]
 pub struct Backlog {
     pub checkpoint: Checkpoint,
+    /// An earlier run's, until we take it up.
+    pub unread: Option<Unread>,
+    /// Where that began and ended.
+    resumed: Option<(u64, u64)>,
+    has_stored_unread: bool,
     /// The stored envelopes that the stream has given since the last paging, and that are newer than the checkpoint.
     streamed: u32,
     /// Whether any request has come that the checkpoint does not cover.
@@ -47,6 +67,8 @@ struct Paging {
     until: Option<u64>,
     began: Duration,
     is_later_round: bool,
+    /// It ends with the page that passes [`RESUMED_REQUEST_BYTES`].
+    is_short: bool,
     /// More relays than can be liars have said in this round that they have more.
     is_real: bool,
     search: Option<SearchId>,
@@ -77,7 +99,21 @@ impl Backlog {
 
     /// The Unix second from which this run reads every request.
     pub fn since(&self, core: &Core) -> u64 {
-        self.checkpoint.until.min(super::oldest_request(core))
+        let resumed = self.resumed.map_or(u64::MAX, |(since, _)| since);
+        self.checkpoint.until.min(super::oldest_request(core)).min(resumed)
+    }
+
+    /// Whether an earlier run has read what followed a request that has been paged, and kept only the retractions.
+    pub fn is_resumed(&self, incoming: &Incoming) -> bool {
+        incoming.topic.is_none()
+            && self.resumed.is_some_and(|(_, until)| incoming.event.created_at <= until)
+    }
+
+    /// Whether some of a flood has yet to be read.
+    pub fn has_unread(&self) -> bool {
+        self.unread.is_some()
+            || self.resting.is_some()
+            || self.paging.as_ref().is_some_and(|it| it.is_later_round)
     }
 
     pub fn note(&mut self, incoming: &Incoming) {
@@ -108,14 +144,28 @@ impl Backlog {
             || listed_at > Some(until + REQUESTS_OVERLAP.as_secs())
     }
 
-    /// For once the stream has been read. `founded` is the date of the genesis.
-    pub fn drive(&mut self, core: &mut Core, fold: &Fold, founded: u64) {
+    /// For once the stream has been read. `founded` is the date of the genesis. Gives the retractions that an earlier run has stored.
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, founded: u64) -> Vec<Retraction> {
+        self.has_stored_unread |= self.unread.is_some();
         if !self.is_joined
-            && !self.checkpoint.unanswered.is_empty()
+            && (!self.checkpoint.unanswered.is_empty() || self.unread.is_some())
             && self.may_have_lost_retractions(core, fold)
         {
             (self.checkpoint, self.streamed) = (Checkpoint::default(), REQUESTS_BACKLOG);
+            self.unread = None;
         }
+        let retractions = self.unread.take().map(|Unread { since, until, retractions }| {
+            self.resumed = Some((since, until.unwrap_or(self.checkpoint.until)));
+            let (began, is_later_round, is_short) = (core.io.now, true, true);
+            self.resting =
+                Some(Paging { since, until, began, is_later_round, is_short, ..Paging::default() });
+            retractions
+        });
+        self.page(core, founded);
+        retractions.unwrap_or_default()
+    }
+
+    fn page(&mut self, core: &mut Core, founded: u64) {
         if self.paging.is_none() && !self.is_read() {
             let streamed_since = super::oldest_request(core);
             let until = (!self.may_be_cut()).then_some(streamed_since);
@@ -129,13 +179,7 @@ impl Backlog {
         }
         let Some(paging) = &mut self.paging else { return };
         if paging.bytes > PAGED_REQUEST_BYTES || paging.pages > REQUEST_PAGES {
-            warn!(
-                "the relays hold too many requests to read at once. Older ones are read only if this program keeps running"
-            );
-            let owed = self.resting.as_ref().map_or(u64::MAX, |earlier| earlier.since);
-            paging.since = paging.since.min(owed);
-            self.resting = paging.next_round(core.io.now).or(self.resting.take());
-            return self.abandon(core);
+            return self.end_round(core);
         }
         if let Some(search) = paging.search {
             let Some(found) = core.net.finished(search) else { return };
@@ -145,6 +189,9 @@ impl Backlog {
             } else if found.next.is_some() {
                 (paging.until, paging.pages) = (found.next, paging.pages + 1);
                 paging.is_real = found.continuing.len() > core.net.most_liars();
+                if paging.is_short && paging.is_real && paging.bytes > RESUMED_REQUEST_BYTES {
+                    return self.end_round(core);
+                }
             } else {
                 return self.abandon(core);
             }
@@ -158,6 +205,15 @@ impl Backlog {
         }
     }
 
+    fn end_round(&mut self, core: &mut Core) {
+        if let Some(paging) = &mut self.paging {
+            let owed = self.resting.as_ref().map_or(u64::MAX, |earlier| earlier.since);
+            paging.since = paging.since.min(owed);
+            self.resting = paging.next_round(core.io.now).or(self.resting.take());
+        }
+        self.abandon(core);
+    }
+
     pub fn abandon(&mut self, core: &mut Core) {
         self.paging
             .take()
@@ -168,13 +224,25 @@ impl Backlog {
     }
 
     /// For when every request that has come has been opened.
-    pub fn store(&mut self, core: &mut Core, unanswered: impl FnOnce(&Core) -> Vec<Request>) {
+    pub fn store(
+        &mut self,
+        core: &mut Core,
+        unanswered: impl FnOnce(&Core) -> Vec<Request>,
+        retractions: impl FnOnce() -> Vec<Retraction>,
+    ) {
         if self.has_news && self.stored_at.is_none_or(|at| core.io.due_lazily(at + REQUESTS_STORED))
         {
             (self.has_news, self.stored_at) = (false, Some(core.io.now));
             self.checkpoint.until = core.io.unix_s().saturating_sub(REQUESTS_OVERLAP.as_secs());
             let unanswered = unanswered(core);
             core.io.put(Key::Requests, &Checkpoint { unanswered, ..self.checkpoint });
+            if let Some(Paging { since, until, .. }) = self.resting {
+                core.io
+                    .put(Key::UnreadRequests, &Unread { since, until, retractions: retractions() });
+                self.has_stored_unread = true;
+            } else if std::mem::take(&mut self.has_stored_unread) {
+                core.io.delete(Key::UnreadRequests);
+            }
         }
     }
 }

@@ -53,7 +53,7 @@ impl Unsaved {
 impl Precomputer {
     /// When a rotation should take up what has been dealt. Until then a restart loses it, and latecomers lack it.
     pub fn due(&self) -> Option<Duration> {
-        self.since.map(|since| since + LEAVE_ROTATION)
+        self.since.map(|since| since + PRECOMPUTED_WAIT)
     }
 
     pub fn new_epoch(&mut self, core: &mut Core) {
@@ -77,7 +77,7 @@ impl Precomputer {
             if unsaved.drive(core, tools, scope) {
                 *forest = unsaved.forest.clone();
                 // A relay that is away for longer misses the rotation too, and is refilled for that.
-                let expires = now + LEAVE_ROTATION + CONTROL_LIFETIME;
+                let expires = now + PRECOMPUTED_WAIT + CONTROL_LIFETIME;
                 self.end()
                     .into_iter()
                     .for_each(|piece| core.net.release_at_leisure(piece, expires));
@@ -105,7 +105,7 @@ impl Precomputer {
             Some(PrecomputedCohorts { pieces, forest }) => {
                 self.unsaved = Some(Unsaved { began, unsent: pieces, sent: Vec::new(), forest })
             }
-            None => self.rest_until = began + LEAVE_ROTATION,
+            None => self.rest_until = began + PRECOMPUTED_WAIT,
         }
         self.since.get_or_insert(began);
         core.io.raise(Change::Progress(Part::Steward));

@@ -10,7 +10,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::cluster::Host;
 use super::process::{raise_open_files, subcommand};
-use super::program::{RelayProgram, private_address, publish};
+use super::program::{RelayProgram, private_address, publish, vouch_as_owner};
 use super::setting::{PlanArgs, RunArgs};
 use super::shortage;
 use crate::history::{Folder, Past};
@@ -140,6 +140,11 @@ async fn play(
     }
     for events in Folder(&history).events() {
         try_join_all(args.relays.iter().map(|url| publish(&events, url))).await?;
+    }
+    if !args.relays.is_empty() {
+        let (owner, past) = (plan.seed().identity(OWNER), Past::load(Folder(&history), plan)?);
+        try_join_all(args.relays.iter().map(|url| vouch_as_owner(&owner, past.address(), url)))
+            .await?;
     }
 
     let cores = std::thread::available_parallelism()?.get();

@@ -11,8 +11,11 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use folkmoot_client::Frame;
-use folkmoot_protocol::wire::FromRelay;
+use folkmoot_client::{Frame, RelayInfo};
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::invite::Address;
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::{FromRelay, Payload, Place};
 use folkmoot_runtime::driver::{Connector, Transport, WebSockets};
 
 use super::{RelayProcess, process};
@@ -157,9 +160,33 @@ pub async fn moot() -> anyhow::Result<PathBuf> {
 
 /// Publishes a file of events, one a line, to a running relay.
 pub async fn publish(events: &Path, url: &str) -> anyhow::Result<()> {
+    let lines = BufReader::new(File::open(events)?).lines();
+    publish_all(url, |_| lines).await
+}
+
+/// Leaves the owner's word that a running relay has been given the log. Its store is younger than the history, so members
+/// would take it for one that has lost its data.
+pub async fn vouch_as_owner(owner: &SecretKey, address: &Address, url: &str) -> anyhow::Result<()> {
+    let owner = address.member_key(owner);
+    let publisher = Publisher {
+        control: &address.control,
+        key: &owner,
+        date: crate::time::unix_micros() as u64 / 1_000_000,
+    };
+    let voucher = |store: folkmoot_feeds::StoreId| {
+        let (word, place) = (Payload::Delivery(Vec::new()), Place::Refilled(store.0));
+        Ok(publisher.payload(&word, &[place], &mut rand::rng()).json().to_owned())
+    };
+    publish_all(url, |info| info.features.store.map(|it| voucher(it.id)).into_iter()).await
+}
+
+async fn publish_all<I: Iterator<Item = std::io::Result<String>>>(
+    url: &str,
+    events: impl FnOnce(RelayInfo) -> I,
+) -> anyhow::Result<()> {
     let connecting = WebSockets::default().connect(url).await;
-    let (mut relay, _) = connecting.with_context(|| format!("cannot reach {url}"))?;
-    let (mut lines, mut unanswered) = (BufReader::new(File::open(events)?).lines(), 0);
+    let (mut relay, info) = connecting.with_context(|| format!("cannot reach {url}"))?;
+    let (mut lines, mut unanswered) = (events(info), 0);
     loop {
         for event in lines.by_ref().take(IN_FLIGHT - unanswered) {
             relay.send(Frame::Text(format!("[\"EVENT\",{}]", event?).into()))?;

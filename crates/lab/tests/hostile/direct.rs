@@ -12,7 +12,6 @@ use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing, epoch_ref};
 use folkmoot_protocol::wire::{Envelope, KIND, Received, Tag};
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::stop;
 
@@ -368,7 +367,8 @@ fn a_timeout_or_a_lockdown_stops_new_conversations_while_it_lasts_and_no_others(
         moot.restart_with_records(YUL);
         moot.wait(5);
         assert_eq!((got(&moot, MEG), got(&moot, YUL)), (vec!["1", "2"], vec![]));
-        assert_eq!(state(&moot, YUL, XAN), Some(ConversationState::Closed));
+        let request = moot.members[YUL].client.view().conversation_with(moot.key(XAN));
+        assert!(request.unwrap().is_unverified);
 
         if is_lockdown {
             moot.set(ANN, field, Setting::Number(0));
@@ -400,7 +400,15 @@ fn a_crowd_of_requests_is_cut_to_a_hundred_and_pushes_out_no_conversation() {
         (got(&moot, YUL), state(&moot, YUL, 139)),
         (vec!["1", "2"], Some(ConversationState::Request))
     );
-    known_bug("dm-under-mentions", state(&moot, YUL, 20) == Some(ConversationState::Request));
+    assert!(state(&moot, YUL, 20).is_none() && moot.members[YUL].client.view().has_more_requests());
+    moot.restart_with_records(YUL);
+    moot.wait(10);
+    for member in 110..140 {
+        decide(&mut moot, YUL, member, Stance::Closed);
+    }
+    moot.wait(70);
+    assert_eq!(state(&moot, YUL, 20), Some(ConversationState::Request));
+    assert!(!moot.members[YUL].client.view().has_more_requests());
 }
 
 #[test]
@@ -463,8 +471,10 @@ fn a_lockdown_hides_no_earlier_request() {
         }
         moot.restart_with_records(YUL);
         moot.wait(30);
+        let view = moot.members[YUL].client.view();
+        assert_eq!(view.conversation_with(moot.key(XAN)).unwrap().is_unverified, locks_down);
+        assert_eq!((got(&moot, YUL).is_empty(), view.withholds_requests()), (locks_down, false));
         state(&moot, YUL, XAN) == Some(ConversationState::Request)
     };
-    assert!(is_listed(false));
-    known_bug("lockdown-hides-an-earlier-request", is_listed(true));
+    assert!(is_listed(false) && is_listed(true));
 }

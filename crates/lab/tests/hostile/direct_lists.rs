@@ -1,7 +1,7 @@
 //! A saved direct message is listed for its recipient, and a block holds, whichever device knew what when.
 
 use folkmoot_client::ConversationState::{Blocked, Closed, Open, Request};
-use folkmoot_client::{Act, Command, Event, Setting, StaffCommand};
+use folkmoot_client::{Act, Command, Event, Setting};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::direct::{Choice, Stance};
 use folkmoot_protocol::message::{Body, Content};
@@ -141,7 +141,15 @@ fn a_welcome_waits_for_a_key_that_the_newcomer_gets() {
     crate::newcomers::make_a_greeter(&mut moot, XAN);
     stop(&mut moot, [OWNER]);
     let (before, asked) = (moot.epoch(), moot.unix_s());
-    moot.command(XAN, Command::Staff(StaffCommand::Approve(vec![moot.key(nina)])));
+    // As an earlier program's greeter did.
+    let members = vec![folkmoot_protocol::control::Admission {
+        member: moot.key(nina),
+        identity: None,
+        picked_at: None,
+    }];
+    let (scope, invite) = (folkmoot_protocol::ids::Scope::Community, Some(invite.id()));
+    let admit = folkmoot_protocol::control::Action::Admit { scope, invite, members, names: None };
+    moot.forge(XAN, moot.draft(XAN, admit));
     while moot.members[YUL].client.view().member(moot.key(nina)).is_none() {
         assert!(moot.unix_s() < asked + 30);
         moot.tick();

@@ -489,3 +489,33 @@ fn a_last_place_that_two_vanished_rivals_have_claimed_can_still_be_given() {
     assert!(is_given(300));
     known_bug("invites-last-place", (0..60).step_by(6).all(is_given));
 }
+
+#[test]
+fn whoever_waits_in_a_lockdown_stays_in_the_queue_when_the_raids_invite_is_revoked() {
+    let mut moot = Moot::new();
+    let invite = moot.invite();
+    moot.set(OWNER, Field::Lockdown, Setting::Number(moot.unix_s()));
+    let (nina, asked_at) = (moot.arrive(&invite), moot.unix_s());
+    moot.wait(10);
+    moot.set(OWNER, Field::InviteRevoked(invite.id()), Setting::Flag(true));
+    moot.wait(10);
+    let late = moot.arrive(&invite);
+    moot.wait(10);
+    moot.set(OWNER, Field::Lockdown, Setting::Number(0));
+    moot.restart_with_records(nina);
+    moot.restart_with_records(MEG);
+    moot.wait(30);
+    for staff in [OWNER, MEG] {
+        let waiting = moot.members[staff].client.applicants();
+        let waiting = Vec::from_iter(
+            waiting.iter().map(|it| (it.member, it.invite_revoked, it.asked_at >= asked_at)),
+        );
+        assert_eq!(waiting, [(moot.key(nina), true, true)]);
+    }
+    let standing = |moot: &Moot, who: usize| moot.members[who].client.status().membership;
+    assert_eq!(standing(&moot, nina), Membership::Joining(Joining::AwaitingApproval));
+    assert_eq!(standing(&moot, late), Membership::Joining(Joining::InviteRevoked));
+    moot.order(MEG, StaffCommand::Approve(vec![moot.key(nina)]));
+    moot.wait(10);
+    assert_eq!(standing(&moot, nina), Membership::Member);
+}

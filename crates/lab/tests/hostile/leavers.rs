@@ -7,7 +7,6 @@ use folkmoot_protocol::message::Body;
 
 use crate::filled_gaps::stored_causes;
 use crate::flooder::read_history;
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::old_decisions::set_steward;
 use crate::precomputed_cohorts::admit;
@@ -66,14 +65,12 @@ fn a_lone_leave_changes_the_keys_at_once() {
 }
 
 #[test]
-fn in_a_large_community_it_changes_those_of_small_private_channels() {
-    let [public, private] = reads_on(&mut settled(true, 1_200));
-    assert!(!private);
-    known_bug("leaver-reads-on", !public);
+fn it_does_so_in_a_large_community_too() {
+    assert_eq!(reads_on(&mut settled(true, 1_200)), [false; 2]);
 }
 
 #[test]
-fn leaves_that_follow_one_another_share_a_rotation_a_minute() {
+fn leaves_that_follow_one_another_share_a_rotation_in_42_seconds() {
     let mut moot = settled(true, 0);
     let invite = moot.invite();
     let leavers = Vec::from_iter((0..12).map(|_| moot.arrive(&invite)));
@@ -85,7 +82,7 @@ fn leaves_that_follow_one_another_share_a_rotation_a_minute() {
     }
     moot.wait(10);
     assert_eq!(moot.fold(OWNER).awaiting_lockout(), 0);
-    assert_eq!(moot.fold(OWNER).rotation_count(Scope::Community) - before, 3);
+    assert_eq!(moot.fold(OWNER).rotation_count(Scope::Community) - before, 4);
 }
 
 #[test]

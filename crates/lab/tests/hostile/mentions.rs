@@ -148,14 +148,14 @@ fn a_gap_in_the_mentions_is_filled_in_the_same_run_or_a_later_one() {
         moot.restart_with_records(YUL);
         moot.wait(70);
         let mut shown = BTreeSet::from_iter(moot.shown(YUL).into_iter().map(String::from));
-        if feeds && !restarts {
-            crate::known_bug::known_bug("gaps-in-reactions-and-mentions", shown.len() == 900);
-        }
+        let is_coming = |moot: &Moot| moot.members[YUL].client.status().mentions_are_coming;
+        assert!(shown.len() == 900 || is_coming(&moot));
         if restarts {
             moot.restart_with_records(YUL);
         }
         moot.wait(600);
         shown.extend(moot.shown(YUL).into_iter().map(String::from));
         assert_eq!(shown.len(), 900, "feeds: {feeds}, restarts: {restarts}");
+        assert!(!is_coming(&moot));
     }
 }

@@ -1,5 +1,6 @@
 //! Whoever is let in can read what is sent afterwards, and no more of the past than they were meant to.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use folkmoot_client::{Command, Event, InviteTerms, Outcome, Setting, StaffCommand, Succession};
@@ -9,7 +10,6 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::message::Body;
 
-use crate::known_bug::known_bug;
 use crate::member_roles::{audited, say, view};
 use crate::moot::*;
 use crate::moves::{VAULT, stop};
@@ -283,38 +283,63 @@ fn a_greeter_approves_nobody_who_would_miss_posts_until_a_steward_comes() {
 }
 
 #[test]
-fn a_greeters_made_up_admissions_hold_messages_only_once() {
+fn a_greeters_made_up_admissions_hold_no_messages() {
     let (mut moot, _) = with_a_greeter_and_an_applicant(false);
     moot.set(OWNER, Field::WithholdHistory, Setting::Flag(true));
     stop(&mut moot, [OWNER]);
-    for round in 0..8 {
+    for _ in 0..8 {
         let member = SecretKey::random(&mut moot.rng).public();
         let members = vec![Admission::new(member, None)];
         let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
         moot.forge(XAN, moot.draft(XAN, admit));
         moot.wait(5);
-        assert!(round < 3 || moot.members[YUL].client.status().hold.is_none());
+        assert!(moot.members[YUL].client.status().hold.is_none());
     }
 }
 
 #[test]
 fn a_newcomer_misses_no_post_if_the_last_steward_stops_just_as_she_is_let_in() {
-    let reads_the_welcome = |away_s| {
+    for (approver, away_s) in [(XAN, 8), (XAN, 60), (XAN, 600), (OWNER, 600)] {
         let (mut moot, nina) = with_a_greeter_and_an_applicant(false);
+        let (general, is_in) = (moot.general(), |moot: &Moot| {
+            moot.fold(YUL).is_member(Scope::Community, moot.key(nina))
+        });
         stop(&mut moot, [OWNER]);
-        moot.order(XAN, StaffCommand::Approve(vec![moot.key(nina)]));
-        moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("welcome") });
+        if approver == XAN {
+            moot.command(XAN, Command::Staff(StaffCommand::Approve(vec![moot.key(nina)])));
+        } else {
+            // Its rotation never left the owner's device.
+            let members =
+                vec![Admission { member: moot.key(nina), identity: None, picked_at: None }];
+            let invite = Some(moot.members[XAN].client.applicants()[0].invite);
+            let admit = Action::Admit { scope: Scope::Community, invite, members, names: None };
+            moot.forge(OWNER, moot.draft(OWNER, admit));
+        }
         moot.wait(away_s);
+        let was_in = is_in(&moot);
+        moot.command(YUL, Command::Send { channel: general, body: Body::text("meanwhile") });
+        moot.wait(5);
+        // Either she is not in yet and the talk goes on, or it waits for her key.
+        assert_eq!((was_in, moot.shown(MEG).contains(&"meanwhile")), (approver == OWNER, !was_in));
         moot.restart_with_records(OWNER);
         moot.wait(30);
-        let general = moot.general();
+        assert!(is_in(&moot), "{approver} {away_s}");
         say(&mut moot, YUL, general, "later");
-        let readable = readable_by(&moot, nina);
-        assert!(readable.contains(&"later".into()) && !readable.contains(&"before".into()));
-        readable.contains(&"welcome".into())
-    };
-    assert!(reads_the_welcome(8));
-    known_bug("newcomer-misses-posts-before-her-rotation", reads_the_welcome(60));
+        let expected = if was_in { &["meanwhile", "later"][..] } else { &["later"] };
+        assert_eq!(
+            BTreeSet::from_iter(readable_by(&moot, nina)),
+            expected.iter().map(|&it| it.into()).collect()
+        );
+    }
+}
+
+#[test]
+fn a_steward_admits_nobody_for_someone_who_may_not_admit() {
+    let (mut moot, nina) = with_a_greeter_and_an_applicant(false);
+    moot.ask(YUL, folkmoot_protocol::request::Ask::Approve { members: vec![moot.key(nina)] });
+    moot.wait(60);
+    assert!(!moot.fold(OWNER).is_member(Scope::Community, moot.key(nina)));
+    assert_eq!(moot.members[OWNER].client.applicants().len(), 1);
 }
 
 #[test]
@@ -335,15 +360,13 @@ fn a_newcomer_does_not_wait_for_keys_that_are_withheld() {
     )));
 }
 
-/// The steward of an older program is online, and does not rotate for another's admission. To a sender that looks like this.
 #[test]
 fn no_send_waits_for_a_newcomers_rotation_that_does_not_come() {
     let (mut moot, nina) = with_a_greeter_and_an_applicant(false);
     stop(&mut moot, [OWNER, nina]);
-    moot.order(XAN, StaffCommand::Approve(vec![moot.key(nina)]));
+    moot.command(XAN, Command::Staff(StaffCommand::Approve(vec![moot.key(nina)])));
+    moot.wait(1);
     moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("soon") });
     moot.wait(5);
-    known_bug("newcomer-holds-beside-an-old-steward", moot.shown(MEG).contains(&"soon"));
-    moot.wait(11);
     assert!(moot.shown(MEG).contains(&"soon"));
 }

@@ -206,6 +206,19 @@ fn nor_does_it_for_a_device_that_stops_before_it_has_read_it_all() {
     moot.restart_with_records(OWNER);
     moot.wait(15);
     moot.restart_with_records(OWNER);
-    moot.wait(60);
-    crate::known_bug::known_bug("raid-buries-an-applicant", lists_only(&moot, nina));
+    moot.wait(5);
+    assert!(moot.members[OWNER].client.status().has_unread_requests);
+    moot.wait(55);
+    assert!(lists_only(&moot, nina) && !moot.members[OWNER].client.status().has_unread_requests);
+}
+
+#[test]
+fn short_runs_read_a_flood_between_them_and_remember_its_retractions() {
+    let (mut moot, nina) = after_a_flood(56 << 20, 4 << 20);
+    moot.pass_days(1);
+    for _ in 0..8 {
+        moot.restart_with_records(OWNER);
+        moot.wait(15);
+    }
+    assert!(lists_only(&moot, nina) && !moot.members[OWNER].client.status().has_unread_requests);
 }

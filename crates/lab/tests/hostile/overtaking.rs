@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use folkmoot_client::{Hold, PostMark, StaffCommand};
-use folkmoot_protocol::control::{Action, ControlEvent, Draft, Permissions, Rank};
+use folkmoot_protocol::control::{
+    Action, ControlEvent, Draft, Edit, Field, Permissions, Rank, Value,
+};
 use folkmoot_protocol::ids::EventId;
 
 use crate::moot::*;
@@ -244,4 +246,37 @@ fn new_chat_does_not_overtake_what_a_pause_has_held() {
     }
     moot.wait(5);
     assert_eq!(moot.shown(YUL), texts);
+}
+
+/// As when a partition heals, and the other side's chat comes ahead of what lies below its lockdown.
+#[test]
+fn a_restriction_that_waits_for_its_past_marks_posts_for_a_while() {
+    for (is_lockdown, has_a_past) in [(true, true), (false, true), (true, false)] {
+        let mut moot = Moot::on(8, true);
+        (OWNER..=XAN).for_each(|member| moot.members[member].running = false);
+        let past = moot.draft(MEG, Action::Merge { packed: false });
+        let past = past.sign(&moot.secret_key(MEG)).unwrap();
+        let (field, number) = match is_lockdown {
+            true => (Field::Lockdown, moot.unix_s()),
+            false => (Field::Timeout(moot.key(XAN)), moot.unix_s() + 3_600),
+        };
+        let edits = vec![Edit { field, value: Value::Number(number) }];
+        moot.forge(
+            MEG,
+            Draft { parents: vec![past.id()], ..moot.draft(MEG, Action::Edit { edits }) },
+        );
+        moot.wait(8);
+        moot.post(XAN, "spam", moot.now().unix_ms);
+        moot.post(ANN, "hello", moot.now().unix_ms);
+        moot.wait(2);
+        assert_eq!(
+            (moot.shown(YUL), moot.marked(YUL)),
+            (vec!["hello"], vec![("spam", PostMark::RemovalPending)])
+        );
+        if has_a_past {
+            moot.publish(MEG, |publisher, rng| publisher.control(&past, 0, rng));
+        }
+        moot.wait(130);
+        assert_eq!(moot.shown(YUL).contains(&"spam"), !has_a_past);
+    }
 }

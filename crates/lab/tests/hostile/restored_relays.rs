@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use folkmoot_client::{Command, Hold, StaffCommand, Succession};
-use folkmoot_protocol::control::{Action, Admission};
+use folkmoot_protocol::control::{Action, Admission, Draft};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::wire::{Payload, Place};
 
 use crate::known_bug::known_bug;
 use crate::moot::*;
@@ -122,8 +123,61 @@ fn a_member_gives_restored_relays_the_bans_that_they_have_lost() {
 
 #[test]
 fn a_member_gives_back_more_than_a_few_packs_of_lost_bans() {
-    let mut moot = lose_bans(Moot::on(3, true), 48, 250, 1);
-    known_bug("long-loss-outlasts-a-restore", owner_learns_of_the_ban(&mut moot));
+    for feeds in [true, false] {
+        let mut moot = lose_bans(Moot::on(3, feeds), 48, 250, 1);
+        assert!(owner_learns_of_the_ban(&mut moot), "feeds: {feeds}");
+    }
+}
+
+#[test]
+fn a_member_who_is_interrupted_goes_on_giving_them_back() {
+    let interruptions: [fn(&mut Moot); 3] =
+        [|_| {}, |moot| moot.wake(YUL), |moot| moot.restart_with_records(YUL)];
+    let given = interruptions.map(|interrupt| {
+        let mut moot = lose_bans(Moot::on(3, true), 100, 250, 1);
+        let before = packs_on(&moot, 0);
+        for _ in 0..1_000 {
+            (packs_on(&moot, 0) < before + 8).then(|| moot.wait(1));
+        }
+        assert!((8..15).contains(&(packs_on(&moot, 0) - before)));
+        interrupt(&mut moot);
+        moot.wait(120);
+        let given = packs_on(&moot, 0) - before;
+        assert!(owner_learns_of_the_ban(&mut moot));
+        given
+    });
+    assert!(given.iter().all(|&packs| packs <= given[0] + 2), "it began again: {given:?}");
+}
+
+fn packs_on(moot: &Moot, relay: usize) -> usize {
+    moot.relays[relay].iter().flat_map(|it| it.events()).filter(|it| it.len() > 16_000).count()
+}
+
+/// No rotation follows the ban, and a stock relay does not say that it was restored.
+#[test]
+fn a_member_gives_restored_stock_relays_a_ban_though_junk_lies_at_its_address() {
+    let mut moot = Moot::on(3, false);
+    moot.wait(10);
+    let backups = back_up(&moot);
+    crate::moves::stop(&mut moot, [OWNER, ANN, MEG, XAN]);
+    let (mut targets, mut lost) = (vec![moot.key(XAN)], Vec::new());
+    for _ in 0..100 {
+        let parents = Vec::from_iter(moot.fold(YUL).heads());
+        let draft = moot.draft(MEG, Action::Ban { targets, purge: false, reason: None });
+        lost.push(moot.forge(MEG, Draft { parents, ..draft }));
+        moot.wait(1);
+        targets = strangers(&mut moot, 1);
+    }
+    moot.wait(60);
+    restore(&mut moot, backups);
+    for id in lost {
+        let places = [Place::Event(id)];
+        moot.publish(XAN, |publisher, rng| {
+            publisher.payload(&Payload::Request([0; 9].into()), &places, rng)
+        });
+    }
+    moot.wait(60);
+    assert!(owner_learns_of_the_ban(&mut moot));
 }
 
 #[test]
@@ -137,12 +191,9 @@ fn of_many_members_who_hold_the_lost_bans_only_a_few_publish_them() {
         moot.wait(1);
     }
     let mut moot = lose_bans(moot, 3, 250, 40);
-    let large = |moot: &Moot| {
-        moot.relays[0].iter().flat_map(|it| it.events()).filter(|it| it.len() > 16_000).count()
-    };
-    let before = large(&moot);
+    let before = packs_on(&moot, 0);
     moot.wait(60);
-    let packs = large(&moot) - before;
+    let packs = packs_on(&moot, 0) - before;
     assert!(packs <= 8, "{packs} packs");
     assert!(owner_learns_of_the_ban(&mut moot));
 }

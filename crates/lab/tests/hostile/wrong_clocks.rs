@@ -153,18 +153,44 @@ fn a_minority_that_refuses_the_true_date_sets_no_clock() {
 }
 
 #[test]
-fn a_first_follow_that_no_relay_answers_has_a_mark_that_skips_nothing() {
-    for fast_ms in [0, 120_000] {
+fn a_first_follow_that_no_relay_answers_skips_nothing_in_silence() {
+    for (fast_ms, slow_ms, is_mended) in
+        [(0, 0, false), (120_000, 0, false), (0, 120_000, false), (120_000, 0, true)]
+    {
         let mut moot = Moot::on(3, true);
-        crate::witnesses::stop(&mut moot, 0..3);
-        moot.members[YUL].fast_ms = fast_ms;
-        moot.restart(YUL);
-        moot.command(YUL, Command::Follow { channel: moot.general(), since_ms: None });
-        let mark = moot.members[YUL].client.first_follow_mark(moot.general());
-        let skips_nothing = mark.is_some_and(|ms| ms <= moot.now().unix_ms);
-        match fast_ms {
-            0 => assert!(skips_nothing),
-            _ => known_bug("first-follow-has-no-mark", skips_nothing),
+        moot.wait(200);
+        moot.post(XAN, "earlier", moot.now().unix_ms);
+        moot.wait(60);
+        let (channel, relays) = (moot.general(), crate::witnesses::stop(&mut moot, 0..3));
+        (moot.members[YUL].fast_ms, moot.members[YUL].slow_ms) = (fast_ms, slow_ms);
+        moot.restart_with_records(YUL);
+        moot.command(YUL, Command::Follow { channel, since_ms: None });
+        let since_ms = moot.members[YUL].client.first_follow_mark(channel);
+        moot.tick();
+        moot.members[YUL].running = false;
+        crate::witnesses::start(&mut moot, relays);
+        moot.wait(10);
+        moot.post(XAN, "between", moot.now().unix_ms);
+        moot.wait(300);
+        if is_mended {
+            moot.members[YUL].fast_ms = 0;
         }
+        moot.restart_with_records(YUL);
+        moot.members[YUL].events.clear();
+        moot.command(YUL, Command::Follow { channel, since_ms });
+        moot.wait(10);
+        let is_gap =
+            |event: &folkmoot_client::Event| matches!(event, folkmoot_client::Event::Gap { .. });
+        assert!(moot.members[YUL].events.iter().any(is_gap), "{fast_ms} {slow_ms}");
+        let is_news = |text: &str| {
+            moot.members[YUL].events.iter().any(|event| {
+            matches!(event, folkmoot_client::Event::Message(it) if it.live && it.message.content.body == Body::text(text))
+        })
+        };
+        assert_eq!(
+            ["earlier", "between"].map(is_news),
+            [false, !is_mended && since_ms.is_some()],
+            "{fast_ms} {slow_ms}"
+        );
     }
 }

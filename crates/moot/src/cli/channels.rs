@@ -259,9 +259,24 @@ fn posters_of(view: &View, channel: &Channel) -> Vec<String> {
     channel.posters.iter().filter_map(|&id| Some(view.member_role(id)?.name)).collect()
 }
 
+/// Which of a public channel's texts were set after the member was out, so that she will never have their key.
+fn unreadable(view: &View, &Channel { id, .. }: &Channel) -> Vec<&'static str> {
+    let is_out = !id.is_private() && !view.is_in(id, view.me());
+    let texts = [
+        ("name", Field::ChannelName(id)),
+        ("topic", Field::ChannelTopic(id)),
+        ("category", Field::ChannelCategory(id)),
+    ];
+    let lacking = texts.into_iter().filter(|&(_, field)| is_out && view.lacks_key_of(field));
+    lacking.map(|(text, _)| text).collect()
+}
+
 fn json(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> serde_json::Value {
+    let unreadable = unreadable(view, channel);
+    let known = |name, text| (!unreadable.contains(&name)).then_some(text);
     json!({
-        "id": channel.id, "name": channel.name, "topic": channel.topic, "category": channel.category,
+        "id": channel.id, "name": known("name", &channel.name), "topic": known("topic", &channel.topic),
+        "category": known("category", &channel.category), "unreadable": unreadable,
         "private": channel.id.is_private(), "announcement_only": channel.announcement_only,
         "slow_mode_s": channel.slow_mode_s, "key_notice": channel_keys::notice(view, keys, channel),
         "lent_to_owner": keys.was_lent(channel.id), "role": role_of(view, channel), "posters": posters_of(view, channel),
@@ -270,6 +285,7 @@ fn json(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> serde_json::V
 
 fn row(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> [String; 4] {
     let (role, posters) = (role_of(view, channel), posters_of(view, channel));
+    let unreadable = unreadable(view, channel);
     let remarks = remarks([
         (channel.id.is_private(), "private".into()),
         (role.is_some(), format!("for {}", role.unwrap_or_default())),
@@ -281,6 +297,7 @@ fn row(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> [String; 4] {
             format!("{} may post", posters.join(" and ")),
         ),
         (channel.slow_mode_s > 0, format!("slow mode {} s", channel.slow_mode_s)),
+        (!unreadable.is_empty(), format!("{} set since you were out", unreadable.join(" and "))),
     ]);
     [format!("#{}", channel.name), channel.category.clone(), remarks, channel.topic.clone()]
 }

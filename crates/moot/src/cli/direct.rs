@@ -157,12 +157,13 @@ async fn list(session: &Session<'_>) -> Result<()> {
         let remarks = remarks([
             (each.state == ConversationState::Request, "request".into()),
             (each.state == ConversationState::Blocked, "blocked".into()),
+            (each.is_unverified, "date unverified".into()),
             (each.has_ended, "no longer a member".into()),
             (unread > 0, format!("{unread} unread")),
         ]);
         lines.push(if remarks.is_empty() { label.clone() } else { format!("{label} ({remarks})") });
         listed.push(json!({
-            "channel": each.channel, "key": each.peer, "label": label, "ended": each.has_ended,
+            "channel": each.channel, "key": each.peer, "label": label, "ended": each.has_ended, "unverified": each.is_unverified,
             "state": api::ConversationState::from(each.state), "unread": unread, "used_ms": each.used_ms,
         }));
     }
@@ -170,6 +171,9 @@ async fn list(session: &Session<'_>) -> Result<()> {
         session.doubt(
             "some requests are not shown until a lockdown, or their sender's timeout, is over",
         );
+    }
+    if view.has_more_requests() {
+        session.doubt("there are more requests. They are listed once you have closed or answered some of these");
     }
     if !view.takes_requests() {
         note("You get no new requests. `moot dms requests on` changes that.");

@@ -71,8 +71,14 @@ pub struct Whom {
 }
 
 impl Whom {
-    async fn keys(self, session: &Session<'_>) -> Result<Vec<MemberKey>> {
-        let waiting = applicants(session).await?;
+    /// With `admits`, `--all` leaves out those whose invite is revoked, who may be the rest of a raid.
+    async fn keys(self, session: &Session<'_>, admits: bool) -> Result<Vec<MemberKey>> {
+        let mut waiting = applicants(session).await?;
+        if self.all && admits && waiting.extract_if(.., |it| it.invite_revoked).count() > 0 {
+            let why = "those whose invite is revoked must be approved by name";
+            ensure!(!waiting.is_empty(), "{why}");
+            note(format!("warning: {why}, and stay in the queue"));
+        }
         ensure!(
             !waiting.is_empty() || !session.has_doubts(),
             "it is not known yet who is waiting for approval"
@@ -88,7 +94,11 @@ impl Whom {
 }
 
 async fn applicants(session: &Session<'_>) -> Result<Vec<Applicant>> {
-    if session.until(session.patience(), |status| !status.busy).await?.is_none() {
+    if session
+        .until(session.patience(), |status| !status.busy && !status.has_unread_requests)
+        .await?
+        .is_none()
+    {
         session.doubt("the requests to join are still being read, so some may be missing");
     }
     Ok(session.community.applicants().await?)
@@ -180,7 +190,7 @@ impl Command {
                 let json = waiting.iter().map(|one| {
                     json!({
                         "key": one.member, "name": one.name, "invite": one.invite, "asked_at": one.asked_at,
-                        "invite_expired": one.invite_expired, "was_kicked": one.was_kicked,
+                        "invite_expired": one.invite_expired, "invite_revoked": one.invite_revoked, "was_kicked": one.was_kicked,
                         "invite_predates_ban": one.invite_predates_ban, "uses_left": one.uses_left,
                     })
                 });
@@ -188,6 +198,7 @@ impl Command {
                     let remarks = remarks([
                         (true, format!("invite {:.8}", one.invite)),
                         (one.invite_expired, "which has expired".into()),
+                        (one.invite_revoked, "which is revoked".into()),
                         (one.invite_predates_ban, "which someone banned may have".into()),
                         (one.was_kicked, "was kicked".into()),
                     ]);
@@ -199,10 +210,14 @@ impl Command {
                 session.answer(Vec::from_iter(json), table(rows))?;
             }
             Self::Approve(whom) => {
-                session.act([StaffCommand::Approve(whom.keys(session).await?)], "Admitted.").await?
+                session
+                    .act([StaffCommand::Approve(whom.keys(session, true).await?)], "Admitted.")
+                    .await?
             }
             Self::Decline(whom) => {
-                session.act([StaffCommand::Decline(whom.keys(session).await?)], "Declined.").await?
+                session
+                    .act([StaffCommand::Decline(whom.keys(session, false).await?)], "Declined.")
+                    .await?
             }
         }
         Ok(())

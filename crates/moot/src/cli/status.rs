@@ -132,6 +132,7 @@ async fn status(session: &Session<'_>) -> Result<()> {
         "members": log.member_count(Scope::Community), "bans": log.banned_count(),
         "awaiting_lockout": status.awaiting_lockout, "held_up_by": status.held_up_by, "queued": queued,
         "newer_version_used_by": status.newer_version_used_by,
+        "mentions_coming": status.mentions_are_coming,
         "held": status.held, "given_up": status.given_up, "at_risk": status.at_risk,
         "relays": Vec::from_iter(status.relays.iter().map(relay)),
         "former_relays": Vec::from_iter(status.former_relays.iter().map(|relay| &relay.url)),
@@ -144,6 +145,11 @@ async fn status(session: &Session<'_>) -> Result<()> {
         (
             "caught up",
             if status.caught_up { "" } else { "no, so these facts may be out of date" }.into(),
+        ),
+        (
+            "mentions",
+            if status.mentions_are_coming { "older ones are still being fetched" } else { "" }
+                .into(),
         ),
         ("epoch", epoch.map_or("unknown".into(), |epoch| epoch.to_string())),
         ("fingerprint", fingerprint),

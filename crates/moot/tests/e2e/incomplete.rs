@@ -4,7 +4,6 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::harness::{Kind, World, together, until};
-use crate::operating::known_bug::known_bug;
 
 #[test]
 fn a_read_waits_for_relays_that_are_slow_to_connect() {
@@ -106,12 +105,12 @@ fn a_leaver_is_given_no_blank_for_a_name_or_topic_that_she_cannot_read() {
     olive.ok(["channel", "set", "general", "--topic", "winds"]);
     olive.ok(["channel", "create", "later", "--topic", "rain"]);
 
-    let mut asked = ana.start(["channels", "--json"]);
-    let is_told = !asked.wait().success();
-    let answer: Value = serde_json::from_str(&asked.output()).unwrap();
-    for field in ["name", "topic"] {
-        let is_blank = |channel: &Value| channel[field] == "";
-        let held = is_told || !answer.as_array().unwrap().iter().any(is_blank);
-        known_bug("leavers-channels-are-blank", held);
-    }
+    let answer = ana.json(["channels"]);
+    let texts = |channel: &Value| {
+        ["name", "topic", "unreadable"].map(|field| channel[field].to_string()).join(" ")
+    };
+    let mut texts = Vec::from_iter(answer.as_array().unwrap().iter().map(texts));
+    texts.sort();
+    assert_eq!(texts, [r#""general" null ["topic"]"#, r#"null null ["name","topic"]"#]);
+    assert!(ana.ok(["channels"]).contains("name and topic set since you were out"));
 }

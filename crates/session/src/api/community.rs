@@ -23,6 +23,10 @@ pub struct Community {
     /// What a message would wait for.
     pub hold: Option<Hold>,
     pub caught_up: bool,
+    /// Over 500 mentions were missed, and the older ones are still being fetched, even if `caughtUp`.
+    pub mentions_coming: bool,
+    /// A flood of requests is still being read, so some applicants may not be listed yet.
+    pub applicants_coming: bool,
     pub relays: Vec<String>,
     pub relays_reached: usize,
     pub members: usize,

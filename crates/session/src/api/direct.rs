@@ -17,6 +17,8 @@ pub struct Conversations {
     pub may_lack_earlier: bool,
     /// Some request is not listed until a lockdown, or its sender's timeout, is over.
     pub withholds_requests: bool,
+    /// There are more requests than are listed. They come once some of those have been answered.
+    pub more_requests: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, TS)]
@@ -28,6 +30,8 @@ pub struct Conversation {
     pub state: ConversationState,
     /// The other is no longer a member, so nothing can be sent.
     pub ended: bool,
+    /// It is a request that claims to precede a lockdown or its sender's timeout, and may be backdated. Do not count it as news.
+    pub unverified: bool,
     /// The time of its last post or decision, or 0.
     pub used_at: u64,
 }

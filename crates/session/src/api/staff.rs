@@ -91,6 +91,8 @@ pub struct Applicant {
     pub invite: Id<InviteId>,
     pub asked_at: u64,
     pub invite_expired: bool,
+    /// It was revoked in a lockdown while they waited, as when a raid is banned. Approve such requests only one by one.
+    pub invite_revoked: bool,
     pub was_kicked: bool,
     /// Someone who is banned may have their invite, and so may be this applicant.
     pub invite_predates_ban: bool,

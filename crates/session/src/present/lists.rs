@@ -103,6 +103,7 @@ pub fn applicants(now: &Describer, applicants: Vec<Applicant>) -> Vec<api::Appli
         invite: Id(applicant.invite),
         asked_at: to_ms(applicant.asked_at),
         invite_expired: applicant.invite_expired,
+        invite_revoked: applicant.invite_revoked,
         was_kicked: applicant.was_kicked,
         invite_predates_ban: applicant.invite_predates_ban,
         uses_left: applicant.uses_left,

@@ -122,12 +122,8 @@ impl JoinRequests {
             let admission = pen.sign(core, fold, admit)?;
             key_delivery.welcome(Scope::Community, members);
             // It would hold everyone's sends until our rotation, so it goes out with that.
-            let authority = &fold.authority;
-            if rules::may(authority, core.key(), Permissions::ROTATE)
-                && authority
-                    .event(admission)
-                    .is_some_and(|it| newcomers::takes_epoch(authority, it))
-            {
+            let is_half_done = |it| newcomers::is_half_done(&fold.authority, it);
+            if fold.authority.event(admission).is_some_and(is_half_done) {
                 pen.withhold_until(core.io.now + ADMISSION_WAITS);
             }
             Ok(admission)
@@ -149,7 +145,6 @@ impl JoinRequests {
         key_delivery: &mut KeyDelivery,
         rotating: bool,
     ) {
-        self.has_rotator = presence.has_rotator(core, fold, Scope::Community);
         if tools.ready && !rotating {
             self.admit_batch(core, fold, keys, &mut tools.pen, key_delivery);
             self.let_go(core, fold, &mut tools.pen);
@@ -258,6 +253,8 @@ impl JoinRequests {
             }
             false => join.seen,
         };
+        // Whoever needs a new epoch would otherwise be let in and miss all that is said until then.
+        let may_rotate = rules::may(authority, core.key(), Permissions::ROTATE);
         let mut free: Vec<_> = self
             .joins
             .iter()
@@ -266,7 +263,7 @@ impl JoinRequests {
             })
             .filter(|(member, join)| admissible_at(**member, join) <= core.io.now)
             .filter(|(member, join)| {
-                self.has_rotator
+                may_rotate
                     || !needs_new_epoch(**member)
                         && !rules::withholds_history(authority, Some(join.invite))
             })

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_protocol::codec::Codec;
-use folkmoot_protocol::control::Field;
+use folkmoot_protocol::control::{Field, Permissions};
 use folkmoot_protocol::ids::{IdentityTag, InviteId, MemberKey, PublicKey, Scope};
 use folkmoot_protocol::request::{Ask, Request, RequestKey};
 
@@ -35,6 +35,8 @@ struct Join {
     seen: Duration,
     /// We received it during a lockdown, so it needs approval whatever date it claims.
     in_lockdown: bool,
+    /// See [`Ask::Approve`].
+    approved_by: Option<MemberKey>,
 }
 
 #[derive(Debug)]
@@ -78,8 +80,6 @@ pub struct JoinRequests {
     returners_wait_until: Duration,
     /// The same for those whom staff have asked in: by lifting a ban, or by an invite without history.
     invited_wait_until: Duration,
-    /// Someone who may rotate is online. Whoever needs a new epoch would otherwise be let in and miss all that is said until then.
-    has_rotator: bool,
     /// When to look through the requests again.
     due: Option<Duration>,
     /// But not before this, since every request and every control event asks for a look at all of them.
@@ -121,18 +121,33 @@ impl JoinRequests {
                 let names = self.names.get_or_insert_with(|| Recent::new(KEPT_REQUESTS));
                 names.insert((name.clone(), member), ());
                 let repeated = self.joins.get(&member).filter(|known| known.at == at);
-                // An honest applicant asked before the invite expired, so is known by now or is in the backlog.
+                // An honest applicant asked before the invite expired or was revoked, so is known by now or is in the backlog.
                 let late_by = core.io.unix_s().saturating_sub(LATE_REQUESTS.as_secs());
                 if live
                     && repeated.is_none()
-                    && invites::has_expired(&fold.authority, invite, late_by)
+                    && (invites::has_expired(&fold.authority, invite, late_by)
+                        || invites::is_revoked(&fold.authority, invite))
                 {
                     return;
                 }
                 let in_lockdown = repeated.is_some_and(|known| known.in_lockdown)
                     || fold.is_settled() && rules::number(&fold.authority, Field::Lockdown) > 0;
                 let tags = tags(fold, identity, keys.keyring.request_keys());
-                let join = Join { invite, identity, tags, name, ask, round, at, seen, in_lockdown };
+                let known =
+                    self.joins.get(&member).filter(|it| (it.round, it.invite) == (round, invite));
+                let approved_by = known.and_then(|known| known.approved_by);
+                let join = Join {
+                    invite,
+                    identity,
+                    tags,
+                    name,
+                    ask,
+                    round,
+                    at,
+                    seen,
+                    in_lockdown,
+                    approved_by,
+                };
                 // Of two made in one second, one that can never be granted gives way.
                 let replayed = self.joins.get(&member).is_some_and(|known| {
                     (known.round, known.at, judge(core, fold, member, known).is_some())
@@ -192,6 +207,11 @@ impl JoinRequests {
         until.is_some_and(|&until| (round, at) <= until)
     }
 
+    pub fn retractions(&self) -> Vec<super::backlog::Retraction> {
+        let Some(all) = &self.retracted else { return Vec::new() };
+        all.keys().filter_map(|member| Some((*member, *all.get(member)?))).collect()
+    }
+
     /// Returns whether that has ended a request.
     pub fn retract(&mut self, Request { member, round, at, .. }: Request) -> bool {
         if self.is_retracted(member, round, at) {
@@ -247,6 +267,15 @@ impl JoinRequests {
         }
     }
 
+    /// Has `members` admitted as if they needed no approval, unless they have asked since the Unix second `at`.
+    pub fn note_approval(&mut self, core: &Core, by: MemberKey, at: u64, members: &[MemberKey]) {
+        for member in members {
+            let join = self.joins.get_mut(member).filter(|join| join.at <= at + RESUME_SLACK_S);
+            join.into_iter().for_each(|join| join.approved_by = Some(by));
+        }
+        (self.due, self.version) = (Some(core.io.now), self.version + 1);
+    }
+
     pub fn is_leaving(&self, member: MemberKey) -> bool {
         self.leaves.contains_key(&member)
     }
@@ -266,7 +295,7 @@ impl JoinRequests {
     }
 
     /// Fails if admitting all of `members` would take an invite past its limit. Staff must then choose among them.
-    fn check_room(&self, fold: &Fold, members: &BTreeSet<MemberKey>) -> Result<(), Refusal> {
+    pub fn check_room(&self, fold: &Fold, members: &BTreeSet<MemberKey>) -> Result<(), Refusal> {
         let mut wanted: BTreeMap<(InviteId, u64), u64> = BTreeMap::new();
         for (&member, join) in members.iter().filter_map(|key| self.joins.get_key_value(key)) {
             if let Some(left) = uses_left(fold, member, join) {
@@ -300,6 +329,7 @@ impl JoinRequests {
             invite: join.invite,
             asked_at: join.at,
             invite_expired: invites::has_expired(&fold.authority, join.invite, core.io.unix_s()),
+            invite_revoked: invites::is_revoked(&fold.authority, join.invite),
             was_kicked: accounts(fold, member, join)
                 .any(|account| rules::was_kicked(&fold.authority, account)),
             invite_predates_ban: invites::is_held_by_the_banned(&fold.authority, join.invite),
@@ -385,7 +415,10 @@ fn judge(core: &Core, fold: &Fold, member: MemberKey, join: &Join) -> Option<Joi
     if answered || accounts(fold, member, join).any(|account| authority.is_banned(account)) {
         return None;
     }
+    let is_approved =
+        join.approved_by.is_some_and(|by| rules::may(authority, by, Permissions::ADMIT));
     match invites::joining(authority, member, join.invite, join.at, core.io.unix_s()) {
+        waiting if is_approved && waiting.is_waiting() => Some(Joining::AwaitingSteward),
         Joining::AwaitingSteward
             if join.in_lockdown
                 || accounts(fold, member, join)
