@@ -544,9 +544,9 @@ text: string | null,
  */
 thread: string | null, 
 /**
- * So is this.
+ * So are these.
  */
-files: Array<Attached>, 
+replyTo: string | null, files: Array<Attached>, 
 /**
  * Given in place of `text` for those.
  */

@@ -2,7 +2,10 @@
 
 import { create } from "zustand";
 import type { Gap, GapCause } from "../api/types";
+import { AcceptLossDialog } from "../manage/Format";
+import { OWNER_RANK } from "../manage/permissions";
 import { useSeat } from "../state/community";
+import { openDialog } from "../state/overlays";
 import { Button } from "../ui/Button";
 import { count, day } from "../ui/format";
 import { type Feed, type FeedState, mayLackReactions, mayYetCome } from "./feed";
@@ -38,6 +41,7 @@ function lastingNotes(gaps: Gap[]): string[] {
 export function GapNote({ feed, state }: { feed: Feed; state: Omit<FeedState, "missed"> }) {
   const isOffline = useSeat((seat) => seat.community.hold?.kind === "offline");
   const mayFetch = useSeat((seat) => ["member", "leaving"].includes(seat.community.membership));
+  const mayAccept = useSeat(({ community }) => community.me.rank === OWNER_RANK && !community.oldFormat);
   const { notes } = useDismissed();
   // The banner says so then, and trying again would not help.
   if (isOffline || !mayFetch) return null;
@@ -63,9 +67,13 @@ export function GapNote({ feed, state }: { feed: Feed; state: Omit<FeedState, "m
     (note) => !notes.includes(note),
   );
   if (!note) return null;
+  const lost = state.gaps.filter(({ cause, firm }) => cause === "lost" && firm);
   return (
     <p className="note waiting holes" role="status">
       {note}
+      {mayAccept && lost.length > 0 && (
+        <Button onPress={() => openDialog(<AcceptLossDialog gaps={lost} />)}>Accept the loss</Button>
+      )}
       <Button onPress={() => useDismissed.setState({ notes: [...notes, note] })}>Got it</Button>
     </p>
   );

@@ -16,7 +16,7 @@ import type { Post } from "../api/types";
 import { useConversation } from "../direct/conversations";
 import { showProfile } from "../people/Profile";
 import { may, report, useAsk, useCommunity } from "../state/community";
-import { complain, openDialog } from "../state/overlays";
+import { complain, openDialog, toast } from "../state/overlays";
 import { goTo, threadHref } from "../state/route";
 import { IconButton } from "../ui/Button";
 import { FormDialog, Menu, MenuItem } from "../ui/Overlay";
@@ -30,6 +30,8 @@ interface Props {
   inThread: boolean;
   onIntent(intent: Intent): void;
 }
+
+const copy = (text: string, said: string) => navigator.clipboard.writeText(text).then(() => toast(said), complain);
 
 export function PostActions({ post, inThread, onIntent }: Props) {
   const community = useCommunity();
@@ -58,46 +60,50 @@ export function PostActions({ post, inThread, onIntent }: Props) {
   );
   if (community.membership !== "member") return null;
   return (
-    <Toolbar className="post-actions" aria-label="Message actions">
-      <EmojiButton label="React" onPick={(emoji) => ask("react", { ...about, emoji, on: true }).catch(complain)} />
-      <IconButton icon={Reply} label="Reply" onPress={() => onIntent({ kind: "reply", post })} />
-      {!inThread && !isDirect && (
-        <IconButton
-          icon={MessagesSquare}
-          label="Reply in a thread"
-          onPress={() => goTo(threadHref(community.id, post.channel, post.id))}
-        />
-      )}
-      {mine && <IconButton icon={Pencil} label="Edit" onPress={() => onIntent(editOf(community.id, post))} />}
-      <Menu trigger={<IconButton icon={Ellipsis} label="More" />}>
-        <MenuItem icon={Copy} onAction={() => navigator.clipboard.writeText(post.text).catch(complain)}>
-          Copy text
-        </MenuItem>
-        <MenuItem
-          icon={Link2}
-          onAction={() => navigator.clipboard.writeText(linkTo(community.id, post)).catch(complain)}
-        >
-          Copy link
-        </MenuItem>
-        {!isDirect && may(community, "moderate") && (
-          <MenuItem icon={post.pinned ? PinOff : Pin} onAction={pin}>
-            {post.pinned ? "Unpin" : "Pin"}
-          </MenuItem>
+    <div className="post-actions-track">
+      <Toolbar className="post-actions" aria-label="Message actions">
+        <EmojiButton label="React" onPick={(emoji) => ask("react", { ...about, emoji, on: true }).catch(complain)} />
+        <IconButton icon={Reply} label="Reply" onPress={() => onIntent({ kind: "reply", post })} />
+        {!inThread && !isDirect && (
+          <IconButton
+            icon={MessagesSquare}
+            label="Reply in a thread"
+            onPress={() => goTo(threadHref(community.id, post.channel, post.id))}
+          />
         )}
-        <MenuItem icon={UserRound} onAction={() => showProfile(post.author)}>
-          About the author
-        </MenuItem>
-        {mine && (
-          <MenuItem icon={Trash2} danger onAction={() => openDialog(deleting)}>
-            Delete
+        {mine && <IconButton icon={Pencil} label="Edit" onPress={() => onIntent(editOf(community.id, post))} />}
+        <Menu trigger={<IconButton icon={Ellipsis} label="More" />}>
+          <MenuItem icon={Copy} onAction={() => copy(post.text, "Copied.")}>
+            Copy text
           </MenuItem>
-        )}
-        {!isDirect && may(community, "moderate", post.author) && (
-          <MenuItem icon={ShieldX} danger onAction={() => openDialog(removing)}>
-            Remove for everyone
+          <MenuItem
+            icon={Link2}
+            onAction={() =>
+              copy(linkTo(community.id, post), "Copied. The link opens when it is pasted into a message.")
+            }
+          >
+            Copy link
           </MenuItem>
-        )}
-      </Menu>
-    </Toolbar>
+          {!isDirect && may(community, "moderate") && (
+            <MenuItem icon={post.pinned ? PinOff : Pin} onAction={pin}>
+              {post.pinned ? "Unpin" : "Pin"}
+            </MenuItem>
+          )}
+          <MenuItem icon={UserRound} onAction={() => showProfile(post.author)}>
+            About the author
+          </MenuItem>
+          {mine && (
+            <MenuItem icon={Trash2} danger onAction={() => openDialog(deleting)}>
+              Delete
+            </MenuItem>
+          )}
+          {!isDirect && may(community, "moderate", post.author) && (
+            <MenuItem icon={ShieldX} danger onAction={() => openDialog(removing)}>
+              Remove for everyone
+            </MenuItem>
+          )}
+        </Menu>
+      </Toolbar>
+    </div>
   );
 }

@@ -15,7 +15,7 @@ import { Ring, Spinner } from "../ui/Ring";
 import { Attachments, FileNames } from "./Attachments";
 import type { Intent } from "./drafts";
 import { Markdown } from "./Markdown";
-import { plain } from "./markup";
+import { gist, plain } from "./markup";
 import { PostActions } from "./PostActions";
 import { ThreadLine } from "./Threads";
 
@@ -217,15 +217,22 @@ function Changes({ changes }: { changes: Delivery[] }) {
   ));
 }
 
+const quoteOf = (post?: Post): Quote =>
+  post && !post.deleted
+    ? { state: "known", cursor: post, author: post.author, text: gist(post) }
+    : { state: "missing" };
+
 /** One of the member's own messages that no one else has seen yet. */
 export function PendingRow({
   delivery,
+  answered,
   continued,
   changes,
-}: { delivery: Delivery } & Pick<Props, "continued" | "changes">) {
+}: { delivery: Delivery; answered?: Post } & Pick<Props, "continued" | "changes">) {
   const me = useSeat((seat) => seat.community.me);
   return (
     <article className="post pending" data-continued={continued || undefined} tabIndex={-1}>
+      {delivery.replyTo && <QuoteLine quote={quoteOf(answered)} channel={delivery.channel} tabIndex={-1} />}
       {!continued && <Heading author={me} tabIndex={-1} />}
       <div className="post-body">
         <Boundary fallback={unshowable}>

@@ -106,7 +106,13 @@ export function Timeline({
         })}
         {atEnd &&
           pending.map((delivery, i) => (
-            <PendingRow key={delivery.id} delivery={delivery} continued={i > 0} changes={changes(delivery)} />
+            <PendingRow
+              key={delivery.id}
+              delivery={delivery}
+              answered={posts.find(({ id }) => id === delivery.replyTo)}
+              continued={i > 0 && !delivery.replyTo}
+              changes={changes(delivery)}
+            />
           ))}
       </Scroller>
       <GapNote feed={feed} state={state} />

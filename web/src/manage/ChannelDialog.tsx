@@ -21,6 +21,7 @@ const BLANK = {
   posters: [] as string[],
   slowModeSeconds: 0,
 };
+const LAST_POSITION = 1_000_000;
 const NAMED_PEOPLE = "named";
 
 /** Makes a channel, or edits the one given. */
@@ -77,7 +78,7 @@ export function ChannelDialog({ channel }: { channel?: Channel }) {
           <TextField label="Topic" {...bind("topic")} />
           <div className="pair">
             <TextField label="Category" {...bind("category")} />
-            <NumberField label="Position in the list" minValue={0} {...bind("position")} />
+            <NumberField label="Position in the list" minValue={0} maxValue={LAST_POSITION} {...bind("position")} />
           </div>
           {!channel && (
             <Switch

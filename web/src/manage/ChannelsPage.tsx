@@ -1,7 +1,7 @@
-import { Plus, SearchX, Settings2, UserPlus } from "lucide-react";
+import { Plus, SearchX, Settings2, UserPlus, Users } from "lucide-react";
 import { useState } from "react";
 import type { Channel } from "../api/types";
-import { AddPeopleDialog } from "../people/MemberPanel";
+import { AddPeopleDialog, ReadersDialog } from "../people/MemberPanel";
 import { channelIcon } from "../shell/ChannelList";
 import { StoppedChannels } from "../shell/KeyNotices";
 import { useChannels } from "../state/community";
@@ -63,6 +63,9 @@ function Row({ channel, skipped }: { channel: Channel; skipped: boolean }) {
       <span className="help grow">
         {[channel.keyNotice?.stopped && "Stopped", channel.category, channel.topic].filter(Boolean).join(" · ")}
       </span>
+      {channel.private && (
+        <IconButton icon={Users} label={`Who is in #${channel.name}`} {...opens(<ReadersDialog channel={channel} />)} />
+      )}
       {channel.private && (
         <IconButton
           icon={UserPlus}

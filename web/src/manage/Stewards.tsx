@@ -27,7 +27,7 @@ export function StewardsDialog() {
         <li>
           Run <code>moot init --name Steward</code> there, and <code>moot join</code> with an invite.
         </li>
-        <li>Give that account the Moderator role.</li>
+        <li>Give that account the Admin role, or Moderator if members pick no roles.</li>
         <li>
           Leave <code>moot steward</code> running.
         </li>

@@ -21,7 +21,11 @@ export function UndoDialog({ person }: { person: Person }) {
   const { clockCorrection } = useCommunity();
   const opened = openedByDevice + clockCorrection;
   const [span, setSpan] = useState(DAY);
-  const [demote, setDemote] = useState(person.rank > 0);
+  // Whatever opened the dialog may have the rank of long ago.
+  const member = useQuery("member", { member: person.key }).data;
+  const hasRole = (member ?? person).rank > 0;
+  const [wantsDemotion, setDemote] = useState(true);
+  const demote = hasRole && wantsDemotion;
   const [includeLate, setIncludeLate] = useState(false);
   const which = { by: person.key, since: span ? opened - span * 1000 : 0, includeLate };
   const plan = useQuery("planUndo", which);
@@ -40,12 +44,12 @@ export function UndoDialog({ person }: { person: Person }) {
       title={`Undo what ${person.name} did`}
       submit="Undo"
       tone="danger"
-      disabled={!plan.current || (!demote && !plan.data?.steps.length)}
+      disabled={!plan.current || !member || (!demote && !plan.data?.steps.length)}
       onSubmit={undo}
     >
-      <PersonLine person={person} />
+      <PersonLine person={member ?? person} />
       <Select label="Their actions from" options={SPANS} value={span} onChange={setSpan} />
-      {person.rank > 0 && <Switch label="Take their role away first" value={demote} onChange={setDemote} />}
+      {hasRole && <Switch label="Take their role away first" value={demote} onChange={setDemote} />}
       {(includeLate || Boolean(plan.data?.late.length)) && (
         <Switch
           label="Also undo what may be backdated"

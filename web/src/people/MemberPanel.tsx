@@ -38,6 +38,24 @@ export function MemberPanel({ channel }: { channel: Channel }) {
   );
 }
 
+/** For staff, who need not be in the channel to remove someone from it. */
+export function ReadersDialog({ channel }: { channel: Channel }) {
+  const [query, setQuery] = useState("");
+  return (
+    <Dialog title={`Who is in #${channel.name}`}>
+      <SearchField label="Find a member" autoFocus value={query} onChange={setQuery} />
+      <div className="list-box">
+        <PeopleList
+          of="members"
+          channel={channel.id}
+          query={query}
+          onChoose={(person) => showProfile(person, channel)}
+        />
+      </div>
+    </Dialog>
+  );
+}
+
 export function AddPeopleDialog({ channel }: { channel: Channel }) {
   const role = useMemberRoles().find(({ id }) => id === channel.role);
   return role ? <HoldersDialog role={role} giving /> : <AddNamedPeople channel={channel} />;
@@ -48,11 +66,18 @@ function AddNamedPeople({ channel }: { channel: Channel }) {
   const [query, setQuery] = useState("");
   const { readable, keyNotice } = useChannels().find(({ id }) => id === channel.id) ?? channel;
   const inside = new Set(useQuery("channelMembers", { channel: channel.id }).data);
-  const add = ({ key, name }: Person) =>
+  /** Those whom `inside` may not have yet. */
+  const [added, setAdded] = useState<string[]>([]);
+  const add = ({ key, name }: Person) => {
+    setAdded([...added, key]);
     ask("addToChannel", { channel: channel.id, members: [key] }).then(
       report(`Added ${name} to #${channel.name}.`),
-      complain,
+      (error) => {
+        setAdded((keys) => keys.filter((other) => other !== key));
+        complain(error);
+      },
     );
+  };
   return (
     <Dialog title={`Add people to #${channel.name}`}>
       <p>
@@ -70,7 +95,7 @@ function AddNamedPeople({ channel }: { channel: Channel }) {
         <PeopleList
           of="members"
           query={query}
-          whyNot={({ key }) => (inside.has(key) ? "Already in" : undefined)}
+          whyNot={({ key }) => (inside.has(key) ? "Already in" : added.includes(key) ? "Being added" : undefined)}
           onChoose={add}
         />
       </div>

@@ -16,6 +16,7 @@ import { LOST } from "../api/connection";
 import type { Community } from "../api/types";
 import { AtRiskNotice } from "../chat/AtRisk";
 import { GivenUpNotice } from "../chat/GivenUp";
+import { FormatNotice } from "../manage/Format";
 import { RecoveryReminder } from "../manage/Ownership";
 import { HeldNotice } from "../manage/QueuedWork";
 import { BackupReminder } from "../site/BackupReminder";
@@ -40,6 +41,8 @@ interface Notice {
 /** A change of key holds messages for a moment, which is not worth a banner. */
 const BLINK_MS = 800;
 const KEPT = "What you write is kept, and sent as soon as it can be.";
+const MOVED =
+  "If the rest of the internet works and this lasts, the community may have moved: open a new invite to it.";
 const FREE_SPACE = "Free some space on this device, but do not clear this site’s data: your key is in it.";
 const AFTERWARDS = "You can read what was already on this device, but nothing new.";
 
@@ -83,7 +86,7 @@ function holding({ hold, relays, relaysReached, heldUpBy }: Community): Notice |
       return waiting(
         WifiOff,
         "You’re offline.",
-        `${relaysReached} of ${relays.length} relays are in reach, too few to send safely. ${KEPT}`,
+        `${relaysReached} of ${relays.length} relays are in reach, too few to send safely. ${KEPT}${relaysReached === 0 ? ` ${MOVED}` : ""}`,
       );
     case "relaysEmptied":
       return waiting(
@@ -218,6 +221,7 @@ export function Banner() {
       <VoidNotice />
       <UnopenedNotice />
       {!notice && <RecoveryReminder />}
+      {!notice && <FormatNotice />}
       <UpdateOffer />
       {isSite && !notice && <BackupReminder />}
     </div>

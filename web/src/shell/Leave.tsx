@@ -14,7 +14,10 @@ export function LeaveDialog() {
   };
   return (
     <FormDialog title={`Leave ${name}?`} submit="Leave" tone="danger" onSubmit={leave}>
-      <p>You will need a new invite to come back. What you have posted stays.</p>
+      <p>
+        You will need a new invite to come back. What you have posted stays. What is said while you are away may stay
+        closed to you.
+      </p>
     </FormDialog>
   );
 }

@@ -33,12 +33,22 @@ export const useOverlays = create<Overlays>(() => ({
 export const openDialog = (dialog: ReactNode) => useOverlays.setState({ dialog });
 export const closeDialog = () => openDialog(null);
 export const setDrawer = (drawer: boolean) => useOverlays.setState({ drawer });
-export const setPanel = (panel: Overlays["panel"]) => useOverlays.setState({ panel });
+
+/** One that covers the conversation is a step in the history, so that Back closes it. */
+export function setPanel(panel: Overlays["panel"]) {
+  const isStep = history.state?.isPanel === true;
+  if (panel && !isStep && !roomForPanel()) history.pushState({ isPanel: true }, "");
+  if (!panel && isStep) history.back();
+  useOverlays.setState({ panel });
+}
+
+const closeCoveringPanel = () => roomForPanel() || useOverlays.setState({ panel: null });
+addEventListener("popstate", () => history.state?.isPanel || closeCoveringPanel());
 
 /** In a narrow window the drawer and a panel cover the conversation. */
 export function uncover() {
   setDrawer(false);
-  if (!roomForPanel()) setPanel(null);
+  closeCoveringPanel();
 }
 
 wide.addEventListener("change", uncover);

@@ -68,6 +68,7 @@ function deliver(community: string, delivery: Delivery) {
     const deliveries = new Map(seat.deliveries).set(id, {
       ...delivery,
       text,
+      replyTo: delivery.replyTo ?? earlier?.replyTo ?? null,
       change: delivery.change ?? earlier?.change ?? null,
     });
     const saved = [...deliveries.values()].filter((each) => each.progress.state === "saved");

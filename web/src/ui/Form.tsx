@@ -70,7 +70,8 @@ export function useDraft<T extends object>(saved: T) {
     value: values[key],
     onChange: (value: T[K]) => setChanges((before) => ({ ...before, [key]: value })),
   });
-  return { values, changes, bind, changed: Object.keys(changes).length > 0, reset: () => setChanges({}) };
+  const forget = (key: keyof T) => setChanges(({ [key]: _, ...rest }) => rest as Partial<T>);
+  return { values, changes, bind, forget, changed: Object.keys(changes).length > 0, reset: () => setChanges({}) };
 }
 
 interface Labelled<T> {

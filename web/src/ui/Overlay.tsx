@@ -1,5 +1,5 @@
 import { CircleAlert, CircleCheck, type LucideIcon, X } from "lucide-react";
-import type { ReactNode } from "react";
+import { type ReactNode, useEffect } from "react";
 import * as Aria from "react-aria-components";
 import { closeDialog, useOverlays } from "../state/overlays";
 import { steadyRows } from "./aim";
@@ -8,6 +8,12 @@ import { Form, type FormProps } from "./Form";
 
 export function DialogHost() {
   const dialog = useOverlays((overlays) => overlays.dialog);
+  useEffect(() => {
+    // A button that is disabled under the focus leaves that on the page's body, where the dialog hears no keys.
+    const onKeyDown = ({ key, target }: KeyboardEvent) => key === "Escape" && target === document.body && closeDialog();
+    addEventListener("keydown", onKeyDown);
+    return () => removeEventListener("keydown", onKeyDown);
+  }, []);
   return (
     <Aria.ModalOverlay className="scrim" isOpen={dialog !== null} isDismissable onOpenChange={closeDialog}>
       <Aria.Modal className="modal" ref={steadyRows}>

@@ -27,7 +27,7 @@ const OTHERS = "Any others come back from the relays, once you name one of those
 export function FirstRun() {
   const [way, setWay] = useState<(typeof WAYS)[number][0]>("new");
   const [backup, setBackup] = useState<Backup>();
-  const { values, bind } = useDraft({ name: backup?.name ?? "", key: backup?.key ?? "", passphrase: "" });
+  const { values, bind, forget } = useDraft({ name: backup?.name ?? "", key: backup?.key ?? "", passphrase: "" });
   // A browser that evicts the site leaves no other sign of it.
   const wasInside = useRoute((route) => route.community !== undefined);
   const importing = way === "import";
@@ -35,6 +35,11 @@ export function FirstRun() {
   // The key may have been typed over since the file was chosen.
   const restoring = importing && backup?.key === values.key.trim() ? backup.communities : undefined;
 
+  const choose = (backup: Backup) => {
+    setBackup(backup);
+    forget("key");
+    if (values.name.trim() === "") forget("name");
+  };
   const start = async () => {
     const key = importing ? values.key.trim() : null;
     const addresses = restoring?.map(({ address }) => address);
@@ -76,7 +81,7 @@ export function FirstRun() {
               {...bind("key")}
             />
           )}
-          {importing && <BackupChooser onChoose={setBackup}>Use a backup file…</BackupChooser>}
+          {importing && <BackupChooser onChoose={choose}>Use a backup file…</BackupChooser>}
           {encrypted && (
             <TextField
               label="The key’s passphrase"
@@ -122,7 +127,16 @@ export function BackupStep({ npub }: { npub: string }) {
 export function Unlock() {
   const [passphrase, setPassphrase] = useState("");
   const [backup, setBackup] = useState<Backup>();
-  const forgotten = <BackupChooser onChoose={setBackup}>Forgotten? Use a backup…</BackupChooser>;
+  const forgotten = backup ? (
+    <Button onPress={() => setBackup(undefined)}>Go without the backup</Button>
+  ) : (
+    <BackupChooser onChoose={setBackup}>Forgotten? Use a backup…</BackupChooser>
+  );
+  const unlock = () =>
+    call("unlock", { passphrase, key: backup?.key }).catch((error) =>
+      // She may have remembered her own meanwhile.
+      backup ? call("unlock", { passphrase }).catch(() => Promise.reject(error)) : Promise.reject(error),
+    );
   if (!isSite) {
     return (
       <Welcome title="Unlock Folkmoot in your terminal">
@@ -135,7 +149,7 @@ export function Unlock() {
   }
   return (
     <Welcome title="Welcome back">
-      <Form submit="Unlock" beside={forgotten} onSubmit={() => call("unlock", { passphrase, key: backup?.key })}>
+      <Form submit="Unlock" beside={forgotten} onSubmit={unlock}>
         <TextField
           label={backup ? "The backup’s passphrase" : "Passphrase"}
           help={backup && "Folkmoot will ask for this one from now on."}

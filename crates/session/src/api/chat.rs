@@ -196,7 +196,8 @@ pub struct Delivery {
     pub text: Option<String>,
     /// Given along with `text`.
     pub thread: Option<Id<MessageId>>,
-    /// So is this.
+    /// So are these.
+    pub reply_to: Option<Id<MessageId>>,
     pub files: Vec<Attached>,
     /// Given in place of `text` for those.
     pub change: Option<Change>,

@@ -186,6 +186,7 @@ pub fn delivery(
         channel: Id(channel),
         text,
         thread: post.and_then(|post| post.thread).map(Id),
+        reply_to: post.and_then(|post| post.reply_to).map(Id),
         files,
         change,
         progress,
