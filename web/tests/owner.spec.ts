@@ -42,6 +42,8 @@ test("the owner hands the community over, but not with a wrong recovery key", as
   await expect.poll(() => [ada.bot.community?.me.rank, bede.bot.community?.me.rank]).toEqual([0, 100]);
   await expect(ada.button("Use the recovery key")).toBeVisible();
   await inspect(ada, "owner");
+  await bede.menu("Audit log");
+  await expect(bede.page.locator(".entry", { hasText: "invite" }).last()).toContainText("as the owner");
   await expect(
     ada.bot.call("ban", { members: [bede.key], reason: "", purge: false, revokeInvites: false }),
   ).rejects.toThrow();
@@ -51,6 +53,7 @@ test("a new identity takes the community back from a thief", async ({ world }) =
   const [thief, bede, cy, dot] = await world.community("Ada", "Bede", "Cy", "Dot");
   await cy.bot.say("Before");
   await promote(thief, bede, "Admin");
+  await promote(thief, cy);
   const { address } = await cy.bot.call("trust", {});
   await thief.bot.call("ban", { members: [bede.key, dot.key], reason: "", purge: false, revokeInvites: false });
   await expect(bede.text("You were banned from this community.")).toBeVisible();
@@ -66,6 +69,7 @@ test("a new identity takes the community back from a thief", async ({ world }) =
   await inspect(ada, "take-over");
   await ada.button("See what is undone").click();
   await expect(ada.page.getByRole("checkbox")).toHaveCount(2);
+  await expect(ada.dialog).toContainText(new RegExp(`lose a role or a private channel.*${cy.key.slice(0, 6)}`));
   await ada.page.getByRole("dialog").getByText(dot.key.slice(0, 4)).click();
   await inspect(ada, "fallout");
   await ada.submit("Take over");

@@ -10,7 +10,6 @@ import { moment, number, short } from "../ui/format";
 import { Listing } from "../ui/Listing";
 import { Arms, Name, Tagged } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
-import { OWNER_RANK } from "./permissions";
 import { QueuedWork } from "./QueuedWork";
 import { Section } from "./Section";
 import { UndoDialog, UndoEntryDialog } from "./UndoDialog";
@@ -89,8 +88,8 @@ function Log() {
   );
 }
 
-function authority({ under, by }: AuditEntry): string {
-  if (!under) return by.rank === OWNER_RANK ? "as the owner" : "under no grant";
+function authority({ under, asOwner }: AuditEntry): string {
+  if (!under) return asOwner ? "as the owner" : "under no grant";
   return `at rank ${under.rank}, under grant ${short(under.id)} from ${under.by.name}`;
 }
 

@@ -8,6 +8,7 @@ import { openDialog } from "../state/overlays";
 import { Button } from "../ui/Button";
 import { Checkbox, SearchField, Segments, Select, TextField } from "../ui/Form";
 import { count, moment, short } from "../ui/format";
+import { Listing } from "../ui/Listing";
 import { FormDialog } from "../ui/Overlay";
 import { Name } from "../ui/Person";
 import { OWNER_RANK } from "./permissions";
@@ -171,16 +172,13 @@ function FalloutDialog({ theft, plan }: { theft: { recoveryKey: string; stolenAf
   const ask = useAsk();
   const [ban, setBan] = useState<string[]>([]);
   const take = () => ask("succeed", { ...theft, ban }).then(report("You are the owner.", UNSAVED));
-  const guests = plan.banned.length - 1;
   return (
     <FormDialog title="Take the community back" submit="Take over" tone="danger" onSubmit={take}>
-      <p>
-        This undoes {count(plan.undone, "action")}, and bans the stolen key
-        {guests > 0 && ` and ${count(guests, "account")} that came by its later invites`}.
-      </p>
-      {plan.stripped.length > 0 && (
-        <p>Roles that the stolen key had opened are taken from {count(plan.stripped.length, "account")}.</p>
-      )}
+      <p>This undoes {count(plan.undone, "action")}, and bans the stolen key.</p>
+      <Listing title="These came by its later invites, and are banned too" people={plan.banned.slice(1)} />
+      <Listing title="It had let these in, so they will have to ask again" tone="waiting" people={plan.removed} />
+      <Listing title="These lose a role or a private channel that it gave them" people={plan.lowered} />
+      <Listing title="These lose a role that it had opened" people={plan.stripped} />
       {plan.restored.length > 0 && <p>These will no longer be banned, kicked or demoted. Tick any to ban them now.</p>}
       {plan.restored.slice(0, CHOICES).map((person) => (
         <Checkbox

@@ -11,9 +11,16 @@ import { PersonLine } from "../ui/Person";
 
 const TIMEOUTS = [MINUTE, 10 * MINUTE, HOUR, DAY, 7 * DAY].map((seconds) => [seconds, duration(seconds)] as const);
 const REASON = { label: "Reason", help: "Optional. Members can read it in the audit log.", autoFocus: true };
+const DIRECT_STAY = "Direct messages stay with those who got them.";
 const NO_ROLE = "none";
 /** A role that has been deleted, or that this member cannot give. */
 const UNLISTED = "unlisted";
+
+function LockOutNow(props: { value: boolean; onChange(value: boolean): void }) {
+  if (!may(useCommunity(), "rotate")) return null;
+  const help = "Otherwise, if someone else was just removed, they can read for up to 40 seconds more.";
+  return <Switch label="Lock them out at once" help={help} {...props} />;
+}
 
 /** How many of the accounts the dialog for a ban names. */
 const NAMED = 5;
@@ -30,7 +37,12 @@ export function BanDialog({ people, raid, onBanned }: { people: Member[]; raid?:
   const invites = open.filter(({ id }) => used.has(id));
   const only = people.length === 1 ? people[0] : undefined;
   const who = only?.name ?? count(people.length, "account");
-  const { values, bind } = useDraft({ reason: "", purge: !only, revokeInvites: mayRevoke && Boolean(raid) });
+  const { values, bind } = useDraft({
+    reason: "",
+    purge: !only,
+    now: false,
+    revokeInvites: mayRevoke && Boolean(raid),
+  });
   const waysBack = open.filter(
     ({ id, needsApproval, expiresAt }) =>
       !needsApproval && (expiresAt ?? Infinity) > now && !(values.revokeInvites && used.has(id)),
@@ -48,7 +60,8 @@ export function BanDialog({ people, raid, onBanned }: { people: Member[]; raid?:
       {people.length > NAMED && <p className="help">and {count(people.length - NAMED, "other")}</p>}
       <p>They are silenced at once. Then the community’s key changes, and they cannot read anything sent after that.</p>
       <TextField {...REASON} {...bind("reason")} />
-      <Switch label="Hide everything they posted" {...bind("purge")} />
+      <Switch label="Hide everything they posted" help={DIRECT_STAY} {...bind("purge")} />
+      <LockOutNow {...bind("now")} />
       {mayRevoke && invites.length > 0 && (
         <Switch
           label={`Revoke the ${invites.length === 1 ? "invite" : count(invites.length, "invite")} they came by`}
@@ -75,8 +88,9 @@ export function BanDialog({ people, raid, onBanned }: { people: Member[]; raid?:
 export function KickDialog({ person, channel }: { person: Person; channel?: Channel }) {
   const ask = useAsk();
   const [reason, setReason] = useState("");
+  const [now, setNow] = useState(false);
   const kick = () =>
-    ask("kick", { members: [person.key], channel: channel?.id, reason }).then(report(`Removed ${person.name}.`));
+    ask("kick", { members: [person.key], channel: channel?.id, reason, now }).then(report(`Removed ${person.name}.`));
   return (
     <FormDialog
       title={channel ? `Remove ${person.name} from #${channel.name}?` : `Kick ${person.name}?`}
@@ -91,6 +105,7 @@ export function KickDialog({ person, channel }: { person: Person; channel?: Chan
           : "The community’s key changes without them. They can return with an invite, if a moderator approves."}
       </p>
       <TextField {...REASON} value={reason} onChange={setReason} />
+      {!channel && <LockOutNow value={now} onChange={setNow} />}
     </FormDialog>
   );
 }
@@ -117,7 +132,37 @@ export function PurgeDialog({ person }: { person: Person }) {
   return (
     <FormDialog title={`Hide everything ${person.name} posted?`} submit="Hide" tone="danger" onSubmit={purge}>
       <PersonLine person={person} />
-      <p>It disappears from everyone’s app for as long as they are banned.</p>
+      <p>It disappears from everyone’s app. {DIRECT_STAY}</p>
+    </FormDialog>
+  );
+}
+
+/** For an account whose posts a ban hides. */
+export function PardonDialog({ person }: { person: Person }) {
+  const ask = useAsk();
+  const [restorePosts, setRestorePosts] = useState(false);
+  const pardon = () =>
+    ask("unban", { members: [person.key], restorePosts }).then(report(`${person.name} may ask to join again.`));
+  return (
+    <FormDialog title={`Lift the ban of ${person.name}?`} submit="Lift ban" onSubmit={pardon}>
+      <PersonLine person={person} />
+      <p>What they posted was hidden with the ban. It stays hidden, unless you choose to show it.</p>
+      <Checkbox isSelected={restorePosts} onChange={setRestorePosts}>
+        Also show again what they posted
+      </Checkbox>
+    </FormDialog>
+  );
+}
+
+/** For an account whose posts have stayed hidden since its ban was lifted. */
+export function RestorePostsDialog({ person }: { person: Person }) {
+  const ask = useAsk();
+  const restore = () =>
+    ask("unban", { members: [person.key], restorePosts: true }).then(report(`What ${person.name} posted is back.`));
+  return (
+    <FormDialog title={`Show what ${person.name} posted before?`} submit="Show it" onSubmit={restore}>
+      <PersonLine person={person} />
+      <p>All that their ban hid comes back in everyone’s app, links included.</p>
     </FormDialog>
   );
 }

@@ -1,4 +1,4 @@
-import { Ban, Clock, DoorOpen, EyeOff, MessageCircle, Shield, Tags, Undo2 } from "lucide-react";
+import { Ban, Clock, DoorOpen, Eye, EyeOff, MessageCircle, Shield, Tags, Undo2 } from "lucide-react";
 import type { Channel, Member, Person } from "../api/types";
 import { writeTo } from "../direct/conversations";
 import { UndoDialog } from "../manage/UndoDialog";
@@ -12,7 +12,15 @@ import { moment, short } from "../ui/format";
 import { Dialog } from "../ui/Overlay";
 import { Arms, Name, RoleBadge } from "../ui/Person";
 import { Loaded } from "../ui/States";
-import { BanDialog, KickDialog, PurgeDialog, RoleDialog, TimeoutDialog } from "./Moderate";
+import {
+  BanDialog,
+  KickDialog,
+  PardonDialog,
+  PurgeDialog,
+  RestorePostsDialog,
+  RoleDialog,
+  TimeoutDialog,
+} from "./Moderate";
 
 /** `within` is the private channel in whose member list they were chosen. */
 export function showProfile(person: Person, within?: Channel) {
@@ -145,7 +153,17 @@ function Actions({ member, within }: { member: Member; within?: Channel }) {
           Hide their posts
         </Button>
       )}
-      {banned && can("unban") && (
+      {!banned && member.purgeKept && can("unban") && (
+        <Button icon={Eye} {...opens(<RestorePostsDialog person={member} />)}>
+          Show their earlier posts
+        </Button>
+      )}
+      {banned && member.purged && can("unban") && (
+        <Button icon={Undo2} {...opens(<PardonDialog person={member} />)}>
+          Lift ban
+        </Button>
+      )}
+      {banned && !member.purged && can("unban") && (
         <Button
           icon={Undo2}
           action={() => ask("unban", { members: [key] }).then(report(`${name} may ask to join again.`))}

@@ -30,6 +30,7 @@ import { useSettled } from "../state/time";
 import { short } from "../ui/format";
 import { Tagged } from "../ui/Person";
 import { RefetchDialog } from "./Leave";
+import { StillReadingNotice } from "./StillReading";
 
 interface Notice {
   icon: LucideIcon;
@@ -216,6 +217,7 @@ export function Banner() {
         </p>
       )}
       <HeldNotice />
+      <StillReadingNotice />
       <GivenUpNotice />
       <AtRiskNotice />
       <VoidNotice />

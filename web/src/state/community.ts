@@ -44,9 +44,10 @@ export function report(
   text: string,
   unfinished = "Not finished yet. Folkmoot keeps at it until most of the relays have it. See the audit log.",
 ) {
-  return ({ saved }: Done) => {
-    if (saved) toast(text);
-    else toast(unfinished, "trouble");
+  return ({ saved, stillReading }: Done) => {
+    if (!saved) toast(unfinished, "trouble");
+    else if (stillReading) toast(`${text} They can still read until the key changes.`, "trouble");
+    else toast(text);
   };
 }
 

@@ -127,11 +127,7 @@ export function BackupStep({ npub }: { npub: string }) {
 export function Unlock() {
   const [passphrase, setPassphrase] = useState("");
   const [backup, setBackup] = useState<Backup>();
-  const forgotten = backup ? (
-    <Button onPress={() => setBackup(undefined)}>Go without the backup</Button>
-  ) : (
-    <BackupChooser onChoose={setBackup}>Forgotten? Use a backup…</BackupChooser>
-  );
+  const forgotten = <BackupChooser onChoose={setBackup}>Forgotten? Use a backup…</BackupChooser>;
   const unlock = () =>
     call("unlock", { passphrase, key: backup?.key }).catch((error) =>
       // She may have remembered her own meanwhile.

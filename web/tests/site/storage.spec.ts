@@ -188,6 +188,12 @@ test("a backup unlocks a browser whose passphrase is forgotten, and another's ba
     await expect(i === 0 ? bede.text("That backup is not of the account") : bede.box).toBeVisible();
     if (i === 0) await bede.inspect("site-unlock");
   }
+
+  await bede.page.reload();
+  await bede.page.locator("input[type=file]").setInputFiles(backups[0] ?? "");
+  await bede.page.getByLabel("The backup’s passphrase").fill(secret);
+  await bede.button("Unlock").click();
+  await expect(bede.box, "her own passphrase still works").toBeVisible();
 });
 
 test("a browser that refuses storage is told so before it asks to join", async ({ site, browser }) => {

@@ -189,6 +189,7 @@ pub struct Page {
 }
 
 #[derive(Debug, Clone, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
 pub struct Delivery {
     pub id: Id<MessageId>,
     pub channel: Id<ChannelId>,
