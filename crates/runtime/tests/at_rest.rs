@@ -242,27 +242,20 @@ async fn what_staff_hide_leaves_the_disk_and_an_undo_brings_it_back() -> Result<
 
 /// Whichever page it is in, a flipped bit costs nothing that a relay has. The first hundred bytes say what the file is.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_flipped_bit_in_any_page_of_rows_is_noticed_and_made_good() -> Result<()> {
+async fn a_flipped_bit_in_any_page_is_noticed_and_made_good() -> Result<()> {
     const PAGE: usize = 2_048;
     for passphrase in [None, Some("tide")] {
         let mut olive = Owner::new(passphrase).await?;
         olive.post_among_others(WORD).await?;
         let all = olive.read().await?;
         olive.close().await?;
-        let (path, mut refused) = (olive.file("messages.db"), 0);
+        let path = olive.file("messages.db");
         let sound = fs::read(&path).unwrap();
         for at in (PAGE - 99..sound.len()).step_by(PAGE) {
             let mut damaged = sound.clone();
             damaged[at] ^= 1;
             fs::write(&path, damaged).unwrap();
-            match olive.home.connect(olive.community.id(), Duty::Steward).await {
-                Ok(community) => olive.community = community,
-                Err(error) => {
-                    assert!(error.to_string().contains("messages.db is damaged"), "{error}");
-                    refused += 1;
-                    continue;
-                }
-            }
+            olive.community = olive.home.connect(olive.community.id(), Duty::Steward).await?;
             let stored = olive.community.stored_history(olive.general, Page::Newest, 99).await?;
             let is_lacking = stored.posts.len() < all.len();
             let first = stored.posts.first().map_or(u64::MAX, |post| post.at_ms / 1000);
@@ -272,7 +265,6 @@ async fn a_flipped_bit_in_any_page_of_rows_is_noticed_and_made_good() -> Result<
             assert_eq!(olive.found(WORD).await?, [WORD], "at {at}");
             olive.close().await?;
         }
-        assert!(refused <= 6, "{refused} pages cannot all hold the schema");
     }
     Ok(())
 }

@@ -10,12 +10,21 @@ pub(super) const LOSSES: &str = "losses";
 
 /// Fills an empty database, and syncs it. It needs no journal, since nothing reads it unless this succeeds.
 ///
-/// A search index is left empty. Part of one is worth nothing.
-pub(super) fn all(from: &Connection, to: &Connection, may_lose: bool) -> Result<()> {
+/// A search index is left empty. Part of one is worth nothing. A `pattern` stands in for a damaged schema, and then no
+/// table is known to be whole.
+pub(super) fn all(
+    from: &Connection,
+    to: &Connection,
+    pattern: Option<&Connection>,
+    may_lose: bool,
+) -> Result<()> {
     let sql = "SELECT type, name, sql, rootpage FROM sqlite_schema WHERE sql NOT NULL AND name NOT GLOB 'sqlite_*'
         ORDER BY type != 'table', type = 'table' AND rootpage > 0, rowid";
-    let schema: Vec<(String, String, String, u32)> =
-        from.prepare(sql)?.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
+    let schema: Vec<(String, String, String, u32)> = pattern
+        .unwrap_or(from)
+        .prepare(sql)?
+        .query_map([], |row| row.try_into())?
+        .collect::<Result<_, _>>()?;
     to.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL; BEGIN")?;
     let mut losses = Vec::new();
     for (kind, name, sql, root_page) in &schema {
@@ -26,7 +35,12 @@ pub(super) fn all(from: &Connection, to: &Connection, may_lose: bool) -> Result<
         to.execute_batch(sql)?;
         if kind == "table" && *root_page > 0 {
             let table = Table::new(from, to, name)?;
+            if pattern.is_some() && from.prepare(&table.select).is_err() {
+                losses.push((name, None));
+                continue;
+            }
             match table.copy("", &mut 0) {
+                Ok(()) if pattern.is_some() => losses.push((name, None)),
                 Err(error) if may_lose && error.is_corruption() => {
                     losses.push((name, table.salvage()?))
                 }
@@ -39,11 +53,10 @@ pub(super) fn all(from: &Connection, to: &Connection, may_lose: bool) -> Result<
             "CREATE TABLE IF NOT EXISTS {LOSSES} (name TEXT, last INTEGER)"
         ))?;
     }
+    if !losses.is_empty() {
+        tracing::warn!("the stored messages were damaged. What the relays hold is fetched again");
+    }
     for loss in losses {
-        tracing::warn!(
-            table = loss.0,
-            "stored messages were damaged. What the relays hold is fetched again"
-        );
         to.execute(&format!("INSERT INTO {LOSSES} VALUES (?, ?)"), loss)?;
     }
     let format: u32 = from.pragma_query_value(None, "user_version", |row| row.get(0))?;

@@ -167,7 +167,23 @@ impl Location {
         }
         let (old, draft) = (self.connect(&self.path, Pages::Bare)?, draft_of(&self.path));
         old.connection.busy_timeout(Duration::ZERO)?;
-        old.connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT")?;
+        let lock = || {
+            let sql = "PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; SELECT count(sql) FROM sqlite_schema; COMMIT";
+            old.connection.execute_batch(sql).map_err(Error::from)
+        };
+        let pattern = match lock() {
+            // Only the damaged schema says where the tables are, so it is read unchecked. They are made from a sound one.
+            Err(error) if error.is_corruption() && self.layout.may_lose_rows => {
+                old.connection
+                    .execute_batch("PRAGMA hmac_check = 0; PRAGMA writable_schema = 1")?;
+                lock()?;
+                let pattern =
+                    format::empty_like(&old.connection, self.layout).map_err(|_| error)?;
+                old.connection.pragma_update(None, "hmac_check", true)?;
+                Some(pattern)
+            }
+            locked => locked.map(|()| None)?,
+        };
         // The log must go before the copy takes the name, and a crash may come in between.
         if let Err(error) = format::empty_log(&old.connection)
             && !(error.is_corruption() && self.layout.may_lose_rows)
@@ -175,9 +191,9 @@ impl Location {
             return Err(error);
         }
         _ = remove_file(&draft);
-        let written = self
-            .connect(&draft, old.pages.max(self.wanted_pages()))
-            .and_then(|new| copy::all(&old.connection, &new.connection, self.layout.may_lose_rows));
+        let written = self.connect(&draft, old.pages.max(self.wanted_pages())).and_then(|new| {
+            copy::all(&old.connection, &new.connection, pattern.as_ref(), self.layout.may_lose_rows)
+        });
         if written.is_err() {
             _ = remove_file(&draft);
         }

@@ -71,3 +71,12 @@ pub(super) fn prepare(database: &mut Connection, layout: &Layout) -> Result<()> 
     }
     Ok(())
 }
+
+/// A database in memory, in the same format.
+pub(super) fn empty_like(database: &Connection, layout: &Layout) -> Result<Connection> {
+    let format: usize = database.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    let done = format.checked_sub(FIRST_FORMAT).and_then(|done| layout.upgrades.get(..done));
+    let mut empty = Connection::open_in_memory()?;
+    prepare(&mut empty, &Layout { upgrades: done.ok_or(Error::OtherFormat)?, ..*layout })?;
+    Ok(empty)
+}
