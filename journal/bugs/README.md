@@ -276,6 +276,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## Losses and leaks
 
+- [A raw photo went out with its position](raw-photo-keeps-its-place.md)
 - [A passphrase does not encrypt stored messages](passphrase-skips-messages.md)
 - [A post that was sent from a full disk went out again to a newcomer](full-disk-resends-a-saved-post.md)
 - [A deleted post's words stayed in the search index](deleted-words-stay-in-the-index.md)

@@ -12,3 +12,5 @@ With the bit in a file's hash in the owner's home, `relays set` also left the so
 **Still open.** The altered text. A checksum for each row changes the store's format, and has not been tried.
 
 **Test.** `e2e::moved_files::flipped_bit_in_a_stored_post`, whose end is expected to fail.
+
+**Fixed since.** [Each page has a check](../encrypting-the-store.md#checksums), and what a damaged one held is fetched again. That test now passes, and `runtime/tests/at_rest.rs` flips a bit in every page in turn.

@@ -1,4 +1,4 @@
-# A passphrase does not encrypt stored messages (open)
+# A passphrase does not encrypt stored messages
 
 Known since homes have had passphrases. The manual and the threat model say so.
 
@@ -17,3 +17,5 @@ Known since homes have had passphrases. The manual and the threat model say so.
 The second is the one to build.
 
 **Test.** `a_passphrase_protects_stored_messages` in `runtime/tests/at_rest.rs`, expected to fail.
+
+**Fixed since,** by the second of those: see [encrypting the store](../encrypting-the-store.md). That test now passes, beside others in its file, `e2e::passphrases` and `site/storage.spec.ts`.

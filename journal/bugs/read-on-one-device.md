@@ -15,3 +15,5 @@
 **Too narrow at first.** A device that had yet to hear of the other told it nothing. Now one that knows of no other makes a round when the member reads a mention there, or comes to it while one is unread. That costs at most one more round in 10 minutes.
 
 **What is left.** While such a device is idle it keeps the mention. If it asked, one `@everyone` would have every idle app connect to every relay. The test "on the newer of two" is expected to fail at that.
+
+**Fixed since.** A device that finds others [beckons them](renamed-on-one-device.md) once in each community, so none stays unknown. The guessing round went. That test now passes.

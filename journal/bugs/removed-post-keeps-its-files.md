@@ -1,4 +1,4 @@
-# The author of a removed post cannot delete its files (open)
+# The author of a removed post cannot delete its files
 
 Found by a model that tested the clients from outside, and seen once.
 
@@ -9,3 +9,5 @@ Found by a model that tested the clients from outside, and seen once.
 No fix has been tried. A relay's operator can [take a file down](../../docs/reference/relay.md).
 
 **Test.** `e2e::files::the_author_of_a_removed_post`, expected to fail.
+
+**Fixed since.** `delete` also looks among the member's own hidden posts, and a deletion may be sent in a deleted channel. That test now passes, for a removed post and for a deleted public and private channel. The app shows no hidden post, so there it takes the local API.

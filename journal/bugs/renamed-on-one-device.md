@@ -29,3 +29,6 @@ It stays after the date of the name that it replaced. `e2e::direct::a_name_that_
 
 **Still open.** A device that has no reason to look posts under the old name, which the first test's last line is expected to show. Looking every time would double the connections of every member's every `send`.
 If no relay has told the time when a name is first used, a change under a fast clock still wins over a later one that had not seen it. The command says that it has taken the name, and `moot name` then wins.
+
+**Narrowed since.** The device that leaves a new name on the relays also *beckons*: one envelope at the address of the member's choices, which every client hears with its mentions, so no request is added. It carries the name's date, and a command whose own name has another looks.
+The first test now passes whole. `moot name` still connects to no relay, so the others learn of it once that device has posted or run the app. The case of a fast clock stays.

@@ -1,4 +1,4 @@
-# A withdrawn request to join stays in the member's list (open)
+# A withdrawn request to join stays in the member's list
 
 Found by a model that compared two builds from outside. It is the price of [listing a pending join](backup-misses-communities.md#a-pending-join).
 
@@ -10,3 +10,6 @@ Found by a model that compared two builds from outside. It is the price of [list
 and after her approval a new device lacked the community, which is worse. A device that had opened the community kept it anyway.
 
 **Test.** `e2e::devices::a_request_that_is_withdrawn`, expected to fail.
+
+**Fixed since.** Each device lists its request under a key of its own, so the end of one ends no other. A device that has a community only from the list or a backup drops it once it has left the list.
+That test now passes. A restored device also says that a request waits elsewhere, and opens a community that she is in before one that she has left (`devices.spec.ts`).
