@@ -45,6 +45,7 @@ That works between processes too, so `moot passphrase` need not own the home. It
 
 - That the search index could be copied like any table. With its one row of settings lost, FTS5 refuses even to be emptied. A copy now has no index, so the first search after an upgrade builds it again.
 - That `table_exists` asks the database. It asks the connection's cached schema, so two connections both tried to make up for one loss.
+- That `PRAGMA hmac_check` acts at once. It is read with the key, and is otherwise ignored in silence, so for a while one flipped bit cost an encrypted `state.db` whole.
 - That a damaged schema could be left to the error message. It is 5 pages of a small archive. It is now read unchecked for where the tables are, and they are made from the program's own schema.
 
 ## What is left

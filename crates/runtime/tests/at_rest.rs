@@ -350,3 +350,17 @@ async fn fetching_a_damaged_community_again_keeps_its_unsaved_recovery_key() -> 
     }
     Ok(())
 }
+
+/// Each row has a check of its own, so a page need not be lost whole.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flipped_bit_in_the_tags_of_an_encrypted_state_costs_nothing() -> Result<()> {
+    let mut olive = Owner::new(Some("tide")).await?;
+    olive.send(Body::text("hello")).await?;
+    olive.close().await?;
+    let mut bytes = fs::read(olive.file("state.db")).unwrap();
+    bytes.chunks_mut(2_048).for_each(|page| page[2_047] ^= 1);
+    fs::write(olive.file("state.db"), bytes).unwrap();
+    olive.reopen(Some("tide")).await?;
+    assert_eq!(olive.read().await?, ["hello"]);
+    Ok(())
+}

@@ -51,16 +51,19 @@ pub fn open(
     if reserved.is_none() {
         database.pragma_update(None, "page_size", page_bytes)?;
     }
-    let keyed = match pages {
-        Pages::Bare => None,
-        Pages::Checksummed => Some((checksum::NAME.to_string_lossy(), "none".into())),
-        Pages::Encrypted => Some(("chacha20".into(), format!("raw:{}", hex::encode(key)))),
+    check_pages(&database, key, pages, true).map(|()| (database, pages))
+}
+
+/// Sets whether a page that fails its check is refused, or read as it is. The library takes that only together with the key.
+pub fn check_pages(database: &Connection, key: &[u8; 32], pages: Pages, on: bool) -> Result<()> {
+    let (cipher, key) = match pages {
+        Pages::Bare => return Ok(()),
+        Pages::Checksummed => (checksum::NAME.to_string_lossy(), "none".into()),
+        Pages::Encrypted => ("chacha20".into(), format!("raw:{}", hex::encode(key))),
     };
-    if let Some((cipher, key)) = keyed {
-        database.pragma_update(None, "cipher", cipher)?;
-        database.pragma_update(None, "key", key)?;
-    }
-    Ok((database, pages))
+    database.pragma_update(None, "cipher", cipher)?;
+    database.pragma_update(None, "hmac_check", on)?;
+    database.pragma_update(None, "key", key)
 }
 
 /// Opens a database that is not encrypted, and keeps up its checksums if it has them.

@@ -59,8 +59,7 @@ pub(super) fn all(
     for loss in losses {
         to.execute(&format!("INSERT INTO {LOSSES} VALUES (?, ?)"), loss)?;
     }
-    let format: u32 = from.pragma_query_value(None, "user_version", |row| row.get(0))?;
-    to.pragma_update(None, "user_version", format)?;
+    to.pragma_update(None, "user_version", super::format::number(pattern.unwrap_or(from))?)?;
     Ok(to.execute_batch("COMMIT; PRAGMA journal_mode = WAL")?)
 }
 

@@ -135,12 +135,46 @@ impl Location {
         pages < Pages::Encrypted && self.wanted_pages() == Pages::Encrypted || self.is_marked()
     }
 
+    fn key(&self) -> &[u8; 32] {
+        self.key.as_ref().map_or(&[0; _], |key| &key.0)
+    }
+
     fn connect(&self, path: &Path, new: Pages) -> Result<Opened> {
-        let opened = files::connect(path, self.key.as_ref().map_or(&[0; _], |key| &key.0), new)?;
-        if opened.pages == Pages::Encrypted && !self.layout.may_lose_rows {
-            opened.connection.pragma_update(None, "hmac_check", false)?;
+        let opened = files::connect(path, self.key(), new)?;
+        if !self.layout.may_lose_rows {
+            self.check_pages(&opened, false)?;
         }
         Ok(opened)
+    }
+
+    fn check_pages(&self, Opened { connection, pages }: &Opened, on: bool) -> Result<()> {
+        Ok(folkmoot_sqlite::check_pages(connection, self.key(), *pages, on)?)
+    }
+
+    /// Opens the file, and keeps everyone else out of it. If its schema is damaged, it also gives a sound one.
+    fn seize(&self) -> Result<(Opened, Option<Connection>)> {
+        let lock = |old: &Opened, first: &str| -> Result<()> {
+            old.connection.busy_timeout(Duration::ZERO)?;
+            let sql = "PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; SELECT count(sql) FROM sqlite_schema; COMMIT";
+            Ok(old.connection.execute_batch(&format!("{first}{sql}"))?)
+        };
+        let old = self.connect(&self.path, Pages::Bare)?;
+        let damage = match lock(&old, "") {
+            Err(error) if error.is_corruption() && self.layout.may_lose_rows => error,
+            locked => return locked.map(|()| (old, None)),
+        };
+        drop(old);
+        // Only the damaged schema says where the tables are, so it is read unchecked, and the connection remembers it.
+        let old = self.connect(&self.path, Pages::Bare)?;
+        self.check_pages(&old, false)?;
+        lock(&old, "PRAGMA writable_schema = ON;")?;
+        let format = format::number(&old.connection)?;
+        let pattern = format::empty(self.layout, format).map_err(|_| damage)?;
+        // Every transaction reads the first page. Writing it gives it a check that holds.
+        files::open_file(&self.mark()).map_err(Error::at(self.mark()))?;
+        old.connection.pragma_update(None, "user_version", format)?;
+        self.check_pages(&old, true)?;
+        Ok((old, Some(pattern)))
     }
 
     fn prepared(&self) -> Result<Shared> {
@@ -165,25 +199,7 @@ impl Location {
         if files::shared_pages(&self.path).is_some() {
             return Err(Error::Busy);
         }
-        let (old, draft) = (self.connect(&self.path, Pages::Bare)?, draft_of(&self.path));
-        old.connection.busy_timeout(Duration::ZERO)?;
-        let lock = || {
-            let sql = "PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; SELECT count(sql) FROM sqlite_schema; COMMIT";
-            old.connection.execute_batch(sql).map_err(Error::from)
-        };
-        let pattern = match lock() {
-            // Only the damaged schema says where the tables are, so it is read unchecked. They are made from a sound one.
-            Err(error) if error.is_corruption() && self.layout.may_lose_rows => {
-                old.connection
-                    .execute_batch("PRAGMA hmac_check = 0; PRAGMA writable_schema = 1")?;
-                lock()?;
-                let pattern =
-                    format::empty_like(&old.connection, self.layout).map_err(|_| error)?;
-                old.connection.pragma_update(None, "hmac_check", true)?;
-                Some(pattern)
-            }
-            locked => locked.map(|()| None)?,
-        };
+        let ((old, pattern), draft) = (self.seize()?, draft_of(&self.path));
         // The log must go before the copy takes the name, and a crash may come in between.
         if let Err(error) = format::empty_log(&old.connection)
             && !(error.is_corruption() && self.layout.may_lose_rows)

@@ -55,7 +55,7 @@ pub(super) fn prepare(database: &mut Connection, layout: &Layout) -> Result<()> 
     // A freed page could otherwise keep a copy of the recovery key, or of deleted words.
     database.pragma_update(None, "secure_delete", "ON")?;
     set_up(database)?;
-    let format: usize = database.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    let format = number(database)?;
     let steps = if format == 0 {
         database.pragma_update(None, "journal_mode", "WAL")?;
         [&[schema], upgrades].concat()
@@ -72,9 +72,12 @@ pub(super) fn prepare(database: &mut Connection, layout: &Layout) -> Result<()> 
     Ok(())
 }
 
-/// A database in memory, in the same format.
-pub(super) fn empty_like(database: &Connection, layout: &Layout) -> Result<Connection> {
-    let format: usize = database.pragma_query_value(None, "user_version", |row| row.get(0))?;
+pub(super) fn number(database: &Connection) -> Result<usize> {
+    Ok(database.pragma_query_value(None, "user_version", |row| row.get(0))?)
+}
+
+/// A database in memory, in that format.
+pub(super) fn empty(layout: &Layout, format: usize) -> Result<Connection> {
     let done = format.checked_sub(FIRST_FORMAT).and_then(|done| layout.upgrades.get(..done));
     let mut empty = Connection::open_in_memory()?;
     prepare(&mut empty, &Layout { upgrades: done.ok_or(Error::OtherFormat)?, ..*layout })?;
