@@ -404,6 +404,21 @@ fn a_delayed_demotion_voids_no_ban() {
 }
 
 #[test]
+fn a_hand_over_that_waits_is_listed_and_can_be_cancelled() {
+    let mut moot = Moot::on(3, true);
+    moot.part(OWNER, 0..3);
+    moot.wait(5);
+    moot.command(OWNER, Command::Succeed(hand_over(&moot, ANN).into()));
+    moot.wait(15);
+    let queue = moot.members[OWNER].client.queue();
+    assert_eq!(queue[0].work, folkmoot_client::Work::HandOver { heir: moot.key(ANN) });
+    moot.command(OWNER, Command::CancelWork(queue[0].id));
+    moot.part(OWNER, []);
+    moot.wait(90);
+    assert_eq!(moot.fold(YUL).owner(), Some(moot.key(OWNER)));
+}
+
+#[test]
 fn a_delayed_hand_over_does_not_crown_the_banned() {
     let mut moot = Moot::on(3, true);
     let gift = Command::Succeed(hand_over(&moot, XAN).into());

@@ -1075,3 +1075,35 @@ fn last_edit(moot: &Moot) -> &str {
     });
     edits.max().unwrap().1
 }
+
+/// Staff commands and messages are in `blackbox/stories/stored`.
+#[test]
+fn a_leave_or_a_pick_that_a0c9632e_stored_is_done_or_held() {
+    use folkmoot_protocol::codec::Codec;
+    for (leaves, is_overtaken) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut moot, blue, phone) = offline(true);
+        let wish = (0_u32, moot.unix_s());
+        let (key, record) = match leaves {
+            true => (vec![2], ((1_u8, wish), (false, 0_u64)).to_bytes()),
+            false => ((96_u8, blue).to_bytes(), ((true, wish), (false, false)).to_bytes()),
+        };
+        moot.members[XAN].records.insert(key.clone(), record);
+        if is_overtaken && leaves {
+            ask(&mut moot, phone, Command::Leave);
+            rejoin(&mut moot, phone);
+        } else if is_overtaken {
+            give(&mut moot, ANN, blue, &[XAN]);
+            take(&mut moot, ANN, blue, XAN);
+        }
+        moot.restart_with_records(XAN);
+        moot.wait(1);
+        assert!(!moot.members[XAN].records.contains_key(&key));
+        come_back(&mut moot, true);
+        let is_done = |moot: &Moot| if leaves { !is_in(moot) } else { ends_with(moot, blue) };
+        if is_overtaken {
+            assert!(!is_done(&moot), "{leaves}");
+            insist(&mut moot, XAN);
+        }
+        assert!(is_done(&moot), "{leaves}, {is_overtaken}");
+    }
+}

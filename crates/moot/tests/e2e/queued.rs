@@ -1,6 +1,6 @@
 //! Staff work that waits for the relays, and what a removal may claim while some are down.
 
-use crate::harness::{Kind, World};
+use crate::harness::{Kind, World, until};
 
 #[test]
 fn queued_staff_work_is_listed_and_can_be_cancelled() {
@@ -77,4 +77,73 @@ fn lines_are_misnumbered() {
     let errors =
         world.owner.start(["send", "general", "-", "--lines"]).input(&lines).exits(1).errors();
     assert!(errors.contains("(number 3)"), "{errors}");
+}
+
+#[test]
+fn overtaken_work_is_held_until_it_is_resumed() {
+    let mut world = World::on(Kind::Ours, 1);
+    let olive = world.owner.clone();
+    let laptop = olive.second_device("laptop");
+    laptop.ok(["recover", &olive.field(["address"], "address")]);
+    let id = olive.say("first");
+    assert_eq!(laptop.read(), ["first"]);
+    world.only([]);
+    laptop.start(["edit", &id, "offline", "--timeout", "1"]).exits(3);
+    world.only([0]);
+    olive.ok(["edit", &id, "online"]);
+
+    assert_eq!(laptop.list(["outbox"], "state"), ["held"]);
+    assert!(laptop.start(["status"]).exits(0).errors().contains("held"));
+    assert_eq!(olive.read(), ["online"]);
+    laptop.ok(["outbox", "--resume"]);
+    assert_eq!(olive.read(), ["offline"]);
+    assert!(laptop.list(["outbox"], "id").is_empty());
+}
+
+#[test]
+fn work_that_is_resumed_and_held_again_exits_with_6() {
+    let mut world = World::on(Kind::Ours, 1);
+    let olive = world.owner.clone();
+    let laptop = olive.second_device("laptop");
+    laptop.ok(["recover", &olive.field(["address"], "address")]);
+    let id = olive.say("first");
+    assert_eq!(laptop.read(), ["first"]);
+    world.only([]);
+    laptop.start(["edit", &id, "offline", "--timeout", "1"]).exits(3);
+    let moved = world.home("moved");
+    let copy =
+        std::process::Command::new("cp").arg("-aT").args([&laptop.home, &moved.home]).status();
+    assert!(copy.unwrap().success());
+    world.only([0]);
+    olive.ok(["edit", &id, "online"]);
+
+    let errors = moved.start(["outbox", "--resume"]).exits(6).errors();
+    assert!(errors.contains("on another device"), "{errors}");
+    assert_eq!(olive.read(), ["online"]);
+}
+
+#[test]
+fn a_channel_is_not_queued_twice() {
+    let mut world = World::on(Kind::Ours, 1);
+    let olive = world.owner.clone();
+    world.only([]);
+    olive.start(["channel", "create", "den", "--timeout", "1"]).exits(3);
+    olive.fails(["channel", "create", "den", "--timeout", "1"], "queued");
+    world.only([0]);
+    assert!(olive.list(["outbox"], "id").is_empty());
+    assert_eq!(olive.list(["channels"], "name"), ["general", "den"]);
+}
+
+#[test]
+fn a_request_to_join_that_could_not_be_taken_back_stands() {
+    let mut world = World::on(Kind::Ours, 1);
+    let (olive, ana) = (world.owner.clone(), world.home("ana").init());
+    let invite = olive.invite([]);
+    ana.start(["join", &invite, "--timeout", "2"]).exits(3);
+    world.only([]);
+    ana.fails(["forget", "Commons", "--timeout", "1"], "could not be taken back");
+    world.only([0]);
+    ana.status();
+    let _steward = olive.steward();
+    until("Ana is in", || ana.status()["membership"] == "member");
 }
