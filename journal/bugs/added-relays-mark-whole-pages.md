@@ -14,3 +14,5 @@ Reads then exit with 4, though nothing is missing, until those relays are back o
 **Tests.** `hostile::whole_moves::a_page_is_whole_without_the_first_relays_after_a_rotation_that_no_member` and `marks_from_before_a_ban`.
 
 **Cost.** Up to 32 more keys in a request that is made only while the first relays are down.
+
+**Since the verdict.** Fixed by [one verdict](../one-verdict.md). A tally counts whatever has been rotated since, unless its signer is purged.

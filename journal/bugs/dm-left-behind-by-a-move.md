@@ -15,3 +15,5 @@
 **Too wide at first.** A second tester found reads that waited for good for the voucher of someone who had been kicked. A device that has an ended conversation whole now vouches for both, and otherwise that wait expires as it did. The test is `hostile::direct_moves::ended_conversation_is_incomplete_for_good`. Retired relays are also tried once however long ago the move was.
 
 **A race in the fix.** On a busy machine the test once read an empty conversation as whole. By reading, a list of kept envelopes that was asked for before the salvage could be taken for the answer after it, so the device vouched without giving them. Such an answer is now dropped. With 30 runs at once on four cores, 2 of 60 failed before that, and none of 60 after.
+
+**Since the verdict.** A wipe of stock relays is now reported, by the resets of [one verdict](../one-verdict.md).

@@ -37,3 +37,5 @@ Older builds then said "catching up with the relays" for as long as they were wa
 That check now comes first. For the interruption no fix has been tried: the dates belong where older programs pass over them.
 
 `hostile::lost_posts::dated_list_stalls_older_programs` is expected to fail. It shows only that the older rule refuses the list. No test shows the stall.
+
+**Since the verdict.** All four cases are fixed by [one verdict](../one-verdict.md). A relay that is down or dropped is unaccounted for, and its reset stays in the log. No list has a `stores` line any more.

@@ -16,3 +16,5 @@ Found by a model that [reviewed the code](../reviewing-the-last-changes.md).
 
 Either party can say that both halves of a conversation have been carried over, which turns a firm gap into a warning. A signature by the half's author would stop that. But a device that has the whole conversation must be able to vouch for a peer
 who never returns, or the conversation [stays incomplete for good](dm-left-behind-by-a-move.md), and a new device cannot tell that voucher from a false one. `hostile::threads::a_peers_false_voucher` shows it.
+
+**Since the verdict.** The false voucher is fixed: a voucher that the peer could have made counts only for the peer's half. A member's devices tell each other under a key of their own. See [one verdict](../one-verdict.md).

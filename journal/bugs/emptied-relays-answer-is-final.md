@@ -18,3 +18,7 @@ Each read compares those with the stores that the relays have, and the time is a
 **What is left.** A stock relay that was wiped and refilled in part before a run began passes for whole. It names no store, so its answers are the very ones that it would give had the missing posts never been sent.
 
 **Tests.** `hostile::emptied_pages` and `e2e::gaps::what_was_read_while_the_relays_ran_on_temporary_folders`.
+
+**Since the verdict.** Staff now record a reset before they give a stock relay the log again, and [one verdict](../one-verdict.md) goes by it. What is left is a stock relay that someone else gives the log before any staff have seen it empty.
+
+**Since then** staff [write a reset](../making-tallies.md) before they give a wiped stock relay the start of the log, and a missing id in their tallies shows a loss. What is left is a stock relay that others give the log before any staff see it empty, and a post that no staff had tallied.

@@ -13,3 +13,5 @@ Found by a model that tested the operator's tools from outside, on relays with `
 The same fault [called a refilled history lost](whole-history-is-called-lost.md), and that is fixed. No fix has been tried for these.
 
 **Test.** `hostile::lost_posts::a_time_that_was_given_up` shows the last case with a relay that was given up, and is expected to fail.
+
+**Since the verdict.** Fixed. The [verdict](../one-verdict.md) judges no date that has expired, and a tally expires after all that it covers.

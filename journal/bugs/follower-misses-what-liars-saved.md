@@ -1,4 +1,4 @@
-# A follower misses posts that only liars had saved (open)
+# A follower misses posts that only liars had saved
 
 **Who found it.** The simulator, on seed 82003032 with `--compound`.
 
@@ -12,3 +12,5 @@ At 80 s a comparison copies the post to the honest relays, at the address where 
 and a gap that stays would mark every community that had a partition. Whoever makes the copy would have to say so at the present address, in a new kind of envelope. That was not built.
 
 **Test.** `hostile::silent_losses::a_follower_is_shown_what_only_liars_had_saved` is expected to fail where the address has moved.
+
+**Fixed since.** Whoever copies a message that most relays lacked [announces it](../making-tallies.md) at the channel's present address, and followers read that time again. The test is a plain assertion.

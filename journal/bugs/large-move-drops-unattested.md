@@ -19,3 +19,5 @@ The tests are `it_does_so_too_if_the_owner_lacks` and `and_in_a_large_private_ch
 **Refills** lost such a message too, once each relay had been wiped in turn. A steward's refill of a relay that has lost data now copies these envelopes (`so_does_a_stewards_refill`). After a made-up rotation it then downloads strangers' junk as well.
 
 **Ordinary members' refills** were at first left out, or one made-up rotation would have every member download that junk. They copy these envelopes too, until 4 MiB that they cannot open has come (`and_an_ordinary_members`). Beyond that it takes a steward, and the test's second case is expected to fail.
+
+**Since then** a refill copies by id whatever a tally names, with no key and past any junk (`hostile::tallying::a_refill_copies_what_a_tally_names`). What is left is a message that only purged accounts could have tallied, as in that second case.

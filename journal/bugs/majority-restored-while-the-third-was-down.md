@@ -27,3 +27,5 @@ No reader can do better: the relays then hold exactly what they would if the two
 - Stock relays and clusters tell no outages. Nor does a relay that was cut off, frozen or full, and 32 more restarts forget one.
 - Only the last outage before the new stores is reported.
 - The case of a rescue was not tried again.
+
+**Since the verdict.** Under [one verdict](../one-verdict.md) a replaced majority is a loss unless it was tallied, whatever the others say of outages. Three or four of eight only warn, and a post that they alone had leaves no trace.

@@ -13,3 +13,5 @@ Found by a model that tested the core under load.
 **What is left.** After a wipe, a channel that is under ten minutes old keeps the old rule, since [relays that were wiped in turn just after a first post](restored-public-channel-passes-for-whole.md) would call it lost.
 
 **Tests.** `hostile::lost_posts::a_post_that_was_on_its_way_to_the_first`. `a_post_that_was_on_its_way_in_a_young_channel` is expected to fail.
+
+**Since the verdict.** Fixed. Under [one verdict](../one-verdict.md) no envelope is a sign of anything. An old post is again offered to relays that have lost its time.

@@ -17,3 +17,5 @@ Envelopes from the last 7 s before the stores began do not count, since their se
 
 - A folder that was moved to another disk looks just like an old copy, and neither an export nor an earlier release's backup has a date. Counting those as losses was tried, and marks for good a community that has only moved its one relay. `hostile::emptied_pages::a_public_channel_on_a_restored_relay` is expected to fail.
 - The loss is worked out from the present stores, so it is forgotten when all of them are replaced, which moving their folders also does. To last, it would have to be in the log.
+
+**Since the verdict.** Under [one verdict](../one-verdict.md) every new store leaves a doubt until a tally ends it. What is left: every relay is rolled back in place and no tallier has returned, and a plain copy of the folders in a community that has not switched its format.

@@ -13,3 +13,5 @@ That [was built and undone](whole-history-is-called-lost.md), since it let a rea
 The other two are then wiped in turn, and a steward refills each. Reads of a public channel exit with 4 though nothing is missing, since no public post or mark shows that anyone was online after the outage. With a steward online at the restart they are whole.
 
 **Tests.** `hostile::emptied_pages::a_channel_that_was_silent`, `hostile::lost_posts::a_restart_that_only_a_private_post_follows` and `e2e::relays::a_channel_that_was_silent`, expected to fail.
+
+**Since the verdict.** Silent spans are tallied too, so under [one verdict](../one-verdict.md) this is left only where nobody who is in the channel was online to tally it.

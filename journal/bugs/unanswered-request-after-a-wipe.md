@@ -9,3 +9,5 @@ Found by a model that checked a record of clients' requests.
 No fix has been tried. Without that wait, an earlier request of his that the wipe lost would go unreported.
 
 **Test.** `hostile::direct_moves::a_request_that_was_begun_after_a_wipe`, expected to fail.
+
+**Since the verdict.** Under [one verdict](../one-verdict.md) a replaced minority only warns. It is left for a wipe of a majority.

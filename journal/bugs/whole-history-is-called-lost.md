@@ -21,3 +21,5 @@ No fix was tried for the last case. The owner cannot see that channel's marks, a
 `hostile::lost_posts::relays_that_were_filled_before`, `a_silent_private_channel` and `e2e::moved_history::a_private_channel_that_was_spread` are expected to fail.
 
 A model that tested restores from outside also found that a relay which was started on a backup of the first, and then added, marks history once the first is wiped. `Lack::of` takes `backed_up_at` from a store that is older than its listing.
+
+**Since the verdict.** Fixed by [one verdict](../one-verdict.md) for the time that was tallied. The last minute before a majority is replaced at once stays in doubt, as it must.

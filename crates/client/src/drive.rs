@@ -165,14 +165,7 @@ impl Client {
                         0,
                     ));
                     let searches = (&self.reader, &self.epochs, &self.void_search);
-                    self.amendments.drive(
-                        core,
-                        &self.fold,
-                        &mut self.keys,
-                        &mut self.history.guard.copy_marks,
-                        searches,
-                        now_s,
-                    );
+                    self.amendments.drive(core, &self.fold, &mut self.keys, searches, now_s);
                 }
             }
             Part::Queue => {
@@ -446,6 +439,7 @@ impl Client {
 
     fn drive_replication(&mut self, pass: &mut Pass) {
         self.replication.upkeep.spares_log = self.busy_staff.has_any();
+        self.replication.tallies.stewards = self.steward.online();
         self.replication.comparisons.expects_request = self.moving.is_preparing();
         if self.steward.is_staff() {
             let ready = self.readiness(pass).0.may_sign_unasked();

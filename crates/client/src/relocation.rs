@@ -7,12 +7,16 @@ use folkmoot_protocol::ids::EventId;
 
 use crate::limits::{FRESH, PROVE_AGAIN, SEARCH_AGAIN};
 use crate::log::LogState;
+use crate::log::custody;
 use crate::log::derived;
 use crate::log::relay_list::is_on_a_void_list;
+use crate::moving::destination::Destination;
+use crate::net::RelaySet;
 use crate::net::addition::Addition;
+use crate::record::Key;
 use crate::replication::ensure::{Ensure, Turn};
 use crate::wake::Change;
-use crate::{Client, Now, RelayList};
+use crate::{Client, Now, Owed, RelayList};
 
 /// How long we stay for the old relays to take what we are still publishing.
 const LONGEST_FAREWELL: Duration = Duration::from_millis(2_500);
@@ -119,6 +123,51 @@ impl Client {
         self.move_to(self.fold.relay_list_edit(), RelayList::of(&self.fold.authority));
     }
 
+    /// Keeps on disk that the owner is moving to these relays.
+    pub fn begin_move(&mut self, relays: Vec<String>) {
+        if self.unfinished_move().as_ref() != Some(&relays) {
+            let destination = Destination::new(&self.view(), relays);
+            self.core.io.put(Key::Destination, &destination);
+            self.moving.destination = Some(destination);
+        }
+    }
+
+    /// For one that has ended, well or not. Another may have overtaken it.
+    pub fn end_move(&mut self, relays: &[String]) {
+        if self.moving.destination.take_if(|it| it.relays == relays).is_some() {
+            self.core.io.delete(Key::Destination);
+        }
+    }
+
+    /// Whether former relays can be retired though they are `owed`, since whatever they saved of its scope was on others too.
+    /// `is_filled` says that we filled the relays when they were added, and `is_spread` that we have just given each what all hold.
+    pub fn is_copied_without(&self, owed: &Owed, is_filled: bool, is_spread: bool) -> bool {
+        let (net, can_find) = (&self.core.net, self.fold.scopes.contains(&owed.scope));
+        let uncopied = net.named(&owed.from);
+        let listed = if is_spread && can_find { net.all() } else { RelaySet::default() };
+        // One that still answers may have kept something back from that fill.
+        let are_down = (uncopied & (net.reachable() - net.emptied_former())).is_empty();
+        let copied = listed | (net.former() - uncopied);
+        custody::proves_copied(
+            &self.core,
+            &self.fold,
+            owed.scope,
+            copied,
+            is_filled && can_find && are_down,
+        )
+    }
+
+    /// Whether the log can tell of a loss on relays that are `going` only once the owner has switched its format.
+    pub fn would_hide_a_loss(&self, going: &[String]) -> bool {
+        custody::hides_a_loss(&self.core, &self.fold, going)
+    }
+
+    /// Where a move was going that this device has begun and not ended.
+    pub fn unfinished_move(&self) -> Option<Vec<String>> {
+        let destination = self.moving.destination.as_ref()?;
+        destination.unreached(&self.view()).filter(|_| self.core.is_owner(&self.fold))
+    }
+
     fn move_to(&mut self, edit: Option<EventId>, list: Option<RelayList>) {
         self.leaving_since = None;
         self.core.net.set_list_edit(edit);
@@ -131,7 +180,7 @@ impl Client {
             core.net.set_relays(&list.listed, &list.former, &mut core.io);
             core.address.relays = list.listed;
             derived::update_quorum(core, &mut self.fold);
-            self.history.guard.copy_marks = Default::default();
+
             self.replication.reset();
             // Their searches have been cut off, which must pass neither for silence nor for an empty answer.
             self.void_search = Default::default();

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 const LAYERS: &[&[&str]] = &[
     &["api", "record", "limits", "lent"],
     &["wake"],
-    &["io"],
+    &["io", "verdict"],
     &["net"],
     // `log` and `keys` work through `Core`, some of whose methods take their state.
     &["core", "log", "keys"],

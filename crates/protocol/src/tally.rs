@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use rand::CryptoRng;
 
 use crate::codec::{Codec, DecodeError, Reader};
-use crate::crypto::{self, CryptoError, Secret, SecretKey};
+use crate::crypto::{self, CryptoError, Secret, SecretKey, Signature};
 use crate::ids::{ChannelId, MemberKey, PublicKey, id};
 use crate::limits::{MAX_TALLY_IDS, TALLY_IDS, TALLY_LENGTHS_S};
 use crate::message::KeyRef;
@@ -138,10 +138,23 @@ impl Codec for Tally {
 /// What is sealed under a [`TallyKey`]. A later version adds variants, which this one takes for junk.
 #[derive(Debug)]
 enum Sealed {
-    Tally { signer: MemberKey, tally: Tally },
+    Tally {
+        signer: MemberKey,
+        tally: Tally,
+    },
+    /// It has a signature of its own, since streams leave out the envelope's.
+    Announcement {
+        signer: MemberKey,
+        tally: Tally,
+        signature: Signature,
+    },
 }
 
-codec_enum!(Sealed { 0 => Tally { signer, tally } });
+codec_enum!(Sealed { 0 => Tally { signer, tally }, 1 => Announcement { signer, tally, signature } });
+
+fn announced(tally: &Tally, date: u64) -> [u8; 32] {
+    crypto::hash("folkmoot/1/announcement", &[&date.to_bytes(), &tally.to_bytes()])
+}
 
 /// An announcement names no epoch, which tells it from a message.
 const ANNOUNCEMENT: KeyRef = KeyRef { community: [0; 12], channel: None };
@@ -199,10 +212,14 @@ impl TallyKey {
 
     /// Gives a tally and its signer, who has been seen to have signed it. Whether she counts is for the caller to say.
     pub fn open(&self, envelope: &Received) -> Result<(MemberKey, Tally), EnvelopeError> {
-        let (signer, tally) = self.unseal(envelope, &envelope.content)?;
-        let is_placed =
-            envelope.created_at == tally.until && envelope.addresses == self.places(&tally);
-        is_placed.then_some((signer, tally)).ok_or(EnvelopeError::Damaged)
+        let Sealed::Tally { signer, tally } = self.unseal(&envelope.content)? else {
+            return Err(EnvelopeError::Damaged);
+        };
+        let is_hers = envelope.created_at == tally.until
+            && envelope.addresses == self.places(&tally)
+            && self.signer(signer)? == envelope.pubkey
+            && envelope.is_signed();
+        is_hers.then_some((signer, tally)).ok_or(EnvelopeError::Damaged)
     }
 
     /// The same for an envelope of which [`is_announcement`] holds.
@@ -211,20 +228,17 @@ impl TallyKey {
         envelope: &Received,
     ) -> Result<(MemberKey, Tally), EnvelopeError> {
         let sealed = envelope.content.get(KeyRef::BYTES..).ok_or(DecodeError::Truncated)?;
-        let (signer, tally) = self.unseal(envelope, sealed)?;
-        let is_placed = envelope.addresses == [Tag::channel(&self.0, tally.channel)];
-        is_placed.then_some((signer, tally)).ok_or(EnvelopeError::Damaged)
+        let Sealed::Announcement { signer, tally, signature } = self.unseal(sealed)? else {
+            return Err(EnvelopeError::Damaged);
+        };
+        envelope.pubkey.verify(&announced(&tally, envelope.created_at), &signature)?;
+        let is_hers = envelope.addresses == [Tag::channel(&self.0, tally.channel)]
+            && self.signer(signer)? == envelope.pubkey;
+        is_hers.then_some((signer, tally)).ok_or(EnvelopeError::Damaged)
     }
 
-    fn unseal(
-        &self,
-        envelope: &Received,
-        sealed: &[u8],
-    ) -> Result<(MemberKey, Tally), EnvelopeError> {
-        let padded = self.sealing_key().open(sealed, &[])?;
-        let Sealed::Tally { signer, tally } = Sealed::from_bytes(unpad(&padded)?)?;
-        let is_hers = self.signer(signer)? == envelope.pubkey && envelope.is_signed();
-        is_hers.then_some((signer, tally)).ok_or(CryptoError::BadSignature.into())
+    fn unseal(&self, sealed: &[u8]) -> Result<Sealed, EnvelopeError> {
+        Ok(Sealed::from_bytes(unpad(&self.sealing_key().open(sealed, &[])?)?)?)
     }
 
     fn places(&self, tally: &Tally) -> [Tag; 3] {
@@ -254,7 +268,11 @@ impl Tallier {
     /// It has the date of its last second, so it expires after all that it covers.
     pub fn seal(&self, tally: Tally, rng: &mut impl CryptoRng) -> Envelope {
         let (date, places) = (tally.until, self.key.places(&tally));
-        self.envelope(date, &places, &self.encrypt(tally, rng))
+        self.envelope(
+            date,
+            &places,
+            &self.encrypt(&Sealed::Tally { signer: self.member, tally }, rng),
+        )
     }
 
     /// Tells those who follow a channel, at its address under this key, of envelopes that have turned up long after their dates.
@@ -266,11 +284,13 @@ impl Tallier {
         rng: &mut impl CryptoRng,
     ) -> Envelope {
         let address = Tag::channel(&self.key.0, tally.channel);
-        self.envelope(now_s, &[address], &ANNOUNCEMENT.before(&self.encrypt(tally, rng), control))
+        let signature = self.signer.sign(&announced(&tally, now_s));
+        let sealed =
+            self.encrypt(&Sealed::Announcement { signer: self.member, tally, signature }, rng);
+        self.envelope(now_s, &[address], &ANNOUNCEMENT.before(&sealed, control))
     }
 
-    fn encrypt(&self, tally: Tally, rng: &mut impl CryptoRng) -> Vec<u8> {
-        let sealed = Sealed::Tally { signer: self.member, tally };
+    fn encrypt(&self, sealed: &Sealed, rng: &mut impl CryptoRng) -> Vec<u8> {
         self.key.sealing_key().seal(&pad(sealed.to_bytes()), &[], rng)
     }
 

@@ -452,11 +452,21 @@ formerRelays: Array<Relay>,
  */
 stillOwed: string | null, 
 /**
+ * The relays that are to stay, while a change that this device began is unfinished. The app goes on with it.
+ */
+movingTo: Array<string> | null, 
+/**
+ * Relays that were dropped lately, and should keep running: members still fetch their direct messages and blocks from them.
+ */
+graceRelays: Array<GraceRelay>, 
+/**
  * What to tell an owner before `rescueRelays`.
  */
 rescueRisk: string, };
 
 export type Relay = { url: string, connected: boolean, caughtUp: boolean, primary: boolean, roundTripMs: number | null, withheld: number, damaged: number, refusal: string | null, };
+
+export type GraceRelay = { url: string, until: number, };
 
 export type Post = { id: string, channel: string, author: Person, at: number, 
 /**
@@ -560,16 +570,16 @@ export type Gap = { channel: string, from: number,
  */
 until: number | null, cause: GapCause, 
 /**
- * The URLs of those that are `unread` or `lost`.
+ * The URLs of those that are `unread`, `lost` or `replaced`.
  */
 relays: Array<string>, 
 /**
  * False if those relays are so few that a saved message is missing only if others have lost or hidden it,
- * for what has `expired`, and for what is `uncarried` and no longer awaited.
+ * for what has `expired` or was `replaced`, for a loss that the owner has accepted, and for what is `uncarried` and no longer awaited.
  */
 firm: boolean, };
 
-export type GapCause = "unfetched" | "skipped" | "unread" | "noKey" | "unknownAddress" | "buried" | "lost" | "expired" | "uncarried";
+export type GapCause = "unfetched" | "skipped" | "unread" | "noKey" | "unknownAddress" | "buried" | "lost" | "expired" | "uncarried" | "replaced";
 
 export type PostMark = "overSlowMode" | "removalPending" | "unsynced";
 

@@ -30,6 +30,9 @@ function lastingNotes(gaps: Gap[]): string[] {
   return [
     isLost &&
       "This community once lost most of its relays, or gave them up. Some earlier messages may be gone for good.",
+    !isLost &&
+      gaps.some(({ cause }) => cause === "replaced") &&
+      "Some relays have lost their data. An earlier message is missing only if no other relay had it.",
     expired.length > 0 &&
       `Most relays keep no messages from before ${day(Math.max(...expired))}, so earlier ones may be gone.`,
     isUncarried &&

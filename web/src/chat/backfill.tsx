@@ -18,7 +18,7 @@ export interface Backfill {
 }
 
 export const canBeFetched = ({ cause, firm }: Gap) =>
-  cause !== "lost" && cause !== "expired" && (firm || cause !== "uncarried");
+  !["lost", "expired", "replaced"].includes(cause) && (firm || cause !== "uncarried");
 
 /** Goes on with each channel for as long as that gets further, and gives the gaps that are left. */
 export async function backfill(ask: Ask, channels: string[], signal: AbortSignal, watch: (progress: Backfill) => void) {

@@ -27,11 +27,31 @@ export function TrustPage() {
           <CurrentKey trust={trust} />
           <Owner trust={trust} />
           <Relays relays={trust.relays} />
+          <MovingNotes trust={trust} />
           <FormerRelays relays={trust.formerRelays} stillOwed={trust.stillOwed} />
           <FileServers />
         </>
       )}
     </Loaded>
+  );
+}
+
+function MovingNotes({ trust: { movingTo, graceRelays } }: { trust: Trust }) {
+  return (
+    <>
+      {movingTo && (
+        <p className="note waiting" role="status">
+          The change of relays is not finished. It goes on while this app is open, and ends with{" "}
+          {movingTo.map(host).join(", ")}. Keep the others running until then.
+        </p>
+      )}
+      {graceRelays.map(({ url, until }) => (
+        <p className="note" key={url}>
+          {host(url)} should keep running until {moment(until)}. It has the direct messages and blocks of members who
+          have not been online since it was dropped.
+        </p>
+      ))}
+    </>
   );
 }
 

@@ -57,6 +57,8 @@ pub enum Event {
     Conversations,
     /// Answer with [`crate::Client::handle_kept`].
     WantsKept,
+    /// Answer with [`crate::Client::handle_tallies`].
+    WantsTallies,
     /// Call [`crate::Client::handle_stored`] once every write so far would survive a power cut.
     WantsStored,
     Finished {

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::{codec_enum, codec_struct};
 
 /// A stretch of one channel in which this device may lack messages.
@@ -31,7 +32,7 @@ pub enum Cause {
     UnknownAddress,
     /// Some relay holds more junk than could be read through.
     Buried,
-    /// The owner left the relays at these URLs before they were copied, and they were enough to save a message.
+    /// The relays at these URLs were enough to save a message, and were given up or lost their stores before anyone tallied them.
     Lost { relays: Vec<String> },
     /// Most relays have deleted it for its age.
     Expired,
@@ -40,9 +41,13 @@ pub enum Cause {
         /// One of the two has yet to do that. If not, a message is missing only if the device that sent it has not been back.
         is_awaited: bool,
     },
-    /// Nothing is known to be missing, but that is the word of `stores` which have replaced enough others to have saved a
-    /// message. It holds while the relays keep them: see [`crate::Client::review_gaps`].
-    Refilled { stores: Vec<LaterStore> },
+    /// These `stores` have replaced enough others to have saved a message. Unless it is also lost, one is missing only if a
+    /// minority had it. If the earlier stores come back, it is fetched again: see [`crate::Client::review_gaps`].
+    Replaced { stores: Vec<LaterStore> },
+    /// A tally by this member of staff names a message that no relay has given.
+    Missing { signer: MemberKey },
+    /// It was lost or missing, and the owner has said that the community goes on without it.
+    Accepted,
 }
 
 /// A relay's store that has replaced another.
@@ -65,7 +70,9 @@ codec_enum!(Cause {
     6 => Lost { relays },
     7 => Expired,
     8 => Uncarried { is_awaited },
-    9 => Refilled { stores },
+    9 => Replaced { stores },
+    10 => Missing { signer },
+    11 => Accepted,
 });
 
 impl Gap {
@@ -76,7 +83,8 @@ impl Gap {
             Cause::Unread { could_save: false, .. }
                 | Cause::Expired
                 | Cause::Uncarried { is_awaited: false }
-                | Cause::Refilled { .. }
+                | Cause::Replaced { .. }
+                | Cause::Accepted
         )
     }
 
@@ -87,7 +95,8 @@ impl Gap {
             Cause::Lost { .. }
                 | Cause::Expired
                 | Cause::Uncarried { is_awaited: false }
-                | Cause::Refilled { .. }
+                | Cause::Replaced { .. }
+                | Cause::Accepted
         )
     }
 

@@ -13,9 +13,11 @@ use folkmoot_protocol::ids::ChannelId;
 
 use crate::core::Core;
 use crate::limits::*;
+use crate::log::custody;
 use crate::log::fold::Fold;
 use crate::net::RelayId;
 use crate::record::Key;
+use crate::verdict::{self, Checked};
 use crate::{Cause, Event, Gap};
 
 /// Relays by URL, each with the Unix second from which it has yet to be read.
@@ -128,29 +130,35 @@ impl Heard {
         })
     }
 
-    /// Reports a gap if relays have lost what we had yet to read there, and with the absent ones are enough to have saved it.
-    fn report_losses(&mut self, core: &mut Core) {
-        for relay in core.net.renewed_since(0).iter() {
-            let (url, lost_s) = (core.net.urls_of(relay.into()).pop(), core.net.lost_before(relay));
-            let Some((url, lost_s)) = url.zip(lost_s) else { continue };
-            for (&channel, unread_from) in &self.unread_from {
-                let from = unread_from.get(&url).copied().unwrap_or(self.began[&channel]);
-                let unread = core.net.renewed_since(from) | (core.net.all() - core.net.open());
-                if from <= lost_s
-                    && unread.len() >= core.saved_acks()
-                    && self.losses.get(&channel) < Some(&lost_s)
-                {
-                    self.losses.insert(channel, lost_s.max(core.io.unix_s()));
-                    let cause =
-                        Cause::Unread { relays: core.net.urls_of(unread), could_save: true };
-                    let gap = Gap { from, until: core.io.unix_s(), cause };
-                    core.io.emit(Event::Gap { channel: Some(channel), gap });
-                }
+    /// Reports a gap where stores have been replaced, unless what we have read is whole without them. A page then judges it.
+    fn report_losses(&mut self, core: &mut Core, fold: &Fold) {
+        let (Some(lost_s), now) = (custody::last_loss(core, fold), core.io.unix_s()) else {
+            return;
+        };
+        for (&channel, unread_from) in &self.unread_from {
+            let from = unread_from.values().copied().min().unwrap_or(self.began[&channel]);
+            if from > lost_s || self.losses.get(&channel) >= Some(&lost_s) {
+                continue;
+            }
+            let mut evidence = custody::of_channel(core, fold, channel, core.net.reachable());
+            let read =
+                unread_from.iter().map(|(url, from)| (url.clone(), 0..=from.saturating_sub(1)));
+            let (signer, read) = (core.key(), read.collect());
+            evidence.tallies.push(Checked { signer, is_staff: false, read, missing: Vec::new() });
+            let gaps = verdict::judge(&evidence, &(from..=lost_s)).into_gaps().into_iter();
+            let mut doubts =
+                gaps.filter(|gap| !matches!(gap.cause, Cause::Unread { could_save: false, .. }));
+            if let Some(Gap { from, .. }) = doubts.next() {
+                self.losses.insert(channel, lost_s.max(now));
+                let relays = core.net.urls_of(core.net.all());
+                let gap =
+                    Gap { from, until: now, cause: Cause::Unread { relays, could_save: true } };
+                core.io.emit(Event::Gap { channel: Some(channel), gap });
             }
         }
     }
 
-    pub fn update(&mut self, core: &mut Core) {
+    pub fn update(&mut self, core: &mut Core, fold: &Fold) {
         if self.unread_from.is_empty()
             || (self.until.is_some()
                 && self.counting_answers(core).eq(self.answers.iter().copied()))
@@ -165,7 +173,7 @@ impl Heard {
         let mut newest_first: Vec<u64> = listed.map(|(_, &date)| date).collect();
         newest_first.sort_unstable_by(|a, b| b.cmp(a));
         let Some(&quorum) = newest_first.get(core.net.quorum().saturating_sub(1)) else { return };
-        self.report_losses(core);
+        self.report_losses(core, fold);
         let prompt = dates.values().copied().filter(|date| date + LAGGING_S >= quorum);
         let until = prompt.min().unwrap_or(quorum);
         let heard: BTreeMap<_, _> =

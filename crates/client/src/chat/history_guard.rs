@@ -14,7 +14,7 @@ use crate::core::Core;
 use crate::keys::member_keys::Derived;
 use crate::limits::*;
 use crate::net::{Incoming, RelayId, RelaySet, SearchId};
-use crate::replication::comparison::CopyMarks;
+
 use crate::wake::{Change, Part};
 
 /// Whose envelopes a search takes, from the widest.
@@ -61,7 +61,6 @@ pub struct HistoryGuard {
     pub reading_through: BTreeSet<SearchId>,
     /// What the lists of copies at each address have named.
     pub copied: BTreeMap<Tag, BTreeSet<ShortId>>,
-    pub copy_marks: CopyMarks,
 }
 
 impl HistoryGuard {

@@ -86,7 +86,8 @@ impl Direct {
                 Key::VouchesFrom => self.vouching.from = Some(Codec::from_bytes(value)?),
                 Key::Wipes => {
                     self.wipes.dates = Codec::from_bytes(value)?;
-                    edit(fold).wiped = self.wipes.dates.wiped;
+                    let (all, dates) = (edit(fold), self.wipes.dates);
+                    (all.wiped, all.bridged) = (dates.wiped, dates.bridged);
                 }
                 Key::DirectPast(peer) if *peer == core.key() => {
                     self.own_past = Codec::from_bytes(value)?
@@ -386,7 +387,7 @@ impl Direct {
             if !has_choices || self.restoring.is_on_a_majority(core, fold) {
                 let has_all = is_all_kept && !has_backlog;
                 if has_all && (!has_choices || self.restoring.is_on_all_in_reach(core)) {
-                    self.wipes.note_restored(core);
+                    self.wipes.note_restored(core, fold);
                 }
                 self.vouch(core, fold, keys);
             }

@@ -40,7 +40,7 @@ pub struct Vouching {
     telling: BTreeMap<MemberKey, Telling>,
 }
 
-/// Seals the vouchers of a conversation whose other end has been removed, and must not learn what they say.
+/// Seals the vouchers for the member's own devices. The other end can neither read nor make those.
 fn own_pair(core: &Core) -> Option<Pair> {
     Pair::new(&core.me, core.key(), core.address.community).ok()
 }
@@ -50,7 +50,9 @@ pub fn receive(core: &Core, fold: &mut Fold, event: &Received) -> Option<Channel
     let entry = fold.conversations.vouched_at(event.addresses.first()?)?;
     let (channel, wiped) = (entry.channel, fold.conversations.wiped);
     let open = |pair: &Pair| Voucher::open(&event.content, pair).ok();
-    if let Some(voucher) = open(&entry.pair).or_else(|| open(&own_pair(core)?))
+    // The other's word counts only for what they wrote themselves.
+    let peers = open(&entry.pair).filter(|voucher| voucher.author == entry.pair.peer());
+    if let Some(voucher) = peers.or_else(|| open(&own_pair(core)?))
         && voucher.change == Departures::of(&fold.authority).change(&fold.authority)
         && [core.key(), entry.pair.peer()].contains(&voucher.author)
         && let Some(entry) = edit(fold).get_mut(channel)
@@ -122,10 +124,8 @@ impl Vouching {
                 true if wiped > moved => Some(if has_until >= moved { 0 } else { moved }),
                 _ => None,
             };
-            let name = match (wiped, theirs) {
-                (0, None) => change,
-                more => EventId(crypto::hash("folkmoot/1/vouched", &[&change.0, &more.to_bytes()])),
-            };
+            let more = (wiped, theirs).to_bytes();
+            let name = EventId(crypto::hash("folkmoot/1/vouched-to-oneself", &[&change.0, &more]));
             if self.told.get(&peer) != Some(&name) {
                 let froms = [(core.key(), own)].into_iter().chain(theirs.map(|from| (peer, from)));
                 let vouchers = froms.map(|(author, from)| Voucher { author, change, from });
@@ -142,17 +142,22 @@ fn publish(
     keys: &Keys,
     entry: &Entry,
     name: EventId,
-    vouchers: impl Iterator<Item = Voucher>,
+    vouchers: impl Iterator<Item = Voucher> + Clone,
 ) -> Option<Telling> {
     let (pair, write_key) = (&entry.pair, keys.newest_write_key(fold)?);
-    let readers = if entry.has_ended(&fold.authority) { own_pair(core)? } else { pair.clone() };
+    let own = own_pair(core)?;
+    // Someone who has been removed must not learn what they say.
+    let is_theirs_to_read =
+        |it: &Voucher| it.author == core.key() && !entry.has_ended(&fold.authority);
+    let for_peer = Vec::from_iter(vouchers.clone().filter(is_theirs_to_read).map(|it| (it, pair)));
     let (key, date, at) = (Voucher::publisher(pair), core.io.unix_s(), [Voucher::address(pair)]);
-    let envelopes = Vec::from_iter(vouchers.map(|voucher| {
-        let sealed = voucher.seal(&readers, &mut core.io.rng);
-        let envelope = Envelope::under(Some(&write_key), &key, KIND, date, &at, &sealed);
-        core.net.publish(Priority::Admission, envelope.clone());
-        envelope
-    }));
+    let envelopes =
+        Vec::from_iter(vouchers.map(|it| (it, &own)).chain(for_peer).map(|(voucher, readers)| {
+            let sealed = voucher.seal(readers, &mut core.io.rng);
+            let envelope = Envelope::under(Some(&write_key), &key, KIND, date, &at, &sealed);
+            core.net.publish(Priority::Admission, envelope.clone());
+            envelope
+        }));
     let expires = core.io.now + CONTROL_LIFETIME;
     core.io.wake_at(expires);
     Some(Telling { channel: entry.channel, name, envelopes, expires })

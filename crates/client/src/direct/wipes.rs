@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use folkmoot_protocol::codec_struct;
 
-use crate::RelayList;
 use crate::core::Core;
-use crate::limits::{CLOCK_SPREAD_MS, WIPES_APART};
+use crate::limits::WIPES_APART;
+use crate::log::conversations::edit;
+use crate::log::custody;
 use crate::log::fold::Fold;
+use crate::net::{Need, RelayId};
 use crate::record::Key;
 
 /// Unix seconds, or 0 for never.
@@ -15,8 +17,8 @@ use crate::record::Key;
 pub struct Dates {
     /// See [`crate::log::conversations::Conversations::wiped`].
     pub wiped: u64,
-    /// When the youngest store was made that this device has refilled while it could still get every message from another.
-    bridged: u64,
+    /// See [`crate::log::conversations::Conversations::bridged`].
+    pub bridged: u64,
 }
 
 codec_struct!(Dates { wiped, bridged });
@@ -24,9 +26,10 @@ codec_struct!(Dates { wiped, bridged });
 #[derive(Debug, Default)]
 pub struct Wipes {
     pub dates: Dates,
-    /// The dates of the listed relays' stores when we last looked, and of the youngest that has replaced another.
+    /// When the listed relays' stores began, if they have replaced others. The youngest is first.
+    renewed: Vec<(u64, RelayId)>,
+    /// The relays' own word of that when we last looked.
     seen: Vec<Option<u64>>,
-    youngest: u64,
     /// What `wiped` is to become, and when it next may.
     due: u64,
     next_change: Duration,
@@ -34,21 +37,14 @@ pub struct Wipes {
 
 impl Wipes {
     pub fn drive(&mut self, core: &mut Core, fold: &Fold) {
-        let dates = || core.net.all().iter().map(|relay| core.net.store_made_at(relay));
-        if !dates().eq(self.seen.iter().copied()) {
+        let dates = || core.net.all().iter().map(|relay| core.net.store_began(relay));
+        if fold.news.in_fold() || !dates().eq(self.seen.iter().copied()) {
             self.seen = dates().collect();
-            let lists = Vec::from_iter(RelayList::history(&fold.authority));
-            let renewed = core.net.all().iter().filter_map(|relay| {
-                let (url, made) =
-                    (core.net.urls_of(relay.into()).pop()?, core.net.store_made_at(relay)?);
-                let listed = lists.iter().find(|(_, list)| list.listed.contains(&url))?.0.at();
-                (made > listed.saturating_add(CLOCK_SPREAD_MS / 1000))
-                    .then(|| made.min(core.io.unix_s()))
-            });
-            let mut renewed = Vec::from_iter(renewed);
-            renewed.sort_unstable_by(|one, other| other.cmp(one));
-            self.youngest = renewed.first().copied().unwrap_or(0);
-            self.due = renewed.get(core.saved_acks() - 1).copied().unwrap_or(0);
+            let began = |relay| custody::store_of(core, fold, relay).began.min(core.io.unix_s());
+            self.renewed = core.net.all().iter().map(|relay| (began(relay), relay)).collect();
+            self.renewed.retain(|&(began, _)| began > 0);
+            self.renewed.sort_unstable_by(|one, other| other.cmp(one));
+            self.due = self.renewed.get(core.saved_acks() - 1).map_or(0, |&(began, _)| began);
         }
         if self.due > self.dates.wiped && core.io.due(self.next_change) {
             (self.dates.wiped, self.next_change) = (self.due, core.io.now + WIPES_APART);
@@ -62,9 +58,14 @@ impl Wipes {
     }
 
     /// It has all that the relays have, and most of them have all that it has.
-    pub fn note_restored(&mut self, core: &mut Core) {
-        if self.are_bridged() && self.youngest > self.dates.bridged {
-            self.dates.bridged = self.youngest;
+    pub fn note_restored(&mut self, core: &mut Core, fold: &mut Fold) {
+        let new = self.renewed.iter().take_while(|&&(began, _)| began > self.dates.bridged);
+        let sources = core.net.open() - new.clone().map(|&(_, relay)| relay).collect();
+        if let Some(&(youngest, _)) = new.into_iter().next()
+            && self.are_bridged()
+            && core.net.suffice(sources, Need::Savers)
+        {
+            (self.dates.bridged, edit(fold).bridged) = (youngest, youngest);
             core.io.put(Key::Wipes, &self.dates);
         }
     }

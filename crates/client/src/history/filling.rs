@@ -65,7 +65,7 @@ impl Filling {
         channel.gaps.apply(change);
         // What nobody has asked for is not fetched unasked.
         channel.gaps.close(&(0..=u64::MAX), |cause| {
-            matches!(cause, Cause::Unfetched | Cause::Refilled { .. })
+            matches!(cause, Cause::Unfetched | Cause::Replaced { .. })
         });
         if channel.gaps.is_empty() {
             self.channels.remove(&id);
@@ -99,7 +99,7 @@ impl Filling {
             Some((channel.due, id, channel, channel.next_gap(&may_answer)?))
         });
         let (due, id, channel, gap) = fills.min_by_key(|&(due, ..)| due)?;
-        let beside = channel.gaps.within(&gap.seconds());
+        let beside = channel.to_fetch().within(&gap.seconds());
         let is_alone = beside.iter().all(|other| *other == gap || other.is_final());
         let only = match &gap.cause {
             Cause::Unread { relays, .. } if is_alone => Some(relays.clone()),
@@ -131,8 +131,12 @@ impl Filling {
 
 /// For asking again after a page that has `left` these.
 fn backoff(left: &Gaps) -> Backoff {
-    let is_lasting =
-        |gap: &Gap| matches!(gap.cause, Cause::NoKey | Cause::UnknownAddress | Cause::Buried);
+    let is_lasting = |gap: &Gap| {
+        matches!(
+            gap.cause,
+            Cause::NoKey | Cause::UnknownAddress | Cause::Buried | Cause::Missing { .. }
+        )
+    };
     let awaits_relays = |gap: &Gap| matches!(gap.cause, Cause::Unread { could_save: true, .. });
     if left.iter().any(is_lasting) {
         FILL_AGAIN_IN_VAIN
@@ -144,14 +148,26 @@ fn backoff(left: &Gaps) -> Backoff {
 }
 
 impl Channel {
+    /// One fetch does for all that the same relays have left unread, firm or not.
+    fn to_fetch(&self) -> Gaps {
+        let alike = self.gaps.iter().cloned().map(|gap| match gap.cause {
+            Cause::Unread { relays, .. } => {
+                Gap { cause: Cause::Unread { relays, could_save: false }, ..gap }
+            }
+            _ => gap,
+        });
+        alike.collect()
+    }
+
     fn next_gap(&self, may_answer: impl Fn(&String) -> bool) -> Option<Gap> {
+        let gaps = self.to_fetch();
         let is_hopeful = |gap: &&Gap| match &gap.cause {
             Cause::Unread { relays, .. } => relays.iter().any(&may_answer),
             // Whatever a lost relay turns out to hold is copied to the listed ones, and read there by the next page.
             _ => !gap.is_final(),
         };
         let newest_by = |last: u64| {
-            let hopeful = self.gaps.iter().filter(is_hopeful);
+            let hopeful = gaps.iter().filter(is_hopeful);
             hopeful.filter_map(|gap| gap.within(&(0..=last))).max_by_key(|gap| gap.until)
         };
         let rest = self.reached.and_then(|reached| newest_by(reached.checked_sub(1)?));

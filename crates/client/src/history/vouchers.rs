@@ -5,16 +5,16 @@
 use folkmoot_protocol::direct::Voucher;
 use folkmoot_protocol::ids::ChannelId;
 
-use crate::Gap;
+use crate::Gaps;
 use crate::core::Core;
 use crate::limits::VOUCHERS_READ;
 use crate::log::departures::{Departures, Uncarried};
 use crate::log::fold::Fold;
-use crate::net::{Purpose, RelaySet, Search, SearchId};
+use crate::net::{Purpose, Search, SearchId};
 
 #[derive(Debug, Default)]
 pub struct Vouchers {
-    uncarried: Uncarried,
+    uncarried: Option<Uncarried>,
     search: Option<SearchId>,
 }
 
@@ -27,13 +27,13 @@ impl Vouchers {
             self.search = None;
         }
         let Some(entry) = fold.conversations.get(channel) else { return Some(()) };
-        self.uncarried = Departures::of(&fold.authority).uncarried(
+        let uncarried = Departures::of(&fold.authority).uncarried(
             &fold.authority,
             core.key(),
             &fold.conversations,
             entry,
         );
-        if has_read || !self.uncarried.awaits_voucher(core.io.unix_s()) {
+        if !self.uncarried.insert(uncarried).awaits_voucher(core.io.unix_s()) || has_read {
             return Some(());
         }
         let search = Search::new(Purpose::Direct, vec![Voucher::address(&entry.pair)]);
@@ -43,9 +43,12 @@ impl Vouchers {
         None
     }
 
-    /// For a search that the relays in `read` have answered.
-    pub fn gap(&self, core: &Core, read: RelaySet) -> Option<Gap> {
-        self.uncarried.gap(&core.net.urls_of(read), core.io.unix_s())
+    /// Those of the verdict, as they stand for a conversation.
+    pub fn review(&self, core: &Core, gaps: Gaps) -> Gaps {
+        match &self.uncarried {
+            Some(uncarried) => uncarried.review(gaps, core.io.unix_s()),
+            None => gaps,
+        }
     }
 
     pub fn cancel(&mut self, core: &mut Core) {

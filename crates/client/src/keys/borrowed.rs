@@ -63,6 +63,10 @@ impl Borrowed {
         self.epochs.get(&epoch).map(|epoch| &epoch.text_key)
     }
 
+    pub fn address(&self, epoch: EventId) -> Option<&Secret> {
+        self.epochs.get(&epoch).map(|epoch| &epoch.address)
+    }
+
     pub fn has_write_key(&self, key: PublicKey) -> bool {
         self.write_keys.contains(&key)
     }

@@ -7,6 +7,7 @@ use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{ControlEvent, Field};
 use folkmoot_protocol::ids::Scope;
 
+use crate::core::Core;
 use crate::net::saved_acks_among;
 use crate::{RelayList, View};
 
@@ -29,16 +30,6 @@ pub fn could_save(authority: &Authority, relays: &[String]) -> bool {
 }
 
 impl View {
-    /// Whether these relays could save a message of `scope` only together with some that have been given up.
-    pub fn complete_a_loss(&self, scope: Scope, relays: &[String]) -> bool {
-        let all = Vec::from_iter(RelayList::history(self.authority()));
-        let given_up = given_up(&all, all.len(), scope, &|_, _| None);
-        let both = [relays, &given_up].concat();
-        all.iter().any(|(_, list)| {
-            list.is_saved_by(&both) && !list.is_saved_by(&given_up) && !list.is_saved_by(relays)
-        })
-    }
-
     /// Whether these relays alone could ever save a message.
     pub fn could_save(&self, relays: &[String]) -> bool {
         could_save(self.authority(), relays) || self.could_save_for_a_thief(relays)
@@ -54,13 +45,6 @@ impl View {
             let mut his = lists.iter().filter(|list| list.listed.contains(url)).peekable();
             his.peek().is_none() || his.any(|list| list.is_saved_by(relays))
         })
-    }
-
-    /// Whether they still could when the last of them was taken off the list.
-    pub fn could_save_to_the_last(&self, relays: &[String]) -> bool {
-        let lists = RelayList::history(self.authority()).map(|(_, list)| list);
-        let last = lists.filter(|list| list.listed.iter().any(|url| relays.contains(url))).last();
-        last.is_some_and(|list| list.is_saved_by(relays)) || self.could_save_for_a_thief(relays)
     }
 }
 
@@ -86,7 +70,10 @@ pub fn came_back_empty(lists: &Lists<'_>, url: &String) -> bool {
 }
 
 /// The listed relays that have come back without what was lost or given up with them, and of which no list says so yet.
-pub fn newly_back_empty(authority: &Authority, emptied: EmptiedAfter<'_>) -> Vec<String> {
+pub fn newly_back_empty(core: &Core, authority: &Authority) -> Vec<String> {
+    let emptied = &|url: &String, unix_s| {
+        core.net.emptied_after(core.net.named(std::slice::from_ref(url)).iter().next()?, unix_s)
+    };
     let all = Vec::from_iter(RelayList::history(authority));
     let is_news = |url: &&String| {
         let names = |list: &RelayList| list.lost.contains(url) || list.abandoned.contains(url);

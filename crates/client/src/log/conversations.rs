@@ -201,6 +201,8 @@ pub struct Conversations {
     pub carried: Option<Choice>,
     /// Every relay that saved a message before this Unix second may have lost its store since. 0 if too few have.
     pub wiped: u64,
+    /// When the youngest store began that this device has refilled while it could still get every message from the others.
+    pub bridged: u64,
     /// The Unix second after which neither that nor a change of relays has left anything behind.
     pub left_until: u64,
     /// Whether this device may lack some of the choices from before then.

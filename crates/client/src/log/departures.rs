@@ -4,6 +4,8 @@
 //! a [`Voucher`]. Without it, relays that were never given a conversation could not be told from relays that hold all of it.
 //! Nor can whoever refills a relay find them, so the same goes once enough relays have lost their stores.
 
+use std::ops::RangeInclusive;
+
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{ControlEvent, Field};
 use folkmoot_protocol::direct::Voucher;
@@ -11,9 +13,9 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
 use super::conversations::{Conversations, Entry};
 use super::rules::ended_term;
-use crate::limits::{CARRYING_AWAITED_S, MARK_SLACK_S};
+use crate::limits::{CARRYING_AWAITED_S, DATE_AHEAD_S, MARK_SLACK_S};
 use crate::net::saved_acks_among;
-use crate::{Cause, Gap, RelayList};
+use crate::{Cause, Gap, Gaps, RelayList};
 
 /// The end of a list that named relays which the present one does not.
 #[derive(Debug)]
@@ -100,12 +102,11 @@ impl Departures {
         let has_never_written = entry.choice.is_none() && !all.lacks_choices;
         let own = if has_never_written { 0 } else { vouched_from(me) };
         let spared = |member| self.spared(authority, all.wiped, member);
-        let (spared, mut departures) = (spared(me).max(spared(peer)), self.0);
-        // No relay makes up for a wipe by answering.
-        departures.push(Departure { change, until: all.wiped, relays: Vec::new() });
-        departures.retain(|each| each.until > spared);
+        let spared = spared(me).max(spared(peer));
+        let untils = self.0.iter().map(|each| each.until).chain([all.wiped]);
         Uncarried {
-            departures,
+            spared,
+            untils: untils.filter(|&until| until > spared).collect(),
             vouched_from: own.max(vouched_from(peer)),
             vouched_until: entry.past.vouched_until,
             remaining_from: if entry.has_ended(authority) { own } else { u64::MAX },
@@ -117,13 +118,15 @@ impl Departures {
 /// Whether those of a list's relays that have not been read were enough to save a message.
 pub fn may_hide(list: &[String], read: &[String]) -> bool {
     let unread = list.iter().filter(|url| !read.contains(url));
-    list.is_empty() || unread.count() >= saved_acks_among(list.len())
+    unread.count() >= saved_acks_among(list.len())
 }
 
 #[derive(Debug, Default)]
 pub struct Uncarried {
-    /// Those before which both were members.
-    departures: Vec<Departure>,
+    /// The Unix second up to which nothing can have been left behind, since one of the two came later.
+    spared: u64,
+    /// The last second of each later change or wipe.
+    untils: Vec<u64>,
     /// The Unix second from which both have vouched for what they wrote, and one up to which they did so earlier.
     vouched_from: u64,
     vouched_until: u64,
@@ -134,32 +137,45 @@ pub struct Uncarried {
 }
 
 impl Uncarried {
-    fn is_vouched(&self, departure: &Departure) -> bool {
-        departure.until > self.vouched_from || departure.until <= self.vouched_until
+    /// The dates that one of the two has not vouched for. A wipe's doubt lasts a little longer than its date.
+    fn unvouched(&self) -> RangeInclusive<u64> {
+        let vouched = self.vouched_until.saturating_add(DATE_AHEAD_S);
+        vouched.max(self.spared).saturating_add(1)..=self.vouched_from
     }
 
     /// One that began later can lack only a request that never came, which its sender's return would deliver like any other.
-    fn awaits(&self, departure: &Departure, now: u64) -> bool {
-        !self.is_vouched(departure)
-            && ((self.began..=self.remaining_from).contains(&departure.until)
-                || now < departure.until.saturating_add(CARRYING_AWAITED_S))
+    fn awaits(&self, until: u64, now: u64) -> bool {
+        self.unvouched().contains(&until)
+            && ((self.began..=self.remaining_from).contains(&until)
+                || now < until.saturating_add(CARRYING_AWAITED_S))
     }
 
     pub fn awaits_voucher(&self, now: u64) -> bool {
-        self.departures.iter().any(|each| self.awaits(each, now))
+        self.untils.iter().any(|&until| self.awaits(until, now))
     }
 
     /// The second of the last departure, if both have vouched for all.
     pub fn vouched_until(&self) -> Option<u64> {
-        let is_whole = self.departures.iter().all(|each| self.is_vouched(each));
-        self.departures.iter().map(|each| each.until).max().filter(|_| is_whole)
+        let is_whole = !self.untils.iter().any(|until| self.unvouched().contains(until));
+        self.untils.iter().copied().max().filter(|_| is_whole)
     }
 
-    /// For a page that the relays at `read` have answered, at the Unix second `now`.
-    pub fn gap(&self, read: &[String], now: u64) -> Option<Gap> {
-        let hiding = self.departures.iter().filter(|each| may_hide(&each.relays, read));
-        let (is_awaited, until) = hiding.map(|each| (self.awaits(each, now), each.until)).max()?;
-        Some(Gap { from: 0, until, cause: Cause::Uncarried { is_awaited } })
+    /// What the verdict's `gaps` mean at the Unix second `now`. The two can carry over what the relays have lost.
+    pub fn review(&self, gaps: Gaps, now: u64) -> Gaps {
+        let review = |gap: Gap| {
+            if !matches!(gap.cause, Cause::Lost { .. } | Cause::Replaced { .. }) {
+                return Some(gap);
+            }
+            let left = gap.within(&(self.spared.saturating_add(DATE_AHEAD_S + 1)..=u64::MAX))?;
+            let unvouched = left.within(&self.unvouched()).filter(Gap::is_firm);
+            let is_awaited = unvouched.is_some_and(|part| self.awaits(part.until, now));
+            Some(Gap { cause: Cause::Uncarried { is_awaited }, ..left })
+        };
+        let mut gaps = Gaps::from_iter(gaps.into_iter().filter_map(review));
+        for awaited in Vec::from_iter(gaps.iter().filter(|gap| gap.is_firm()).map(Gap::seconds)) {
+            gaps.close(&awaited, |cause| *cause == Cause::Uncarried { is_awaited: false });
+        }
+        gaps
     }
 }
 
@@ -170,17 +186,10 @@ mod tests {
     #[test]
     fn dm_left_behind_by_a_move() {
         let is_firm_a_year_on = |began| {
-            let departure =
-                Departure { change: EventId([1; 32]), until: 100, relays: vec!["ws://old".into()] };
-            let (departures, vouched_from) = (vec![departure], u64::MAX);
-            let page = Uncarried {
-                departures,
-                vouched_from,
-                vouched_until: 0,
-                remaining_from: u64::MAX,
-                began,
-            };
-            page.gap(&[], 365 * 86_400).unwrap().is_firm()
+            let (vouched_from, remaining_from) = (u64::MAX, u64::MAX);
+            let page = Uncarried { vouched_from, remaining_from, began, ..Uncarried::default() };
+            let lost = Gap { from: 0, until: 100, cause: Cause::Lost { relays: Vec::new() } };
+            page.review(Gaps::from_iter([lost]), 365 * 86_400).iter().any(Gap::is_firm)
         };
         assert!(is_firm_a_year_on(99) && !is_firm_a_year_on(101));
     }

@@ -57,10 +57,12 @@ pub enum Copier {
     /// A comparison of the log that the member asked for. Its copies go first, since sends may wait until a new relay has them.
     RequestedLog,
     Direct,
+    Tallies,
 }
 
 impl Copier {
-    const ALL: [Self; 4] = [Self::Refill, Self::Comparison, Self::RequestedLog, Self::Direct];
+    const ALL: [Self; 5] =
+        [Self::Refill, Self::Comparison, Self::RequestedLog, Self::Direct, Self::Tallies];
     pub const COMPARING: [Self; 2] = [Self::Comparison, Self::RequestedLog];
 }
 

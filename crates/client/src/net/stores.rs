@@ -12,6 +12,7 @@ use tracing::debug;
 
 use super::{Memory, Net, Relay, RelayId, RelaySet};
 use crate::io::Io;
+use crate::limits::MARK_SLACK_S;
 use crate::record::Key;
 use crate::wake::Change;
 
@@ -81,19 +82,22 @@ impl Net {
         named.or_else(|| Some(self.connection(relay)?.0))
     }
 
-    /// The Unix second in which a relay says that its store was made.
-    pub fn store_made_at(&self, relay: RelayId) -> Option<u64> {
-        Some(self.relays.get(&relay)?.store_date?.created_at)
+    /// The Unix second in which a relay's store began, by its own word or as this run has seen.
+    pub fn store_began(&self, relay: RelayId) -> Option<u64> {
+        let relay = self.relays.get(&relay)?;
+        relay.present_date().or(relay.found_wiped_s)
     }
 
-    /// The same for the backup that its store began as.
-    pub fn backed_up_at(&self, relay: RelayId) -> Option<u64> {
-        self.relays.get(&relay)?.store_date?.backed_up_at
+    /// Whether it says that its store began as a copy, or we have known an earlier one.
+    pub fn has_had_another_store(&self, relay: RelayId) -> bool {
+        self.on_backups().contains(relay)
+            || self.relays.get(&relay).is_some_and(|relay| relay.found_wiped_s.is_some())
     }
 
-    /// The first and last Unix second of the times in which a relay says that it did not serve, newest first.
-    pub fn outages(&self, relay: RelayId) -> &[(u64, u64)] {
-        self.relays.get(&relay).map_or(&[], |relay| &relay.outages)
+    /// The date of the backup that its store began as. A copy of a folder gives none, and may be whole.
+    pub fn restored_before(&self, relay: RelayId) -> Option<u64> {
+        let store = self.relays.get(&relay)?.store_date.filter(|store| store.is_restored)?;
+        Some(store.backed_up_at.map_or(u64::MAX, |at| at.saturating_sub(MARK_SLACK_S)))
     }
 
     /// The Unix second since which the owner lists a relay, once we have been connected to it.
@@ -239,7 +243,8 @@ impl Net {
             None => Store::First,
             Some(kept) if Incarnation(kept.incarnation).store() != incarnation.store() => {
                 debug!(relay = ?id, "a relay has a new store");
-                relay.found_lacking_s = Some(io.unix_s());
+                (relay.found_lacking_s, relay.found_wiped_s) =
+                    (Some(io.unix_s()), Some(io.unix_s()));
                 Store::Replaced(relay.dialled)
             }
             Some(kept) => kept.unvouched.map_or(Store::Same, Store::Unvouched),

@@ -3,7 +3,7 @@
 //! They stay on the disk until more relays have them, or the member dismisses them. One is offered again now and then, and
 //! the rest follow as soon as any message gets through.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_protocol::ids::MessageId;
@@ -21,8 +21,6 @@ use crate::record::Key;
 pub struct AtRisk {
     /// In the order of writing. One stays here while a copy of it is on its way.
     messages: BTreeMap<(u64, MessageId), Intent>,
-    /// Those that were not offered at their last turn, and so say nothing of whether a message gets through.
-    withheld: BTreeSet<MessageId>,
     /// The last message to go out reached an honest relay.
     gets_through: bool,
     offers_in_vain: u32,
@@ -41,11 +39,6 @@ impl AtRisk {
             core.io.put(Key::Outbox(intent.id), &stored);
             self.restore(stored.into_intent());
         }
-    }
-
-    pub fn withhold(&mut self, core: &mut Core, fold: &Fold, intent: &Intent) {
-        self.keep(core, fold, intent);
-        self.withheld.insert(intent.id);
     }
 
     /// For any message that an honest relay must have.
@@ -81,7 +74,7 @@ impl AtRisk {
             ..intent.clone()
         };
         let count = if self.gets_through { OUTBOX_IN_FLIGHT } else { 1 };
-        let count = count + std::mem::take(&mut self.withheld).len();
+
         self.messages.values().filter(may_go).take(count).map(once_more).collect()
     }
 

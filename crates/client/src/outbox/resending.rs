@@ -11,13 +11,11 @@ use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
 use folkmoot_protocol::keys::may_deliver;
 use folkmoot_protocol::message::{Content, KeyRef, Sealing, epoch_ref};
-use folkmoot_protocol::wire::{Envelope, Received, Tag};
+use folkmoot_protocol::wire::{Envelope, Received};
 
 use super::intent::Intent;
 use crate::chat::dates::Date;
 use crate::core::Core;
-use crate::history::unrefilled::{Lack, Unrefilled};
-use crate::keys::Keys;
 use crate::limits::OUTBOX;
 use crate::log::fold::Fold;
 use crate::log::newcomers::gets_history;
@@ -65,8 +63,6 @@ impl Earlier {
 pub enum Way {
     Afresh,
     AsItWas(Box<Earlier>),
-    /// Every relay has lost the time of the earlier envelope, which readers would take for a sign that all of it is back.
-    NotWhileLost,
     /// The relays are being asked whether they have the earlier envelope.
     Unknown,
 }
@@ -75,8 +71,6 @@ pub enum Way {
 pub struct Resending {
     /// For earlier envelopes.
     searches: BTreeMap<MessageId, SearchId>,
-    /// Whether the time that every relay began without has come back.
-    losses: BTreeMap<ChannelId, Unrefilled>,
     /// What [`reaches_others`] said, by channel and earlier epochs. It goes through the whole log, and every waiting message needs
     /// it at every turn.
     widens: BTreeMap<(ChannelId, Vec<EventId>), bool>,
@@ -90,7 +84,7 @@ impl Resending {
         &mut self,
         core: &mut Core,
         fold: &Fold,
-        keys: &Keys,
+
         intent: &Intent,
         date: Date,
         waits: bool,
@@ -114,11 +108,9 @@ impl Resending {
                 .among(vec![earlier.id.short().into()]);
             core.net.search(search.sample(OUTBOX as u32).enough(core.net.quorum()), &core.io)
         });
-        let is_lost = match is_saved {
-            true => self.is_lost(core, fold, keys, intent.content.channel, earlier.created_at),
-            false => Some(false),
-        };
-        let Some(is_lost) = is_lost.filter(|_| !waits) else { return Way::Unknown };
+        if waits {
+            return Way::Unknown;
+        }
         let Some(found) = core.net.finished(search) else { return Way::Unknown };
         self.searches.remove(&intent.id);
         let has_heard = found.meets(Need::Savers, &core.net);
@@ -127,31 +119,8 @@ impl Resending {
             // Followers wait for no relays that are too few to have saved a message, so they may have passed its date.
             false => found.holders.len() >= core.saved_acks(),
         };
-        if stays && is_lost && found.holders.is_empty() {
-            self.losses.remove(&intent.content.channel);
-            return Way::NotWhileLost;
-        }
         let earlier = stays.then(|| Earlier::new(sealed, &intent.content, &earlier));
         earlier.flatten().map_or(Way::Afresh, Way::AsItWas)
-    }
-
-    /// Once we know, whether readers are told of a loss that an envelope from the Unix second `date` would hide.
-    fn is_lost(
-        &mut self,
-        core: &mut Core,
-        fold: &Fold,
-        keys: &Keys,
-        channel: ChannelId,
-        date: u64,
-    ) -> Option<bool> {
-        let Some(lack) = Lack::hidden_by(core, fold, channel, date) else { return Some(false) };
-        let check = self.losses.entry(channel).or_insert_with(|| {
-            let secrets = keys.keyring.addresses(&fold.authority, channel.scope());
-            let tags = Vec::from_iter(secrets.iter().map(|(_, it)| Tag::channel(it, channel)));
-            Unrefilled::begin(core, fold, keys, (channel, &tags), &(date..=date), lack)
-                .unwrap_or_default()
-        });
-        Some(check.poll(core)?.is_some())
     }
 
     fn widens(&mut self, fold: &Fold, intent: &Intent, sealed: &Sealed) -> bool {
@@ -164,14 +133,12 @@ impl Resending {
     }
 
     pub fn is_asking(&self, core: &Core) -> bool {
-        self.losses.values().any(|it| it.is_asking(core))
-            || self.searches.values().any(|&it| core.net.is_running(it))
+        self.searches.values().any(|&it| core.net.is_running(it))
     }
 
     /// For when no message waits.
     pub fn clear(&mut self, core: &mut Core) {
         std::mem::take(&mut self.searches).into_values().for_each(|search| core.net.cancel(search));
-        std::mem::take(&mut self.losses).values_mut().for_each(|check| check.cancel(core));
     }
 }
 

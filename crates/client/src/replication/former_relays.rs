@@ -14,14 +14,14 @@ use folkmoot_protocol::request::Ask;
 use tracing::debug;
 
 use super::ensure::{Ensure, Turn};
-use crate::RelayList;
+
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::log::{abandoned, rules};
-use crate::net::saved_acks_among;
-use crate::net::{Found, RelayId, RelaySet};
+use crate::log::{custody, rules};
+
+use crate::net::{RelayId, RelaySet};
 use crate::replication::pass_on::PassOn;
 use crate::replication::refill::{Extent, Refills};
 use crate::wake::{Change, Part};
@@ -177,70 +177,15 @@ impl Offers {
     }
 }
 
-/// Adds the former relays to the count of those that left a page unanswered, since history may be on them alone.
-///
-/// Those that a rescue has left are mostly gone for good, so they count only if one that is in reach has failed too. But
-/// a page is incomplete if none has answered and the listed relays have nothing, as of a private channel that is not copied yet.
-pub fn with_unanswered(
-    core: &Core,
-    fold: &Fold,
-    found: &Found,
-    has_next: bool,
-    listed: usize,
-) -> usize {
-    let is_unseen = !core.net.former().is_empty()
-        && silent_former(core, found, has_next) == core.net.former()
-        && (found.holders & core.net.all()).is_empty();
-    with_silent(core, fold, found, has_next, listed).max(if is_unseen {
-        core.saved_acks()
-    } else {
-        0
-    })
-}
-
-/// The same for a search that may well find nothing.
-pub fn with_silent(
-    core: &Core,
-    fold: &Fold,
-    found: &Found,
-    has_next: bool,
-    listed: usize,
-) -> usize {
-    let silent = silent_former(core, found, has_next);
-    let hopeful = core.net.reachable() - core.net.emptied_former();
-    let lost = RelayList::of(&fold.authority).filter(|_| (silent & hopeful).is_empty());
-    let silent = silent - core.net.named(&lost.map(|list| list.lost).unwrap_or_default());
-    let may_hide = may_have_saved_alone(core, fold, silent, found.silent(core.net.all()));
-    (listed + silent.len()).max(if may_hide { core.saved_acks() } else { 0 })
-}
-
-/// Whether these relays, of which one is a former one, were once enough to save a message. Under a short list that takes fewer.
-fn may_have_saved_alone(core: &Core, fold: &Fold, former: RelaySet, listed: RelaySet) -> bool {
-    let mut lists = RelayList::history(&fold.authority).map(|(_, list)| list);
-    let was_a_thiefs = |url| abandoned::was_a_thiefs(&fold.authority, &url);
-    if former.is_empty() {
-        return false;
-    }
-    core.net.urls_of(former).into_iter().any(was_a_thiefs)
-        || lists.any(|list| {
-            let relays = core.net.named(&list.listed);
-            !(relays & former).is_empty()
-                && (relays & (former | listed)).len() >= saved_acks_among(list.listed.len())
-        })
-}
-
-pub fn silent_former(core: &Core, found: &Found, has_next: bool) -> RelaySet {
-    let unfinished = if has_next { RelaySet::default() } else { found.former_continuing };
-    found.without(unfinished).silent(core.net.former())
-}
-
 /// The epochs that nobody has attested to, if the relays that have not said so are too few to have saved an attestation.
 pub fn surely_unused(
     core: &Core,
     fold: &Fold,
     answer: crate::keys::attestations::Answer,
 ) -> std::collections::BTreeSet<folkmoot_protocol::ids::EventId> {
-    let silent = answer.found.silent(core.net.all()).len();
-    let silent = with_silent(core, fold, &answer.found, false, silent);
-    if silent < core.saved_acks() { answer.unused } else { Default::default() }
+    if custody::has_heard_savers(core, fold, &answer.found) {
+        answer.unused
+    } else {
+        Default::default()
+    }
 }

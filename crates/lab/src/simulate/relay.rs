@@ -175,6 +175,11 @@ impl Relay {
         self.outages.extend(self.stopped_at.take().map(|from| (from, unix_s)));
     }
 
+    pub fn wipe_at(&mut self, now: Duration) {
+        self.last_published = now;
+        self.wipe();
+    }
+
     pub fn wipe(&mut self) {
         (self.stopped_at, self.outages) = Default::default();
         self.events.clear();
@@ -194,8 +199,7 @@ impl Relay {
     /// Starts a copy as our relay does: as a new store, dated `now`.
     pub fn restore(&mut self, now: Duration) {
         let events = std::mem::take(&mut self.events);
-        self.last_published = now;
-        self.wipe();
+        self.wipe_at(now);
         self.is_restored = true;
         self.subscriptions.clear();
         for event in events.into_values().rev() {

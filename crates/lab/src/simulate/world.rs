@@ -276,6 +276,14 @@ impl World {
                     self.members[account].store.write(write.clone());
                     self.observe(account, Observation::Stored(write));
                 }
+                Some(Output::Event(Event::WantsTallies)) => {
+                    let member = &mut self.members[account];
+                    let (now, records) = (member.clocks(self.now), member.store.memory.records());
+                    member
+                        .awake()
+                        .into_iter()
+                        .for_each(|it| it.client.handle_tallies(now, &records));
+                }
                 Some(Output::Event(Event::WantsStored)) => {
                     let now = self.members[account].clocks(self.now);
                     self.members[account]

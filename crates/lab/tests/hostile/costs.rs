@@ -25,7 +25,7 @@ use crate::moot::*;
 #[derive(Debug, Default, Clone, Copy)]
 pub struct Cost {
     bytes_in: usize,
-    bytes_out: usize,
+    pub bytes_out: usize,
     frames_in: usize,
     opens: usize,
     lists: usize,
@@ -68,7 +68,7 @@ impl Cost {
     }
 }
 
-fn cost_of(name: &str, moot: &mut Moot, member: usize, play: impl FnOnce(&mut Moot)) -> Cost {
+pub fn cost_of(name: &str, moot: &mut Moot, member: usize, play: impl FnOnce(&mut Moot)) -> Cost {
     moot.members[member].cost = Cost::default();
     play(moot);
     let cost = moot.members[member].cost;

@@ -228,10 +228,38 @@ fn wiped_conversation_passes_for_whole() {
         moot.restart_with_records(YUL);
         moot.wait(20);
         history(&mut moot, YUL, XAN);
-        assert_eq!(uncarried(&moot, YUL), Some(!stays_online));
+        assert_eq!(uncarried(&moot, YUL), (!stays_online).then_some(true));
         visit(&mut moot, XAN);
         assert_eq!(history(&mut moot, YUL, XAN), ["1", "2", "3"]);
-        assert_eq!(uncarried(&moot, YUL), Some(false));
+        assert_eq!(uncarried(&moot, YUL), (!stays_online).then_some(false));
+    }
+}
+
+#[test]
+fn a_wipe_of_stock_relays_leaves_a_conversation_incomplete() {
+    let mut moot = talked(3, false);
+    stop(&mut moot, [XAN, YUL]);
+    crate::witnesses::wipe(&mut moot, 0..3);
+    moot.wait(200);
+    let laptop = new_device(&mut moot, YUL);
+    assert!(history(&mut moot, laptop, XAN).is_empty());
+    assert_eq!(uncarried(&moot, laptop), Some(true));
+}
+
+#[test]
+fn a_relay_that_was_wiped_answers_for_a_conversation_only_once_a_device_has_refilled_it() {
+    for stays_online in [false, true] {
+        let mut moot = talked(3, true);
+        stop(&mut moot, [XAN].into_iter().chain((!stays_online).then_some(YUL)));
+        crate::witnesses::wipe(&mut moot, [1]);
+        moot.wait(200);
+        moot.stop_relay(0);
+        moot.restart_with_records(YUL);
+        moot.wait(20);
+        history(&mut moot, YUL, XAN);
+        let gaps = crate::filled_gaps::stored_causes(&moot, YUL);
+        let is_firm = gaps.iter().any(|it| matches!(it, Cause::Unread { could_save: true, .. }));
+        assert_eq!(is_firm, !stays_online);
     }
 }
 
@@ -310,5 +338,5 @@ fn a_request_that_was_begun_after_a_wipe_is_whole_before_it_is_answered() {
         uncarried(&moot, XAN) != Some(true)
     };
     assert!(is_whole(2));
-    known_bug("unanswered-request-after-a-wipe", is_whole(3));
+    assert!(is_whole(3));
 }

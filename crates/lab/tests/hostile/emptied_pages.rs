@@ -120,7 +120,7 @@ fn a_private_channel_that_nobody_could_refill_does_not_pass_for_whole() {
         let channel = crate::moves::VAULT;
         moot.command(YUL, Command::History { channel, until: None, count: 50 });
         moot.wait(20);
-        let is_lost = matches!(stored_causes(&moot, YUL)[..], [Cause::Lost { .. }]);
+        let is_lost = stored_causes(&moot, YUL).iter().any(|it| matches!(it, Cause::Lost { .. }));
         assert_eq!([is_lost, moot.shown(YUL).is_empty()], [!is_member_online; 2]);
     }
 }
@@ -204,7 +204,8 @@ fn a_channel_that_was_silent_while_every_relay_was_replaced_is_not_called_lost()
         moot.command(YUL, Command::History { channel, until: None, count: 50 });
         moot.wait(20);
         let is_whole = stored_causes(&moot, YUL).is_empty();
-        known_bug("silent-channel-is-called-lost", is_whole);
+        // Nobody else can tell that it was silent.
+        assert_eq!(is_whole, is_member_online);
     }
 }
 
@@ -229,7 +230,7 @@ fn relays_that_were_all_wiped_and_refilled_answer_for_two_that_go_down() {
         moot.wait(20);
         let gaps = crate::filled_gaps::stored_gaps(&moot, reader);
         if gaps.iter().any(|gap| matches!(gap.cause, Cause::Unread { could_save: true, .. })) {
-            faults.push((feeds, reader));
+            faults.push((feeds, reader, gaps));
         }
     }
     assert_eq!(faults, []);
@@ -273,7 +274,7 @@ fn a_public_channel_on_a_restored_relay_does_not_pass_for_whole() {
     moot.wait(10);
     read_history(&mut moot);
     assert!(moot.shown(YUL).is_empty());
-    known_bug("restored-public-channel-passes-for-whole", !stored_causes(&moot, YUL).is_empty());
+    assert!(!stored_causes(&moot, YUL).is_empty());
 }
 
 #[test]
@@ -297,4 +298,17 @@ fn a_refilled_relay_answers_for_an_absent_one_in_a_former_channel() {
             false => assert!(!has_firm_gap(&moot)),
         }
     }
+}
+
+#[test]
+fn a_follower_who_was_away_is_told_of_stock_relays_that_staff_have_refilled_since_their_wipe() {
+    let (mut moot, since_ms) = with_a_post(false);
+    wipe(&mut moot, 0..3);
+    moot.restart_with_records(OWNER);
+    moot.wait(120);
+    moot.restart_with_records(YUL);
+    moot.command(YUL, Command::Follow { channel: moot.general(), since_ms });
+    moot.wait(60);
+    assert!(moot.shown(YUL).is_empty());
+    assert!(stored_causes(&moot, YUL).iter().any(|cause| matches!(cause, Cause::Lost { .. })));
 }

@@ -5,16 +5,23 @@ use std::time::Duration;
 use folkmoot_client::{Cause, Command, Gap, Outcome, RelayList, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::ChannelId;
-use folkmoot_protocol::invite::check_relays;
+
 use folkmoot_protocol::message::Body;
 
 use crate::filled_gaps::stored_gaps;
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, VAULT, urls, with_a_private_channel};
 use crate::witnesses::{Stopped, restart, start, stop, stop_everyone, wipe};
 
 const QUIET: ChannelId = ChannelId([2; 16]);
+
+/// How far a steward's tallies of a quiet channel may be behind.
+const UNTALLIED_S: u64 = 150;
+
+/// The owner accepts all that was lost up to a little after this Unix second.
+fn accept(moot: &mut Moot, until: u64) {
+    moot.order(OWNER, StaffCommand::accept(0, until + 10, moot.unix_s()));
+}
 
 fn with_a_quiet_channel(relays: usize) -> Moot {
     let mut moot = Moot::on(relays, true);
@@ -102,14 +109,42 @@ fn relays_that_were_refilled_in_turn_have_lost_nothing_even_of_a_quiet_channel()
     }
 }
 
-#[test]
-fn a_folder_that_was_moved_to_another_disk_has_lost_nothing() {
-    let mut moot = with_a_quiet_channel(1);
-    let (general, mut stopped) = (moot.general(), stop(&mut moot, [0]));
+fn move_the_folder(moot: &mut Moot) {
+    let mut stopped = stop(moot, [0]);
     moot.wait(60);
     stopped[0].1.as_mut().unwrap().restore(Duration::from_secs(moot.unix_s()));
-    start(&mut moot, stopped);
+    start(moot, stopped);
     moot.wait(120);
+}
+
+/// It looks just like a copy from before the last post.
+#[test]
+fn a_folder_that_was_moved_to_another_disk_is_in_doubt_only_for_what_was_not_yet_tallied() {
+    let mut moot = with_a_quiet_channel(1);
+    let (general, tallied) = (moot.general(), post(&mut moot, "tallied"));
+    moot.wait(60);
+    move_the_folder(&mut moot);
+    assert!(loss(&mut moot, general).is_some_and(|gap| gap.from > tallied));
+    let (device, now_s) = (moot.members.len() - 1, moot.unix_s());
+    accept(&mut moot, now_s - 10);
+    moot.wait(5);
+    assert!(stored_gaps(&moot, device).iter().any(|gap| gap.cause == Cause::Accepted));
+    assert_eq!(loss(&mut moot, general), None);
+
+    // She has not accepted what comes later.
+    stop_everyone(&mut moot);
+    wipe(&mut moot, [0]);
+    moot.restart(OWNER);
+    moot.wait(120);
+    assert!(loss(&mut moot, general).is_some_and(|gap| gap.seconds().contains(&tallied)));
+}
+
+#[test]
+fn a_moved_folder_has_lost_nothing_in_a_community_of_the_earlier_format() {
+    let mut moot = Moot::before_the_switch(1, true);
+    post(&mut moot, "first");
+    move_the_folder(&mut moot);
+    let general = moot.general();
     assert_eq!(loss(&mut moot, general), None);
 }
 
@@ -126,10 +161,7 @@ fn a_silent_private_channel_is_lost_only_if_no_member_refilled_the_restored_rela
         }
         moot.wait(120);
         let is_lost = loss(&mut moot, VAULT).is_some();
-        match is_in_turn && is_member_online {
-            true => known_bug("whole-history-is-called-lost", !is_lost),
-            false => assert!(is_lost, "{is_in_turn} {is_member_online}"),
-        }
+        assert_eq!(is_lost, !(is_in_turn && is_member_online), "{is_in_turn} {is_member_online}");
     }
 }
 
@@ -191,7 +223,8 @@ fn a_post_is_called_lost_if_the_two_relays_that_saved_it_are_restored() {
 }
 
 #[test]
-fn two_restored_relays_have_lost_nothing_if_the_third_was_up_or_has_caught_up() {
+fn two_restored_relays_leave_only_their_last_moments_in_doubt_if_the_third_was_up_or_has_caught_up()
+{
     for (down_s, has_missed_a_post) in
         [(None, false), (Some(0), false), (Some(300), false), (Some(0), true)]
     {
@@ -206,10 +239,14 @@ fn two_restored_relays_have_lost_nothing_if_the_third_was_up_or_has_caught_up() 
         start(&mut moot, third);
         moot.wait(120);
         backups.truncate(2);
+        let restored_s = moot.unix_s();
         restore(&mut moot, made_s, backups);
         moot.wait(60);
         restart(&mut moot, [2]);
         moot.wait(60);
+        let gap = loss(&mut moot, general).unwrap();
+        assert!(gap.from + UNTALLIED_S >= restored_s, "{down_s:?} {has_missed_a_post} {gap:?}");
+        accept(&mut moot, restored_s);
         for channel in [general, VAULT] {
             assert_eq!(
                 loss(&mut moot, channel),
@@ -247,7 +284,7 @@ fn a_post_is_called_lost_if_the_third_relay_was_back_and_nobody_refilled_it() {
     moot.restart_with_records(OWNER);
     moot.wait(120);
     let is_told = loss(&mut moot, general).is_some();
-    known_bug("majority-restored-while-the-third-was-down", is_told);
+    assert!(is_told);
 }
 
 #[test]
@@ -263,7 +300,7 @@ fn relays_that_were_filled_before_any_post_answer_for_the_first_once_it_is_wiped
     wipe(&mut moot, [0]);
     moot.wait(60);
     let general = moot.general();
-    known_bug("whole-history-is-called-lost", loss(&mut moot, general).is_none());
+    assert!(loss(&mut moot, general).is_none());
 }
 
 #[test]
@@ -283,7 +320,7 @@ fn a_time_that_was_given_up_with_a_relay_is_not_called_lost_once_it_has_expired(
     assert!(loss(&mut moot, general).is_some());
     moot.wait(700);
     let is_over = loss(&mut moot, general).is_none();
-    known_bug("expired-marks-raise-false-alarms", is_over);
+    assert!(is_over);
 }
 
 #[test]
@@ -318,9 +355,6 @@ fn on_different_backups(refilled: bool) -> Moot {
 /// The lists that `Community::set_relays` signs.
 fn drop_the_last_of(moot: &mut Moot, relays: usize) {
     let last = relays - 1;
-    let stores = moot.members[OWNER].client.store_dates_to_keep(&urls(0..last));
-    let dated = RelayList { stores, ..RelayList::new(urls(0..relays), None) };
-    moot.set(OWNER, Field::Relays, Setting::Text(dated.to_text()));
     let mut change = Move::new(moot);
     change.list(0..last, last..relays);
     change.list(0..last, 0..0);
@@ -335,19 +369,6 @@ fn a_loss_outlasts_the_relay_that_had_the_newer_backup() {
         drop_the_last_of(&mut moot, 2);
         assert_eq!(loss(&mut moot, general).is_none(), refilled);
     }
-}
-
-/// No older program runs here, so this applies the rule by which 0fc936e reads a list without former relays.
-#[test]
-fn dated_list_stalls_older_programs() {
-    let [is_plain_read, is_dated_read] = [false, true].map(|is_restored| {
-        let moot = if is_restored { on_different_backups(false) } else { with_a_quiet_channel(2) };
-        let stores = moot.members[OWNER].client.store_dates_to_keep(&urls(0..1));
-        let text = RelayList { stores, ..RelayList::new(urls(0..2), None) }.to_text();
-        check_relays(&Vec::from_iter(text.lines().map(String::from))).is_ok()
-    });
-    assert!(is_plain_read);
-    known_bug("dated-list-stalls-older-programs", is_dated_read);
 }
 
 #[test]
@@ -369,7 +390,7 @@ fn rescue_forgets_a_loss() {
     let is_told = loss(&mut moot, general).is_some();
     let shown = moot.shown(moot.members.len() - 1);
     assert!(shown.contains(&"between the backups") && !shown.contains(&"after both"));
-    known_bug("rescue-forgets-a-loss", is_told);
+    assert!(is_told);
 }
 
 #[test]
@@ -385,7 +406,7 @@ fn nor_is_it_forgotten_while_that_relay_is_down() {
     moot.wait(120);
     assert!(loss(&mut moot, general).is_some());
     stop(&mut moot, [2]);
-    known_bug("newest-backup-is-down", loss(&mut moot, general).is_some());
+    assert!(loss(&mut moot, general).is_some());
 }
 
 fn with_a_post_at_risk() -> Moot {
@@ -418,12 +439,12 @@ fn an_old_post_that_its_sender_offers_again_shows_no_refill() {
     moot.restart_with_records(MEG);
     moot.wait(60);
     assert!(loss(&mut moot, general).is_some());
-    assert_eq!(moot.members[MEG].client.at_risk().len(), 1);
+    assert_eq!(moot.members[MEG].client.at_risk().len(), 0);
 
     (moot.discarding, moot.swallowing) = ((0..3).collect(), (3..8).collect());
     moot.command(MEG, Command::Send { channel: general, body: Body::text("a later one") });
     moot.wait(60);
-    assert_eq!(moot.members[MEG].client.at_risk().len(), 2);
+    assert_eq!(moot.members[MEG].client.at_risk().len(), 1);
     (moot.discarding, moot.swallowing) = Default::default();
     moot.restart_with_records(MEG);
     moot.wait(60);
@@ -455,7 +476,7 @@ fn old_post_hides_a_loss_after_a_drop() {
         is_told
     });
     assert!(is_told_if_kept);
-    known_bug("old-post-hides-a-loss-after-a-drop", is_told_if_dropped);
+    assert!(is_told_if_dropped);
 }
 
 #[test]
@@ -488,7 +509,7 @@ fn a_post_that_was_on_its_way_in_a_young_channel_shows_no_refill() {
     moot.wait(120);
     let is_told = loss(&mut moot, general).is_some();
     assert!(!moot.shown(moot.members.len() - 1).contains(&"first"));
-    known_bug("post-in-flight-passes-for-a-refill", is_told);
+    assert!(is_told);
 }
 
 #[test]
@@ -516,9 +537,6 @@ fn a_restart_that_only_a_private_post_follows_is_no_loss_once_the_others_are_ref
         let general = moot.general();
         let is_whole = loss(&mut moot, general).is_none();
         assert!(moot.shown(moot.members.len() - 1).contains(&"on all three"));
-        match is_steward_online {
-            true => assert!(is_whole),
-            false => known_bug("silent-channel-is-called-lost", is_whole),
-        }
+        assert!(is_whole, "{is_steward_online}");
     }
 }

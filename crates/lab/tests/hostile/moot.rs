@@ -944,6 +944,11 @@ impl Moot {
                     let now = self.now_for(member);
                     self.members[member].client.handle_kept(now, &records);
                 }
+                Output::Event(Event::WantsTallies) => {
+                    let records = Vec::from_iter(self.members[member].records.clone());
+                    let now = self.now_for(member);
+                    self.members[member].client.handle_tallies(now, &records);
+                }
                 Output::Event(event) => self.members[member].events.push(event),
                 Output::Store(Write::Put { key, value }) => {
                     self.members[member].records.insert(key, value);

@@ -36,7 +36,7 @@ pub fn wipe(moot: &mut Moot, relay: usize) {
 
 pub fn posts_on(moot: &mut Moot, relay: usize) -> usize {
     let address = general_address(moot).to_string();
-    moot.relays[relay].as_ref().unwrap().events().filter(|event| event.contains(&address)).count()
+    crate::traffic::messages_at(moot, relay, &address)
 }
 
 /// The members are quicker than the steward, and pass on the current epoch's event and its past.

@@ -15,6 +15,7 @@ use folkmoot_protocol::wire::{Envelope, KIND, Place, Received, Tag};
 use serde_json::Value;
 
 use crate::moot::*;
+use crate::traffic::messages_at;
 use crate::traffic::*;
 
 fn say(moot: &mut Moot, member: usize, text: &str) {
@@ -345,10 +346,6 @@ fn too_old(frame: &Said) -> Said {
     frame.text().replace(r#"true,"""#, r#"false,"invalid: too old""#).into()
 }
 
-fn posts_on(moot: &Moot, relay: usize, address: &str) -> usize {
-    moot.relays[relay].as_ref().unwrap().events().filter(|event| event.contains(address)).count()
-}
-
 fn refill_result(moot: &Moot, from: usize) -> Option<Result<Outcome, Refusal>> {
     moot.members[OWNER].events[from..].iter().find_map(|event| match event {
         Event::Finished { result, .. } => Some(result.clone()),
@@ -374,7 +371,7 @@ fn a_refill_of_a_relay_that_takes_ten_events_a_second_ends_only_when_it_has_them
         next.into_iter().for_each(|frame| moot.inject(2, OWNER, frame));
     }
     assert!(matches!(refill_result(&moot, from), Some(Ok(_))));
-    assert_eq!(posts_on(&moot, 2, &address), 4_000);
+    assert_eq!(messages_at(&moot, 2, &address), 4_000);
 }
 
 #[test]
@@ -428,7 +425,7 @@ fn one_of_several_relays_cannot_hold_up_or_fail_their_refill() {
     moot.wait(150);
     assert!(matches!(refill_result(&moot, from), Some(Ok(_))));
     let address = general_address(&mut moot).to_string();
-    assert_eq!(posts_on(&moot, 3, &address), 4_000);
+    assert_eq!(messages_at(&moot, 3, &address), 4_000);
 }
 
 #[test]
@@ -459,14 +456,14 @@ fn a_steward_takes_up_again_a_refill_that_was_cut_short() {
     let held = long_history_and_a_slow_relay(&mut moot);
     let address = general_address(&mut moot).to_string();
     // The relay takes the log, so that it passes a replication check, and then stalls.
-    while posts_on(&moot, 2, &address) < 100 {
+    while messages_at(&moot, 2, &address) < 100 {
         moot.tick();
         held.take().into_iter().for_each(|frame| moot.inject(2, OWNER, frame));
     }
     moot.wait(100);
     moot.tamper = Box::new(|passing| vec![passing.frame]);
     moot.wait(200);
-    assert_eq!(posts_on(&moot, 2, &address), 4_000);
+    assert_eq!(messages_at(&moot, 2, &address), 4_000);
 }
 
 #[test]

@@ -37,15 +37,25 @@ fn a_staff_key_without_its_signature_does_not_get_junk_past_the_budget() {
 
 #[test]
 fn a_relay_that_refuses_old_dates_gets_one_new_envelope_at_the_control_address() {
+    assert_eq!(
+        envelopes_for_a_relay_that_refuses_old_dates(Moot::before_the_switch(3, true)),
+        (1, 0)
+    );
+    // Each reset is published as any other event is, and is then the head that a refill may put in a new envelope.
+    let (envelopes, resets) = envelopes_for_a_relay_that_refuses_old_dates(Moot::on(3, true));
+    assert!(envelopes <= 1 + 2 * resets && resets <= 10, "{envelopes} for {resets} resets");
+}
+
+/// With the number of events that are signed meanwhile.
+fn envelopes_for_a_relay_that_refuses_old_dates(mut moot: Moot) -> (usize, usize) {
     const LIAR: usize = 2;
-    let mut moot = Moot::on(3, true);
     // It is no control event, but a moderator can put it at the control address all the same.
     moot.publish(MEG, |publisher, rng| {
         publisher.payload(&Payload::Delivery(Vec::new()), &[Place::Control], rng)
     });
     moot.wait(200);
     let (began, control) = (moot.unix_s(), moot.address.control.address(Place::Control));
-    let owner = moot.key(OWNER);
+    let (owner, events) = (moot.key(OWNER), moot.fold(OWNER).events().len());
     let collected = Rc::new(RefCell::new(BTreeSet::new()));
     let replay_buffer = collected.clone();
     moot.tamper = Box::new(move |p| {
@@ -62,5 +72,5 @@ fn a_relay_that_refuses_old_dates_gets_one_new_envelope_at_the_control_address()
         moot.relays[LIAR].as_mut().unwrap().wipe();
         moot.wait(60);
     }
-    assert_eq!(collected.borrow().len(), 1);
+    (collected.take().len(), moot.fold(OWNER).events().len() - events)
 }

@@ -261,7 +261,6 @@ fn edits_in_a_conversation_that_has_not_been_carried_over_are_not_called_known()
     assert_eq!(left_of(&mut moot, &[channel]), [[]]);
 }
 
-/// A device that has the whole conversation rightly vouches for both, and Yul's new one cannot tell that Xan's has not.
 #[test]
 fn a_peers_false_voucher_hides_nothing_that_the_member_wrote() {
     let mut moot = Moot::on(3, true);
@@ -287,5 +286,5 @@ fn a_peers_false_voucher_hides_nothing_that_the_member_wrote() {
         }
     }
     let is_reported = !left_of(&mut moot, &[channel])[0].is_empty();
-    crate::known_bug::known_bug("peer-vouches-falsely", is_reported);
+    assert!(is_reported);
 }

@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use folkmoot_feeds::{Priority, Range, Reply, Request, ShortId};
 use folkmoot_protocol::crypto;
-use folkmoot_protocol::wire::{Envelope, KIND, Tag};
+use folkmoot_protocol::tally::is_announcement;
+use folkmoot_protocol::wire::{Envelope, KIND, Received, Tag};
 
 use crate::moot::*;
 
@@ -87,6 +88,15 @@ pub fn announce(moot: &mut Moot, relay: usize, address: Tag, ids: Vec<ShortId>) 
 
 pub fn general_address(moot: &mut Moot) -> Tag {
     Tag::channel(&moot.seal(XAN, "", 0).2.address_secret, moot.general())
+}
+
+/// The envelopes at an address on one relay, less the announcements of late finds.
+pub fn messages_at(moot: &Moot, relay: usize, address: &str) -> usize {
+    let is_message = |json: &&str| {
+        json.contains(address)
+            && !is_announcement(&Received::parse(json).unwrap().content, &moot.address.control)
+    };
+    moot.relays[relay].as_ref().unwrap().events().filter(is_message).count()
 }
 
 /// A well-signed envelope that nobody can open.

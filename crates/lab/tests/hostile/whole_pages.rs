@@ -726,3 +726,19 @@ fn a_former_moderators_small_junk_does_not_keep_a_page_waiting_for_distant_relay
         assert!(took < Duration::from_secs(4), "{took:?}");
     }
 }
+
+#[test]
+fn a_page_is_not_whole_without_a_post_whose_author_was_admitted_in_an_event_that_is_late() {
+    let mut moot = Moot::on(3, true);
+    let (invite, primary) = (moot.invite(), primary(&moot));
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    withhold(&mut moot, move |p| (p.member, p.relay) == (YUL, primary) && p.live);
+    let newcomer = moot.arrive(&invite);
+    while moot.members[newcomer].client.view().keyring().secret(moot.epoch()).is_none() {
+        moot.tick();
+    }
+    moot.post(newcomer, "hello", moot.now().unix_ms);
+    assert!(!moot.fold(YUL).is_member(Scope::Community, moot.key(newcomer)));
+    crate::flooder::read_history(&mut moot);
+    assert_eq!(moot.shown(YUL), ["hello"]);
+}

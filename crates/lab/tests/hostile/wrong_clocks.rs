@@ -7,7 +7,6 @@ use folkmoot_protocol::message::Body;
 use folkmoot_protocol::publish::Publisher;
 use moot_lab::simulate::Relay;
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 
 /// The errors of the senders' clocks, in seconds.
@@ -122,9 +121,8 @@ fn or_by_the_events_that_they_call_expired() {
     }
 }
 
-/// No client can do better: see the threat model.
 #[test]
-fn where_relays_take_any_date_a_post_from_a_very_slow_clock_is_only_in_history() {
+fn where_relays_take_any_date_those_who_meet_a_post_from_a_very_slow_clock_announce_it() {
     let mut moot = following();
     moot.wait(1_800);
     moot.post(XAN, "second", moot.now().unix_ms);
@@ -135,7 +133,7 @@ fn where_relays_take_any_date_a_post_from_a_very_slow_clock_is_only_in_history()
     moot.restart_with_records(YUL);
     moot.command(YUL, Command::Follow { channel: moot.general(), since_ms });
     moot.wait(20);
-    known_bug("slow-clock-post-missed", moot.shown(YUL).contains(&"late"));
+    assert!(moot.shown(YUL).contains(&"late"));
     moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 10 });
     moot.wait(20);
     assert!(moot.shown(YUL).contains(&"late"));

@@ -4,14 +4,14 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use folkmoot_client::Refusal;
+use folkmoot_client::{GraceRelay, Refusal};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_session::status::{COPY_UNFINISHED, RESCUE_RISK, still_owed};
 use tokio::time::timeout;
 
-use super::Session;
 use super::files::warn_if_given_up;
 use super::output::note;
+use super::{Session, time};
 use crate::owner::caller::{self, Input};
 
 /// How long a change may be between two of its steps before it is taken to be stuck.
@@ -95,6 +95,19 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
     let view = community.latest_view().await?;
     for url in view.former_relays() {
         note(format_args!("{url} is a former relay, which is read until `moot relays retire`"));
+    }
+    if let Some(relays) = community.unfinished_move().await? {
+        note(format_args!(
+            "A change of relays is unfinished. Finish it with `moot relays set {}`",
+            relays.join(" ")
+        ));
+    }
+    for GraceRelay { url, until } in view.grace_relays(time::now()) {
+        note(format_args!(
+            "{url} is a former relay until {}. Keep it running: it has the direct messages and blocks of members who \
+             have not been online since it was dropped, and only their own devices can copy those",
+            time::written(until)
+        ));
     }
     if !before.is_empty() && view.relays().iter().all(|url| !before.contains(url)) {
         note(

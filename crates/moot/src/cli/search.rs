@@ -116,11 +116,18 @@ pub async fn backfill(
     {
         session.doubt(Doubt::Lost.to_string());
     }
+    let signer =
+        |gap: &Gap| if let Cause::Missing { signer } = gap.cause { Some(signer) } else { None };
+    if let Some(signer) = left.values().flat_map(|gaps| gaps.iter()).find_map(signer) {
+        session.doubt(Doubt::Missing(signer).to_string());
+    }
     // Fetching again cannot bring what only the other member has.
     let is_uncarried = |gap: &Gap| gap.cause == Cause::Uncarried { is_awaited: true };
     if left.values().flat_map(|gaps| gaps.iter()).any(is_uncarried) {
         session.doubt(format!("in a direct conversation, {}", Doubt::Uncarried));
     }
-    left.retain(|_, gaps| !gaps.iter().all(|gap| gap.is_final() || is_uncarried(gap)));
+    left.retain(|_, gaps| {
+        !gaps.iter().all(|gap| gap.is_final() || is_uncarried(gap) || signer(gap).is_some())
+    });
     Ok(left.into_keys().collect())
 }

@@ -131,6 +131,9 @@ fn what_was_read_while_the_relays_ran_on_temporary_folders_is_read_again() {
     std::fs::rename(aside, folder).unwrap();
     world.only([0]);
     until("the relay is trusted", || bo.start(["members"]).wait().success());
+    // What was said on the temporary folder has gone with it.
+    assert_eq!(bo.list_partly(["search", "kraken", "--all"], "text"), ["a kraken"]);
+    olive.ok(["format", "accept"]);
     assert_eq!(bo.list(["search", "kraken", "--all"], "text"), ["a kraken"]);
 }
 

@@ -289,10 +289,13 @@ fn what_only_two_restored_relays_had_saved_reads_as_lost() {
         world.relays.iter_mut().zip(backups).for_each(|(relay, backup)| relay.roll_back(backup));
         world.only(0..3);
         olive.say("later");
-        let read = new_device(&world, &olive, "phone").start(["read", "general"]);
-        let read = read.exits(if was_down { 4 } else { 0 });
+        // Nobody has tallied that time, so a reader cannot tell whether the third relay had it all.
+        let phone = new_device(&world, &olive, "phone");
+        let read = phone.start(["read", "general"]).exits(4);
         assert_eq!(read.output().contains("since the backups"), !was_down);
-        assert_eq!(read.errors().contains("gone"), was_down);
+        assert!(read.errors().contains("gone"));
+        olive.ok(["format", "accept"]);
+        assert!(phone.start(["read", "general"]).exits(0).errors().contains("accepted"));
     }
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::limits::MAX_PAYLOAD_BYTES;
 use folkmoot_protocol::wire::{Payload, Place, Received};
+use rustix::process::Signal;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio_rustls::TlsAcceptor;
@@ -100,9 +101,8 @@ fn relays_that_come_back_empty_are_refilled() {
     let parsed = |relay: &Relay| -> Vec<_> {
         relay.events().iter().map(|event| Received::parse(event).unwrap()).collect()
     };
-    let kept = |relay: &Relay| -> BTreeSet<_> {
-        let events = parsed(relay).into_iter();
-        events
+    let kept_of = |events: Vec<Received>| -> BTreeSet<_> {
+        (events.into_iter())
             .filter(|event| !event.addresses.contains(&request_address))
             .filter(|event| !matches!(control.open(&event.content), Ok(Payload::Mark { .. })))
             .map(|event| event.id)
@@ -116,10 +116,20 @@ fn relays_that_come_back_empty_are_refilled() {
         let trials = events.iter().filter(|event| event.addresses == largest.addresses);
         let trials = BTreeSet::from_iter(trials.map(|event| event.id));
         assert!(trials.len() == 3 && largest.content.len() > MAX_PAYLOAD_BYTES);
-        let held = &kept(relay) - &trials;
+        // Once most stores are new, the owner leaves a word among her private choices. Those come back sealed afresh.
+        let is_choice = |event: &&Received| {
+            event.write_key().is_none() && control.open(&event.content).is_err()
+        };
+        let choices = Vec::from_iter(events.iter().filter(is_choice).map(|event| &event.addresses));
+        let resealed = events.iter().filter(|event| choices.contains(&&event.addresses));
+        let held =
+            &(&kept_of(events.clone()) - &trials) - &resealed.map(|event| event.id).collect();
         assert!(!held.is_empty());
         relay.restore(&[]);
-        until("the relay has been refilled", || kept(relay).is_superset(&held));
+        until("the relay has been refilled", || {
+            let has = |addresses| parsed(relay).iter().any(|event| event.addresses == addresses);
+            kept_of(parsed(relay)).is_superset(&held) && choices.iter().all(|&at| has(at.clone()))
+        });
     }
     drop(steward);
     let fresh = ana.second_device("fresh");
@@ -250,4 +260,43 @@ fn a_channel_that_was_silent_until_every_relay_was_wiped_is_whole_after_the_refi
             || read.errors().matches("warning:").count() == 1 && read.errors().contains("are gone")
     });
     crate::operating::known_bug::known_bug("silent-channel-is-called-lost", is_whole);
+}
+
+#[test]
+fn a_move_that_was_interrupted_says_so_and_the_app_finishes_it() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ann], olive) = (world.admit(["ann"]), world.owner.clone());
+    ann.say("before");
+    let (old, new) = (world.relays[0].url(), world.spare_relay("new"));
+    let mut moving = olive.start(["relays", "set", new.url()]);
+    // Retiring the old one takes at least 8 s more.
+    until("the new relay is listed", || {
+        ann.status();
+        ann.ok(["relays"]).contains(new.url())
+    });
+    moving.signal(Signal::KILL);
+    moving.wait();
+    let notes = || olive.start(["relays"]).exits(0).errors();
+    assert!(
+        notes().contains(&format!("is unfinished. Finish it with `moot relays set {}`", new.url()))
+    );
+
+    let _app = olive.start(["app", "--no-open", "--port", "0"]);
+    until("the old relay is retired", || {
+        notes().contains(&format!("{old} is a former relay until"))
+    });
+    assert!(!notes().contains("unfinished"));
+    assert_eq!(olive.ok(["relays"]).trim(), new.url());
+}
+
+#[test]
+fn a_move_names_the_relays_that_still_have_direct_messages_unless_nobody_can_have_sent_any() {
+    let world = World::on(Kind::Ours, 1);
+    let (second, third) = (world.spare_relay("second"), world.spare_relay("third"));
+    let notes = |url| world.owner.start(["relays", "set", url]).exits(0).errors();
+    assert!(!notes(second.url()).contains("direct messages"));
+    world.admit(["ann"]);
+    let notes = notes(third.url());
+    assert!(notes.contains(&format!("{} is a former relay until", second.url())), "{notes}");
+    assert!(notes.contains("direct messages and blocks") && !notes.contains(world.relays[0].url()));
 }

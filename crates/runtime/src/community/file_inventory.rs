@@ -139,6 +139,7 @@ impl Inventory {
             Cause::NoKey | Cause::UnknownAddress => Extent::LacksKeys,
             // The first is what has been sent since, and its author looks after that. So do the two in a conversation.
             Cause::Unfetched | Cause::Uncarried { .. } => Extent::Whole,
+            Cause::Missing { .. } => Extent::Whole,
             _ if gap.is_final() => Extent::Whole,
             _ => Extent::Unread,
         }

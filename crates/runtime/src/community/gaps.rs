@@ -114,8 +114,10 @@ impl Community {
             channels.into_iter().map(gaps).collect::<Result<Vec<_>>>()
         });
         let stored = stored.await?;
-        let is_refilled = |gap: &Gap| matches!(gap.cause, Cause::Refilled { .. });
-        if !stored.iter().any(|(_, gaps)| gaps.iter().any(is_refilled)) {
+        let may_have_changed = |gap: &Gap| {
+            matches!(gap.cause, Cause::Replaced { .. } | Cause::Lost { .. } | Cause::Missing { .. })
+        };
+        if !stored.iter().any(|(_, gaps)| gaps.iter().any(may_have_changed)) {
             return Ok(stored);
         }
         let reviewed = self.0.handle.call(move |client, _| {

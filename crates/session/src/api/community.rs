@@ -304,8 +304,19 @@ pub struct Trust {
     pub former_relays: Vec<Relay>,
     /// What had yet to be copied from them, and by whom, when this app last changed the relays or tried to retire them.
     pub still_owed: Option<String>,
+    /// The relays that are to stay, while a change that this device began is unfinished. The app goes on with it.
+    pub moving_to: Option<Vec<String>>,
+    /// Relays that were dropped lately, and should keep running: members still fetch their direct messages and blocks from them.
+    pub grace_relays: Vec<GraceRelay>,
     /// What to tell an owner before `rescueRelays`.
     pub rescue_risk: String,
+}
+
+#[derive(Debug, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct GraceRelay {
+    pub url: String,
+    pub until: u64,
 }
 
 #[derive(Debug, Serialize, TS)]

@@ -15,10 +15,10 @@ pub struct Gap {
     /// Included. Absent if it reaches the present.
     pub until: Option<u64>,
     pub cause: GapCause,
-    /// The URLs of those that are `unread` or `lost`.
+    /// The URLs of those that are `unread`, `lost` or `replaced`.
     pub relays: Vec<String>,
     /// False if those relays are so few that a saved message is missing only if others have lost or hidden it,
-    /// for what has `expired`, and for what is `uncarried` and no longer awaited.
+    /// for what has `expired` or was `replaced`, for a loss that the owner has accepted, and for what is `uncarried` and no longer awaited.
     pub firm: bool,
 }
 
@@ -34,11 +34,12 @@ pub enum GapCause {
     Lost,
     Expired,
     Uncarried,
+    Replaced,
 }
 
 impl Gap {
     pub fn all(channel: ChannelId, gaps: Gaps) -> impl Iterator<Item = Self> {
-        gaps.into_iter().filter_map(move |gap| {
+        gaps.into_iter().map(move |gap| {
             let (from, firm) = (to_ms(gap.from), gap.is_firm());
             let until = gap.until.checked_add(1).map(|after| to_ms(after) - 1);
             let (cause, relays) = match gap.cause {
@@ -51,9 +52,12 @@ impl Gap {
                 Cause::Lost { relays } => (GapCause::Lost, relays),
                 Cause::Expired => (GapCause::Expired, Vec::new()),
                 Cause::Uncarried { .. } => (GapCause::Uncarried, Vec::new()),
-                Cause::Refilled { .. } => return None,
+                Cause::Replaced { stores } => {
+                    (GapCause::Replaced, stores.into_iter().map(|it| it.url).collect())
+                }
+                Cause::Missing { .. } | Cause::Accepted => (GapCause::Lost, Vec::new()),
             };
-            Some(Self { channel: Id(channel), from, until, cause, relays, firm })
+            Self { channel: Id(channel), from, until, cause, relays, firm }
         })
     }
 }

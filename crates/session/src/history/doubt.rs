@@ -3,6 +3,7 @@
 use std::{fmt, mem};
 
 use folkmoot_client::{Cause, Gap, Gaps};
+use folkmoot_protocol::ids::MemberKey;
 
 /// A reason why a saved message may be missing from an answer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -21,6 +22,8 @@ pub enum Doubt {
     Unchecked,
     /// See [`Cause::Lost`]. Asking again does not help.
     Lost,
+    /// See [`Cause::Missing`].
+    Missing(MemberKey),
     /// See [`Cause::Uncarried`].
     Uncarried,
 }
@@ -51,14 +54,17 @@ impl Doubt {
 
     /// Whether it stays however well the listed relays answer.
     fn is_lasting(&self) -> bool {
-        matches!(self, Self::Lost | Self::Uncarried)
+        matches!(self, Self::Lost | Self::Missing(_) | Self::Uncarried)
     }
 
     /// What a gap means for a read that has gone through it.
     fn of(gap: &Gap) -> Option<Self> {
         Some(match &gap.cause {
             _ if !gap.is_firm() => return None,
-            Cause::Unfetched | Cause::Expired | Cause::Refilled { .. } => return None,
+            Cause::Unfetched | Cause::Expired | Cause::Replaced { .. } | Cause::Accepted => {
+                return None;
+            }
+            Cause::Missing { signer } => Self::Missing(*signer),
             Cause::Skipped => Self::TimedOut,
             Cause::Unread { relays, .. } => Self::Unanswered(relays.len()),
             Cause::NoKey => Self::NoKey,
@@ -104,6 +110,12 @@ impl fmt::Display for Doubt {
                 write!(
                     f,
                     "the community lost most of its relays or their data, or gave them up, and any earlier messages that only those held are gone"
+                )
+            }
+            Self::Missing(signer) => {
+                write!(
+                    f,
+                    "the relays no longer have some messages that {signer}, one of the staff, saw there"
                 )
             }
             Self::Uncarried => {

@@ -10,7 +10,7 @@ mod tests;
 
 use std::ops::RangeInclusive;
 
-use folkmoot_client::{Cause, Gap, Gaps, RelayStatus, Status};
+use folkmoot_client::{Cause, Gap, Gaps, RESUME_SLACK_S, RelayStatus, Status};
 
 pub use self::asked::Asked;
 pub use self::doubt::Doubt;
@@ -159,12 +159,13 @@ impl Stretch {
     }
 }
 
-/// Reads a page, and first fetches whatever part of it the store is not known to hold. The newest page is always
-/// fetched. If the relays cannot be asked, it gives what the store has, with a doubt.
+/// Reads a page, and first fetches whatever part of it the store is not known to hold. The last few seconds are
+/// always fetched. If the relays cannot be asked, it gives what the store has, with a doubt.
 pub async fn read<S: Source>(source: &mut S, request: Request) -> Result<Stretch, S::Error> {
     let mut reading = Reading { source, request, locked: 0, gaps: Gaps::default(), stopped: None };
     let fetched = match request.page {
         Page::Newest => reading.backwards(None).await?,
+        _ if reading.fetch_the_present().await?.is_none() => None,
         Page::Before(cursor) => reading.backwards(Some(cursor.second())).await?,
         Page::After(cursor) => reading.forwards(cursor).await?,
     };
@@ -204,6 +205,23 @@ struct Reading<'a, S> {
 }
 
 impl<S: Source> Reading<'_, S> {
+    /// Following brings a post some time after it was saved, so a page that reaches the last few seconds does not rely on it.
+    async fn fetch_the_present(&mut self) -> Result<Option<()>, S::Error> {
+        let now_s = self.source.now_s();
+        let last = match self.request.page {
+            Page::Before(cursor) => cursor.second(),
+            page => *self.stored().await?.seconds(page).end(),
+        };
+        let last = last.min(now_s + RESUME_SLACK_S);
+        if last + RESUME_SLACK_S >= now_s {
+            let gaps = self.source.gaps().await?;
+            if self.source.asked(|asked| asked.around(last, &gaps)).is_some() {
+                return Ok(self.fetch(Some(last)).await?.map(drop));
+            }
+        }
+        Ok(Some(()))
+    }
+
     /// Goes on through any stretch that holds only reactions, hidden posts or locked ones.
     async fn backwards(&mut self, mut until: Option<u64>) -> Result<Option<Stretch>, S::Error> {
         loop {

@@ -226,19 +226,33 @@ fn a_page_stops_short_of_an_old_mention_beyond_a_hole() {
 fn a_followed_channel_is_fetched_once_however_the_reader_scrolls_until_there_is_a_gap() {
     let mut channel = Channel::of(100);
     channel.follow(true);
+    channel.now_ms += 60_000;
     channel.page(Page::Newest);
     for place in (50..=95).rev().step_by(5) {
         channel.page(Page::Before(channel.cursor(place)));
     }
     assert_eq!(channel.fetches, 3);
     channel.send(5000, Kind::Post);
-    for place in (45..=95).step_by(5) {
-        assert_eq!(channel.page(Page::After(channel.cursor(place))).more, place < 95);
+    for place in (45..=90).step_by(5) {
+        assert!(channel.page(Page::After(channel.cursor(place))).more);
     }
     assert_eq!(channel.fetches, 3);
+    assert!(!channel.page(Page::After(channel.cursor(95))).more);
+    assert_eq!(channel.fetches, 4);
 
     channel.skip_a_post();
     assert_eq!(serials(&channel.page(Page::After(channel.cursor(99)))), [100, 101]);
+}
+
+#[test]
+fn a_page_of_a_followed_channel_has_a_saved_post_that_following_has_yet_to_bring() {
+    let mut channel = Channel::of(10);
+    channel.follow(true);
+    channel.page(Page::Newest);
+    channel.send(5000, Kind::Skipped);
+    channel.now_ms += 2000;
+    let stretch = channel.page(Page::After(channel.cursor(9)));
+    assert_eq!((serials(&stretch), stretch.doubts), (vec![10], vec![]));
 }
 
 #[test]

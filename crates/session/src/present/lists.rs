@@ -176,7 +176,7 @@ pub fn undo_plan(now: &Describer, by: Option<MemberKey>, undo: audit::Undo) -> a
     api::UndoPlan { steps, left: entries(now, left), remains, late: entries(now, late), has_role }
 }
 
-pub fn trust(now: &Describer, status: Status, address: String) -> api::Trust {
+pub fn trust(now: &Describer, status: Status, address: String, now_s: u64) -> api::Trust {
     let log = now.view.authority();
     let epoch = log.epoch(Scope::Community).and_then(|id| log.event(id));
     let relay = |relay: folkmoot_client::RelayStatus| api::Relay {
@@ -203,6 +203,10 @@ pub fn trust(now: &Describer, status: Status, address: String) -> api::Trust {
         relays: status.relays.into_iter().map(relay).collect(),
         former_relays: status.former_relays.into_iter().map(relay).collect(),
         still_owed,
+        moving_to: None,
+        grace_relays: (now.view.grace_relays(now_s).into_iter())
+            .map(|it| api::GraceRelay { url: it.url, until: to_ms(it.until) })
+            .collect(),
         rescue_risk: crate::status::RESCUE_RISK.into(),
     }
 }

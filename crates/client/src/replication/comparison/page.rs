@@ -87,11 +87,11 @@ impl Page {
     }
 
     /// Takes out up to `count` ids that one of `sources` holds and one of `targets` lacks, each with all its holders.
-    /// `sample` counts as lacking.
+    /// Those that `is_wanted` picks count as lacking. It is shown every id that a source holds.
     pub fn take_lacking(
         &mut self,
         (sources, targets): (RelaySet, RelaySet),
-        sample: Option<ShortId>,
+        mut is_wanted: impl FnMut(ShortId, RelaySet) -> bool,
         count: usize,
     ) -> Vec<(ShortId, RelaySet)> {
         let mut lacking = Vec::new();
@@ -99,7 +99,7 @@ impl Page {
             && let Some((id, holders)) = self.holders.pop_first()
         {
             if !(holders & sources).is_empty()
-                && (!(targets - holders).is_empty() || sample == Some(id))
+                && (is_wanted(id, holders) || !(targets - holders).is_empty())
             {
                 lacking.push((id, holders));
             }

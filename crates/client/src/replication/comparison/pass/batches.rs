@@ -8,7 +8,7 @@ use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::net::{RelaySet, SearchId};
+use crate::net::{Need, RelaySet, SearchId};
 use crate::replication::comparison::{Job, Reach, Subject};
 use crate::replication::refill::{self, is_of_the_log};
 use crate::replication::refill_chat;
@@ -29,14 +29,23 @@ impl Pass {
         let Share { sources, targets, .. } = self.share;
         let count = if context.job.terms.is_thrifty { THRIFTY_BATCH } else { COMPARISON_PAGE };
         let targets = targets - expired(context.core, context.job, self.share.until);
-        self.batch = self.page.take_lacking((sources, targets), self.sample, count);
+        let draft = &mut context.job.draft;
+        let is_wanted = |id, holders| {
+            if (targets - holders).is_empty() {
+                self.tallied.settle(id);
+            }
+            draft.iter_mut().for_each(|draft| draft.note_holders(id, holders));
+            self.sample == Some(id) || draft.as_ref().is_some_and(|draft| !draft.has(&id))
+        };
+        self.batch = self.page.take_lacking((sources, targets), is_wanted, count);
         let wanted = self.batch.iter().filter(|(id, _)| !self.page.envelopes.contains_key(id));
         let givers = sources & context.core.net.with_feeds();
         let wanted = Vec::from_iter(wanted.map(|&(id, holders)| (id, holders & givers)));
         if wanted.is_empty() {
             return Some(Stage::Keys);
         }
-        self.start(context.core, |search| search.of_listed(wanted)).map(Stage::Fetching)
+        let search = self.slices.fetching(self.purpose()).of_listed(wanted);
+        Some(Stage::Fetching(self.start(context.core, search)))
     }
 
     pub(super) fn end_fetch(
@@ -54,7 +63,7 @@ impl Pass {
     }
 
     pub(super) fn copy_batch(&mut self, context: &mut Context<'_>) -> Option<Stage> {
-        let Context { core, fold, keys, epochs, job, junk, .. } = context;
+        let Context { core, fold, keys, epochs, job, junk, late_finds, .. } = context;
         let subject = job.terms.subject;
         let events = self.batch.iter().filter_map(|(id, _)| self.page.envelopes.get(id));
         let mut needed =
@@ -73,17 +82,30 @@ impl Pass {
             let lacking = self.share.targets - holders - expired.unwrap_or_default();
             if self.sample == Some(id)
                 && job.authors.is_none()
-                && !is_fit(core, fold, keys, subject, &event)
+                && !job.is_fit(core, fold, keys, &event)
             {
                 let ids: usize = self.page.counts().map(|(_, count)| count).sum();
                 junk.charge(ids * size_of::<ShortId>(), MEMBERS_COMPARISON_JUNK, core.io.now);
             }
-            if lacking.is_empty() {
+            let channel = event.addresses.first().and_then(|tag| *job.addresses.get(tag)?);
+            if let Some((draft, channel)) = job.draft.as_mut().zip(channel)
+                && refill_chat::is_fit(core, fold, keys, &event)
+            {
+                draft.note(id, channel, event.created_at, holders);
+            }
+            // A relay that lacks what most have is a refill's concern, whose budget keeps a liar from being filled without end.
+            if lacking.is_empty()
+                || job.draft.is_some() && core.net.suffice(holders & core.net.all(), Need::Majority)
+            {
                 continue;
             } else if Some(event.created_at) <= self.found.next {
                 self.beyond.insert(id, event.created_at);
             } else if self.copy(core, fold, keys, job, lacking, &event) {
                 self.has_copied = true;
+                self.tallied.settle(id);
+                late_finds.extend(
+                    channel.and_then(|it| self.late_find((core, fold, keys), it, holders, &event)),
+                );
                 lacking.iter().for_each(|relay| *job.copied.copies.entry(relay).or_default() += 1);
             } else if holders.len() <= core.net.most_liars() {
                 let blame =
@@ -115,7 +137,10 @@ impl Pass {
         relays: RelaySet,
         event: &Received,
     ) -> bool {
-        if job.terms.subject != Subject::Log {
+        if let Some((signer, tally)) = job.open_tally(core, fold, event) {
+            self.tallied.note(fold, signer, &tally, relays);
+            return event.authenticate().map(|it| refill_chat::post(core, &it, relays)).is_ok();
+        } else if job.terms.subject != Subject::Log {
             let is_fit = self.chat.copy(core, fold, keys, relays, event);
             if is_fit && job.terms.reach == Reach::Whole {
                 for epoch in job.terms.subject.epochs_of(core, fold, event) {
@@ -138,18 +163,5 @@ impl Pass {
             }
         }
         true
-    }
-}
-
-pub(super) fn is_fit(
-    core: &Core,
-    fold: &Fold,
-    keys: &Keys,
-    subject: Subject,
-    event: &Received,
-) -> bool {
-    match subject {
-        Subject::Log => is_of_the_log(core, fold, event),
-        Subject::Chat(_) => refill_chat::is_fit(core, fold, keys, event),
     }
 }

@@ -4,19 +4,23 @@ use rand::Rng;
 
 use super::{Context, Pass, Share, Stage, expired};
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::net::RelayId;
 use crate::replication::comparison::page::Page;
 use crate::replication::comparison::{Job, Reach};
 use crate::replication::refill;
+use crate::replication::resets::{self, Marking};
 
 impl Pass {
     pub(super) fn end_page(
         &mut self,
-        Context { core, fold, job, pace, .. }: &mut Context<'_>,
+        Context { core, fold, keys, job, pace, .. }: &mut Context<'_>,
     ) -> Stage {
-        let bytes = job.copied.bytes - std::mem::replace(&mut job.paced_bytes, job.copied.bytes);
+        self.slices.go_on(self.share.until, &self.agreed);
+        self.tallied.end_page();
+        let bytes = job.copied.cost() - std::mem::replace(&mut job.paced_bytes, job.copied.cost());
         if let Some(rate) = job.slowed_to().filter(|_| !self.has_copied) {
             pace.audits.charge(bytes, rate, core.io.now);
         }
@@ -32,11 +36,17 @@ impl Pass {
         }
         let has_more = !(continuing & self.share.sources).is_empty() || !self.beyond.is_empty();
         let is_kept = !(self.share.targets - expired(core, job, self.found.next)).is_empty();
-        let next = self.found.next.filter(|&next| has_more && is_kept && next >= job.terms.since);
+        let next = self.found.next.filter(|_| has_more).or(self.slices.floor());
+        let is_spent = job.draft.as_ref().is_some_and(|draft| job.copied.cost() > draft.most_bytes);
+        if let Some(next) = next.filter(|_| is_spent && !self.share.is_patient) {
+            job.terms.since = job.terms.since.max(next + 1);
+        }
+        let last_page = self.slices.last_page().filter(|&since| since >= job.terms.since);
+        let next = next.filter(|&next| is_kept && next >= job.terms.since).or(last_page);
         self.share.until = next.and_then(|next| match &mut job.terms.reach {
             Reach::Whole => Some(next),
             _ if self.has_copied => Some(next),
-            Reach::Spots { bytes, .. } if job.copied.bytes < *bytes => Some(next),
+            Reach::Spots { bytes, .. } if job.copied.cost() < *bytes => Some(next),
             Reach::Spots { skips: skips @ 1.., .. } => {
                 (*skips, self.has_skipped) = (*skips - 1, true);
                 let founded = fold.authority.genesis().map_or(0, |genesis| genesis.at());
@@ -45,7 +55,7 @@ impl Pass {
             Reach::Spots { .. } | Reach::WhileLacking => None,
         });
         if self.share.until.is_none() {
-            return self.end_round(core, fold, job);
+            return self.end_round(core, fold, keys, job);
         }
         job.copied.is_long |= !matches!(job.terms.reach, Reach::Spots { .. });
         self.leave_pacing_relays(core, fold);
@@ -56,7 +66,13 @@ impl Pass {
     }
 
     /// Begins again with the next batch of the members' keys, if there is one.
-    pub(super) fn end_round(&mut self, core: &mut Core, fold: &Fold, job: &mut Job) -> Stage {
+    pub(super) fn end_round(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        job: &mut Job,
+    ) -> Stage {
         let batches = job.authors.as_ref().map_or(0, |authors| authors.all.batches());
         match &mut self.share.round {
             Some(round) if round.batch + 1 < batches && !self.share.sources.is_empty() => {
@@ -65,7 +81,7 @@ impl Pass {
                 job.copied.is_long = true;
                 Stage::Addresses(core.io.now)
             }
-            _ => self.finish(core, fold),
+            _ => self.fetch_tallied(core, fold, keys, job),
         }
     }
 
@@ -100,7 +116,10 @@ impl Pass {
         Stage::Draining
     }
 
-    pub(super) fn drain(&mut self, Context { core, job, .. }: &mut Context<'_>) -> Option<Stage> {
+    pub(super) fn drain(
+        &mut self,
+        Context { core, fold, job, .. }: &mut Context<'_>,
+    ) -> Option<Stage> {
         for target in self.share.targets.iter() {
             let sources = self.share.sources - self.share.flawed;
             let copier = job.terms.copier();
@@ -110,7 +129,10 @@ impl Pass {
                 && is_drained(core)
                 && let Some(markers) = job.markers.get_mut(&target)
             {
-                refill::post_markers(core, copier, markers, target, job.terms.is_requested);
+                refill::post_markers(core, fold, copier, markers, target, job.terms.is_requested);
+                if !markers.is_empty() && resets::marking(core, fold, target) == Marking::Soon {
+                    continue;
+                }
             }
             if is_drained(core) {
                 if is_whole && job.markers.get(&target).is_none_or(Vec::is_empty) {

@@ -5,22 +5,24 @@
 
 mod batches;
 mod ending;
+mod tallied;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_feeds::ShortId;
 use folkmoot_pool::Budget;
-use folkmoot_protocol::ids::PublicKey;
 use folkmoot_protocol::wire::Received;
 use tracing::{debug, trace};
 
-use self::batches::is_fit;
+use self::tallied::Tallied;
 use super::authors::{Authors, Round};
 use super::evidence::{EvidenceCopy, TracedSpans};
 use super::pace::Pace;
 use super::page::Page;
-use super::{Job, PassId, Reach, Subject, Ticket};
+use super::slices::{Dates, Places, Slices};
+use super::subject::NOTHING_UNKNOWN;
+use super::{Job, LateFind, PassId, Reach, Subject, Ticket};
 use crate::core::Core;
 use crate::io::Map;
 use crate::keys::Keys;
@@ -59,6 +61,8 @@ enum Stage {
     Fetching(SearchId),
     /// Waiting for the keys that tell the batch's messages from junk.
     Keys,
+    /// Fetching what the copied tallies name, and the pages have not shown.
+    FetchingTallied(SearchId),
     /// Everything has been fetched, and some targets have yet to take the last of it.
     Draining,
 }
@@ -75,8 +79,8 @@ pub struct Pass {
     pub share: Share,
     stage: Stage,
     stage_began: Duration,
-    search: Option<Search>,
-    /// [`Job::keys_left_out`] when that was made, and the members' keys that it names.
+    slices: Slices,
+    /// [`Job::keys_left_out`] when those were made, and the members' keys that they name.
     keys_left_out: Option<usize>,
     keys: Derived,
     page: Page,
@@ -90,9 +94,8 @@ pub struct Pass {
     batch: Vec<(ShortId, RelaySet)>,
     /// Ids come without dates, and relays list some beyond the end of a page. These are the dates of those that we fetched.
     beyond: Map<ShortId, u64>,
-    /// Each slice of the addresses has a page of its own, and most reach far beyond the common one. Where the relays agreed on
-    /// all that, the slice goes on from there. Otherwise every page would cost each relay a seek for every address.
-    slices_until: BTreeMap<usize, Option<u64>>,
+    /// The slices of the page in which all the relays listed the same.
+    agreed: BTreeMap<usize, Option<u64>>,
     has_copied: bool,
     barren_pages: u32,
     held_back_pages: u32,
@@ -100,6 +103,7 @@ pub struct Pass {
     sample: Option<ShortId>,
     faults: BTreeMap<RelayId, Faults>,
     chat: ChatCopies,
+    tallied: Tallied,
     /// The next batch waits for these.
     evidence: Vec<EvidenceCopy>,
     /// The targets that have been given the attestations of the epochs that we cannot open.
@@ -121,6 +125,7 @@ pub struct Context<'a> {
     /// The junk that thrifty jobs have downloaded.
     pub junk: &'a mut Budget,
     pub pace: &'a mut Pace,
+    pub late_finds: &'a mut Vec<LateFind>,
 }
 
 impl Pass {
@@ -130,7 +135,7 @@ impl Pass {
             share,
             stage: Stage::Addresses(now),
             stage_began: now,
-            search: None,
+            slices: Slices::default(),
             keys_left_out: None,
             keys: Derived::default(),
             page: Page::default(),
@@ -139,13 +144,14 @@ impl Pass {
             relays_took: Duration::ZERO,
             batch: Vec::new(),
             beyond: Map::default(),
-            slices_until: BTreeMap::new(),
+            agreed: BTreeMap::new(),
             has_copied: false,
             barren_pages: 0,
             held_back_pages: 0,
             sample: None,
             faults: BTreeMap::new(),
             chat: ChatCopies::default(),
+            tallied: Tallied::default(),
             evidence: Vec::new(),
             attested: RelaySet::default(),
             traced: TracedSpans::default(),
@@ -167,7 +173,9 @@ impl Pass {
     }
 
     pub fn stop(&mut self, core: &mut Core) {
-        if let Stage::Listing(search) | Stage::Fetching(search) = self.stage {
+        if let Stage::Listing(search) | Stage::Fetching(search) | Stage::FetchingTallied(search) =
+            self.stage
+        {
             core.net.cancel(search);
         }
         self.evidence.drain(..).for_each(|copy| copy.end(core));
@@ -195,12 +203,11 @@ impl Pass {
     ) -> usize {
         let (id, bytes) = (event.id.short().into(), event.size());
         job.copied.bytes += bytes;
-        let is_junk = job.terms.is_thrifty && !is_fit(core, fold, keys, job.terms.subject, &event);
+        let is_junk = job.terms.is_thrifty && !job.is_fit(core, fold, keys, &event);
         if let Some(authors) = job.authors.as_mut().filter(|_| is_junk) {
             authors.note_junk(&event, &self.keys);
         }
-        if !self.chat.unattested.is_empty() && !is_fit(core, fold, keys, job.terms.subject, &event)
-        {
+        if !self.chat.unattested.is_empty() && !job.is_fit(core, fold, keys, &event) {
             job.terms.unattested_bytes = job.terms.unattested_bytes.saturating_sub(bytes);
         }
         match self.stage {
@@ -212,6 +219,7 @@ impl Pass {
             {
                 self.page.envelopes.insert(id, event);
             }
+            Stage::FetchingTallied(_) => self.tallied.receive(event),
             Stage::Fetching(_) if self.batch.iter().any(|&(wanted, _)| wanted == id) => {
                 self.page.envelopes.insert(id, event);
             }
@@ -226,7 +234,7 @@ impl Pass {
             let is_spent = context.job.terms.unattested_bytes == 0
                 && !std::mem::take(&mut self.chat.unattested).is_empty();
             if (is_spent || self.keys_left_out != context.job.keys_left_out())
-                && !matches!(self.stage, Stage::Draining)
+                && !matches!(self.stage, Stage::FetchingTallied(_) | Stage::Draining)
             {
                 // The page begins again, with fewer authors.
                 self.stop(context.core);
@@ -241,6 +249,7 @@ impl Pass {
                 Stage::BetweenBatches => self.begin_batch(context),
                 Stage::Fetching(search) => self.end_fetch(context, search),
                 Stage::Keys => self.copy_batch(context),
+                Stage::FetchingTallied(search) => self.copy_tallied(context, search),
                 Stage::Draining => self.drain(context),
             };
             let Some(next) = next else { return };
@@ -266,8 +275,13 @@ impl Pass {
         if job.terms.unattested_bytes > 0 {
             self.chat.unattested = subject.unattested(fold, keys);
         }
-        let mut search =
-            subject.search(core, fold, keys, Purpose::Comparison(self.id), &self.chat.unattested);
+        let mut places = subject.places(core, fold);
+        if let Some(draft) = &job.draft {
+            places = Places { channels: draft.channels.clone(), ..Places::default() };
+        }
+        // We can leave out strangers only if we know all who may write there.
+        places.names_keys =
+            subject.unknown(core, fold, keys) == NOTHING_UNKNOWN && self.chat.unattested.is_empty();
         if let Some(authors) = &mut job.authors {
             let until = self.share.until;
             let Round { batch, .. } = *self.share.round.get_or_insert(Round { batch: 0, until });
@@ -277,18 +291,24 @@ impl Pass {
             }
             self.keys = authors.derive(core, keys, subject.scope(), batch);
             if self.keys.keys.is_empty() {
-                return Some(self.end_round(core, fold, job));
+                return Some(self.end_round(core, fold, keys, job));
             }
-            search = search.by(self.keys.keys.iter().copied().collect());
+            places.authors = self.keys.keys.iter().copied().collect();
         }
-        self.slices_until.clear();
-        self.search = Some(search.since(job.terms.since).patient(self.share.is_patient));
+        job.addresses.extend(places.fixed.iter().map(|&tag| (tag, None)));
+        let (since, until, is_whole) =
+            (job.terms.since, job.terms.until, job.terms.reach == Reach::Whole);
+        let dates = Dates { since, until, resumed_at: self.share.until, is_whole };
+        self.slices = Slices::new(places, subject.spans(fold, keys), dates);
         Some(Stage::BetweenPages)
     }
 
-    fn start(&self, core: &mut Core, narrow: impl FnOnce(Search) -> Search) -> Option<SearchId> {
-        let search = narrow(self.search.clone()?).on(self.relays());
-        Some(core.net.search(search, &core.io))
+    fn purpose(&self) -> Purpose {
+        Purpose::Comparison(self.id)
+    }
+
+    fn start(&self, core: &mut Core, search: Search) -> SearchId {
+        core.net.search(search.patient(self.share.is_patient).on(self.relays()), &core.io)
     }
 
     /// Whether more may be downloaded. Targets that are behind with their copies are left to a pass of their own.
@@ -311,7 +331,7 @@ impl Pass {
             let members = || MemberKeys::of(core, fold, keys, scope, None);
             let cheaper =
                 job.cheaper_junk_bytes.get_or_insert_with(|| members().cheaper_junk_bytes());
-            if job.copied.bytes < *cheaper {
+            if job.copied.cost() < *cheaper {
                 junk.limit_debt(MEMBERS_COMPARISON_JUNK, core.io.now);
                 return true;
             }
@@ -327,7 +347,7 @@ impl Pass {
         } else if !self.has_room(context) {
             return None;
         }
-        let Context { core, job, pace, .. } = context;
+        let Context { core, keys, job, pace, .. } = context;
         let all_list_ids = (self.relays() - core.net.with_feeds()).is_empty();
         let rate = job.slowed_to().filter(|_| !self.has_copied);
         if job.terms.audit.is_some() && pace.is_refilling
@@ -349,9 +369,10 @@ impl Pass {
         };
         self.has_skipped = false;
         (self.page, self.has_copied) = (Page::default(), false);
-        let (until, slices) = (self.share.until, self.slices_until.clone());
-        let page = |search: Search| search.until(until).slices_until(slices).page(size);
-        self.start(core, page).map(Stage::Listing)
+        job.addresses.extend(self.slices.turn_to(keys, self.share.until, core.io.unix_s()));
+        job.copied.sent_bytes += self.relays().len() * self.slices.bytes();
+        let listing = self.slices.listing(self.purpose(), self.share.until);
+        Some(Stage::Listing(self.start(core, listing.page(size))))
     }
 
     fn finished(&self, core: &mut Core, search: SearchId) -> Option<Found> {
@@ -381,10 +402,8 @@ impl Pass {
         self.relays_took = took.saturating_sub(COMPARISON_ROUND_TRIPS * core.net.round_trip());
         // A relay without feeds sends envelopes whole, and those are in no slice.
         let listers = answered & core.net.with_feeds();
-        if (self.relays() - listers).is_empty() && self.page.overflowed.is_empty() {
-            let agreed = self.page.agreed(self.relays());
-            self.slices_until.extend(agreed);
-        }
+        let may_agree = (self.relays() - listers).is_empty() && self.page.overflowed.is_empty();
+        self.agreed = self.page.agreed(self.relays()).filter(|_| may_agree).collect();
         let absent = self.relays() - answered - (failed & holders) - self.page.overflowed;
         if next.is_none() && !(continuing - absent).is_empty() {
             // The search was given up before it could say where the next page starts.
@@ -396,8 +415,8 @@ impl Pass {
             *job.copied.listed.entry(relay).or_default() += count;
             job.copied.bytes += count * size_of::<ShortId>();
         }
-        job.copied.bytes += self.relays().len() * self.keys.keys.len() * size_of::<PublicKey>();
-        self.beyond.retain(|_, date| Some(*date) <= next);
+        self.found.next = next.max(self.slices.floor());
+        self.beyond.retain(|_, date| Some(*date) <= self.found.next);
         self.page.holders.retain(|id, _| !self.beyond.contains_key(id));
         let is_sampled = job.terms.is_thrifty && next.is_some();
         let holders = self.share.sources & core.net.with_feeds();

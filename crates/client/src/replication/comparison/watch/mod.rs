@@ -20,7 +20,7 @@ use folkmoot_protocol::wire::NostrId;
 use super::bookmarks::Bookmarks;
 use super::marks::{Covered, Marks, Rotations};
 use super::subject::NOTHING_UNKNOWN;
-use super::{Comparisons, Subject, Ticket, added};
+use super::{Comparisons, Subject, Ticket};
 use crate::Connection;
 use crate::core::Core;
 use crate::io::Io;
@@ -76,8 +76,6 @@ struct Target {
     reading: Option<SearchId>,
     is_read: bool,
     covered: Covered,
-    /// What its marks say, as far as we have read or written them since the last look began.
-    marked: Covered,
     /// `covered` says more than its marks do.
     is_ahead: bool,
     /// The sources with which it has been compared all the way back since it last started.
@@ -95,7 +93,7 @@ impl Target {
     }
 
     fn forget(&mut self) {
-        (self.covered, self.marked, self.audited) = Default::default();
+        (self.covered, self.audited) = Default::default();
     }
 
     /// The sources for which we have only marks that may be replays.
@@ -312,8 +310,9 @@ impl Watch {
             if is_of_this_run {
                 target.audited = target.audited | mark.audited;
             }
-            added::extend(&mut target.covered, &mark.covered);
-            added::extend(&mut target.marked, &mark.covered);
+            for (source, until) in mark.covered {
+                target.covered.insert(source, until.max(target.covered_s(source)));
+            }
         }
     }
 
@@ -394,9 +393,7 @@ impl Watch {
             self.targets.values_mut().for_each(Target::forget);
         }
         for relay in core.net.open().iter() {
-            let Target { reading, marked, .. } = self.targets.entry(relay).or_default();
-            // A rotation may have put them out of a reader's reach.
-            marked.clear();
+            let Target { reading, .. } = self.targets.entry(relay).or_default();
             if reading.is_none() {
                 *reading =
                     Some(core.net.search(marks.search(core, fold, relay).patient(true), &core.io));

@@ -1,6 +1,6 @@
 //! What comparisons have shown, and the marks and bookmarks that record it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::ids::Scope;
@@ -12,8 +12,8 @@ use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::net::{RelayId, RelaySet};
-use crate::replication::comparison::marks::{Marks, as_read};
-use crate::replication::comparison::{Copied, Subject, Ticket, added};
+use crate::replication::comparison::marks::Marks;
+use crate::replication::comparison::{Copied, Subject, Ticket};
 
 impl Watch {
     fn move_bookmark(&mut self, Context { core, comparisons, bookmarks, .. }: &mut Context<'_>) {
@@ -43,7 +43,14 @@ impl Watch {
                 && job.unknown.is_some()
                 && job.unknown == self.marks.as_ref().map(|marks| marks.unknown)
             {
-                self.take_credit(core, fold, keys, links, ticket, &job.copied);
+                self.take_credit(
+                    core,
+                    fold,
+                    keys,
+                    links,
+                    ticket,
+                    (&job.copied, &mut comparisons.refilled),
+                );
             }
             is_at_work |= job.copied.was_work();
             if let Some(copied) = comparisons.finished(ticket)
@@ -82,7 +89,7 @@ impl Watch {
         keys: &Keys,
         links: &BTreeMap<RelayId, Link>,
         ticket: Ticket,
-        copied: &Copied,
+        (copied, refilled): (&Copied, &mut BTreeSet<Scope>),
     ) {
         let Running { reason, targets, from_s, .. } = self.running[&ticket];
         // Stewards' marks spare every member the work. Where there was none to speak of, marks would only take up room.
@@ -109,24 +116,18 @@ impl Watch {
                     target.is_ahead = true;
                 }
             }
-            // Readers need to be shown that the relays of a short list have been copied, a wiped relay refilled, or an outage
-            // made up for, even if nothing was lacking. The community's members are too many to each say so.
-            let is_news = || {
-                let covered = as_read(&target.covered, core.io.unix_s());
-                let [now, before] =
-                    [&covered, &target.marked].map(|it| added::refilled_from(core, relay, it));
-                let tells_of_refills = match self.subject {
-                    Subject::Chat(scope) => scope != Scope::Community || self.role != Role::Member,
-                    _ => false,
-                };
-                let ends_an_outage = self.subject == Subject::Chat(Scope::Community)
-                    && added::is_caught_up(core, relay, &covered)
-                    && !added::is_caught_up(core, relay, &target.marked);
-                added::is_news(core, fold, self.subject, &covered, &target.marked)
-                    || tells_of_refills && (ends_an_outage || !(now - before).is_empty())
-            };
+            // The community's members are too many to each tally it.
+            if let Subject::Chat(scope) = self.subject
+                && copied.whole.contains_key(&relay)
+                && reason <= Reason::Sources
+                && (copied.was_work()
+                    || self.role != Role::Member
+                    || fold.authority.member_count(scope) <= CROWD)
+            {
+                refilled.insert(scope);
+            }
             if target.is_ahead
-                && (is_worth_marks || is_news())
+                && is_worth_marks
                 && (reason == Reason::Skim || copied.whole.contains_key(&relay))
             {
                 ahead.insert(relay);
@@ -150,7 +151,6 @@ impl Watch {
                 continue;
             };
             target.written.replace(mark.id).iter().for_each(|earlier| core.net.withdraw(earlier));
-            target.marked = as_read(&target.covered, core.io.unix_s());
             (target.is_ahead, self.written_s) = (false, core.io.unix_s());
             core.net.post(Priority::Refill, mark, relay.into(), core.io.now + CONTROL_LIFETIME);
         }
@@ -159,7 +159,7 @@ impl Watch {
     fn ended(&mut self, core: &mut Core, running: &Running, copied: &Copied) {
         let &Running { reason, sources, targets, counts, .. } = running;
         debug!(subject = ?self.subject, ?reason, whole = ?copied.whole, copies = ?copied.copies, "a comparison has ended");
-        let bytes = copied.bytes;
+        let bytes = copied.cost();
         match reason {
             Reason::Targets | Reason::Audit => {
                 for relay in targets.iter() {

@@ -1,0 +1,71 @@
+//! What a comparison learns for tallies: the envelopes that a channel has, and those that most relays got late.
+
+use std::collections::BTreeMap;
+
+use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::wire::{Envelope, ShortId};
+
+use crate::io::Map;
+use crate::net::RelaySet;
+
+/// The envelopes of some channels that were fit to copy. A comparison with one fetches all that is listed, and not only what is lacking.
+#[derive(Debug, Default)]
+pub struct Draft {
+    pub channels: Vec<ChannelId>,
+    /// It ends at the first page by which it has cost this much.
+    pub most_bytes: usize,
+    found: Map<folkmoot_feeds::ShortId, Entry>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Entry {
+    channel: ChannelId,
+    date: u64,
+    holders: RelaySet,
+}
+
+impl Draft {
+    pub fn new(channels: Vec<ChannelId>, most_bytes: usize) -> Self {
+        Self { channels, most_bytes, found: Map::default() }
+    }
+
+    pub fn has(&self, id: &folkmoot_feeds::ShortId) -> bool {
+        self.found.contains_key(id)
+    }
+
+    pub fn note(
+        &mut self,
+        id: folkmoot_feeds::ShortId,
+        channel: ChannelId,
+        date: u64,
+        holders: RelaySet,
+    ) {
+        let entry = self.found.entry(id).or_insert(Entry { channel, date, holders });
+        entry.holders = entry.holders | holders;
+    }
+
+    /// The same for one that we have opened before.
+    pub fn note_holders(&mut self, id: folkmoot_feeds::ShortId, holders: RelaySet) {
+        self.found.entry(id).and_modify(|entry| entry.holders = entry.holders | holders);
+    }
+
+    /// Each channel's dates and ids, of the envelopes that `is_safe` picks by the relays that listed them.
+    pub fn into_ids(
+        self,
+        is_safe: impl Fn(RelaySet) -> bool,
+    ) -> BTreeMap<ChannelId, Vec<(u64, ShortId)>> {
+        let mut ids = BTreeMap::from_iter(self.channels.into_iter().map(|it| (it, Vec::new())));
+        for (id, entry) in self.found.into_iter().filter(|(_, entry)| is_safe(entry.holders)) {
+            ids.entry(entry.channel).or_default().push((entry.date, ShortId(id.0)));
+        }
+        ids
+    }
+}
+
+/// A message that most relays lacked long after its date, though they have lost nothing. Followers have read past it.
+#[derive(Debug)]
+pub struct LateFind {
+    pub channel: ChannelId,
+    pub envelope: Envelope,
+    pub holders: RelaySet,
+}

@@ -1,0 +1,67 @@
+//! Which relays have a new store that the log does not tell of yet.
+//!
+//! A relay with feeds dates its store, but only while it is in reach. A stock relay says nothing, and is known to have been wiped
+//! only for as long as it lacks the start of the log. So staff give it that only once the log has its reset.
+
+use crate::core::Core;
+use crate::limits::FIRST_FILL_S;
+use crate::log::custody;
+use crate::log::fold::Fold;
+use crate::log::format::{self, NoReset};
+use crate::net::{Memory, RelayId};
+
+/// The Unix second in which a listed relay's store began, if a reset should say so and none does.
+pub fn owed(core: &Core, fold: &Fold, relay: RelayId) -> Option<(String, u64)> {
+    let is_stock = !core.net.with_feeds().contains(relay);
+    let second = match core.net.memory(relay) {
+        Memory::Emptied if is_stock => core.net.lost_before(relay)?,
+        Memory::Intact if !is_stock => core.net.store_began(relay)?,
+        _ => return None,
+    };
+    // Most stores are older than their relay's place on the list.
+    let listed_s = core.net.listed_at(relay).filter(|&listed_s| listed_s < second)?;
+    let url = core.net.urls_of(relay.into()).pop()?;
+    let awaits_first_fill = || {
+        is_stock
+            && core.net.store_began(relay).is_none()
+            && second < listed_s + FIRST_FILL_S
+            && !super::witnesses::was_filled(&fold.authority, &url)
+    };
+    (format::is_switched(&fold.authority)
+        && format::reset_at(&fold.authority, &url) < second
+        && custody::was_in_use(core, &fold.authority, relay, second)
+        && !awaits_first_fill())
+    .then_some((url, second))
+}
+
+/// Whether a relay may be given the start of the log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Marking {
+    Allowed,
+    /// Once it has said whether it is empty, or we have signed its reset.
+    Soon,
+    /// Only staff can sign that, and only so many in a day.
+    NotByUs,
+}
+
+pub fn marking(core: &Core, fold: &Fold, relay: RelayId) -> Marking {
+    if core.net.with_feeds().contains(relay) {
+        return Marking::Allowed;
+    } else if core.net.memory(relay) == Memory::Unknown && core.net.read().contains(relay) {
+        return Marking::Soon;
+    }
+    let Some((url, second)) = owed(core, fold, relay) else { return Marking::Allowed };
+    match format::reset(&fold.authority, core.key(), &url, second, core.io.unix_s()) {
+        Ok(_) => Marking::Soon,
+        Err(NoReset::NotSwitched | NoReset::Recorded) => Marking::Allowed,
+        // A steward would have signed it long before a member's refill ends. With none, the log must not die with the last disk.
+        Err(NoReset::NotPermitted) if !may_lack_a_holder(core) => Marking::Allowed,
+        Err(NoReset::NotPermitted | NoReset::TooMany { .. }) => Marking::NotByUs,
+    }
+}
+
+/// Whether relays that are out of reach may be all that still have some message, which a refill would then pass over.
+fn may_lack_a_holder(core: &Core) -> bool {
+    let absent = core.net.all() - core.net.open();
+    !absent.is_empty() && (absent | core.net.emptied()).len() >= core.saved_acks()
+}
