@@ -64,6 +64,7 @@ impl Ownership {
     }
 
     /// The same, but it blocks for as long as a short command may have the home.
+    #[allow(clippy::disallowed_methods, reason = "a browser's home has no other process")]
     pub(crate) fn take(home: &Path) -> Result<Self> {
         let began = Instant::now();
         loop {
