@@ -20,7 +20,7 @@ The process that holds `owner.lock` is the only one that opens databases. It run
 | Streams | The guest does all input and output on request | Passing descriptors. An owner that is blocked on a dead guest's terminal steals the shell's input, a stopped guest goes on printing, and nobody could give standard input a second time |
 | Guests of a short command | Are served | Waiting for the lock, as proposed. `moot channels \| moot send general -` deadlocks, and a `join` that waits ten minutes stops everything |
 | An app beside a steward | Takes the home over | Running in the steward. Its connections would end with a process that its user may not know of |
-| The socket | An abstract address, made from the lock file's inode and random contents. Both ends check the other's user | A socket in the home, as proposed. Its path is limited to 107 bytes, and Python's `copytree` fails on one, which five of our own stories use on a home |
+| The socket | An abstract address, made from the lock file's inode and random contents. Both ends check the other's user | A socket in the home, as proposed. Its path is limited to 107 bytes, and Python's `copytree` fails on one, which several of our own stories use on a home |
 | The passphrase | The guest unlocks the identity and sends the key | Trusting the user id. An unlocked app would open the home to any script |
 | Proxies | A guest that names other proxies is refused | Ignoring them, which could send a Tor user's post directly |
 
@@ -48,6 +48,7 @@ and is not caught up until a quorum has answered. It also does not rely on anoth
 - **A read printed nothing and exited with 0.** The owner had just closed, so the output was refused, but the line stayed open long enough to say "settled". Fourteen questions at once found it. Now nothing is sent after a failed print.
 - **A command beside an app with dead lines said "offline".** The client dropped them and waited to dial again. A fresh reading now dials whatever it has lost.
 - **Renaming the column `seat`** made a story pass for the wrong reason: it sets the format back, and the repeated step failed. The column keeps its name.
+- **A second app only printed the first one's link.** Two browser tests showed that a program can rely on getting its own port. It now runs in the first one's process.
 - The first owner to finish sent all other readers back to their start, round after round. It now gives them a second.
 
 ## What it costs
@@ -56,3 +57,6 @@ and is not caught up until a quorum has answered. It also does not rely on anoth
 - A Rust bot cannot share its home with `moot`.
 - Nothing changes at the peak: no message to a relay is new, but for one sync for each command beside a running client, in place of eight connections and a fold. Each process no longer makes three queries of `state.db` a second.
 - A guest in another network namespace cannot reach the owner, and says that the home is in use.
+
+Outside tests, 2,525 lines came and 952 went. The proposal guessed 600 and 600: it did not count handing over, or sharing a client.
+One piece of the old design stays. An earlier release may have left an event whose parent was discarded. It is still taken out, but is now held for the member, and no longer judged by dates.

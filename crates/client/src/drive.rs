@@ -324,9 +324,7 @@ impl Client {
         let has_queued = self.outbox.queued_scopes(&self.fold).next().is_some();
         let in_doubt = in_doubt
             || has_queued
-                && (self.staff.shuts_anyone_out(&self.fold)
-                    || self.staff.elsewhere.holds_messages(&self.core)
-                    || self.signer.has_delayed(&self.core));
+                && (self.staff.shuts_anyone_out(&self.fold) || self.signer.has_delayed(&self.core));
         let in_doubt = in_doubt || self.awaits_a_conversation();
         let outside = self.standing.refusal().filter(|_| readiness.has_heard_all());
         self.outbox.drive(

@@ -11,9 +11,11 @@ use tracing::warn;
 
 use crate::limits::FRESH;
 use crate::queue::Known;
-use crate::staff::Jobs;
 use crate::wake::Change;
 use crate::{Client, StaffCommand};
+
+const PAST_IS_LOST: &str =
+    "it followed an action that was never published, so it is not known what was decided after it";
 
 impl Client {
     /// For before the relays are read.
@@ -126,7 +128,7 @@ impl Client {
             let place = first_place + index as u64;
             let mut known = Known::by_signer_of(events[..=index].iter().map(Arc::as_ref));
             let authority = self.fold.authority.clone();
-            known.assume_until(&authority, event.at());
+            let is_lost = known.is_lost(&authority);
             known.anchor(&authority, self.signer.pen().unsaved());
             let is_succession =
                 |event: &ControlEvent| matches!(event.action(), Action::Succeed { .. });
@@ -142,20 +144,7 @@ impl Client {
                 self.signer.put_back(&mut self.core, &mut self.fold, event.clone());
                 continue;
             }
-            if !self.signer.discard(&mut self.core, event.id()) {
-                // Its own process queues it again, but our messages must not overtake a removal meanwhile. Twice does no harm.
-                let command = self.view().command_for(event.action());
-                if let Some(command) = command.filter(|it| Jobs::shuts_out(&self.fold, it)) {
-                    self.staff.take_back(
-                        &mut self.core,
-                        &self.fold,
-                        &mut self.queue,
-                        (event, place),
-                        (command, known),
-                    );
-                }
-                continue;
-            }
+            self.signer.discard(&mut self.core, event.id());
             self.forestall_return(event, &known);
             let command = match event.action() {
                 Action::Succeed { .. }
@@ -178,13 +167,16 @@ impl Client {
                 action => self.view().command_for(action),
             };
             if let Some(command) = command {
-                self.staff.take_back(
+                let id = self.staff.take_back(
                     &mut self.core,
                     &self.fold,
                     &mut self.queue,
                     (event, place),
                     (command, known),
                 );
+                if is_lost {
+                    self.hold_work(vec![(id, PAST_IS_LOST.into())]);
+                }
             }
         }
         self.fold.news.revised = true;

@@ -315,7 +315,7 @@ impl Client {
         followers.into_iter().try_for_each(|id| self.resume_work(id))
     }
 
-    fn hold_work(&mut self, all: Vec<(WorkId, String)>) {
+    pub(crate) fn hold_work(&mut self, all: Vec<(WorkId, String)>) {
         let mut messages = BTreeSet::new();
         for (id, reason) in all {
             if let Some(&Work::Message { id, .. }) = self.queue.get(id).map(|item| &item.work) {

@@ -265,7 +265,8 @@ pub enum Update {
     /// A followed channel's backlog is stored, and a quorum of relays is sending the rest.
     Following(ChannelId),
     /// Messages from this Unix second or before were passed over. Those of followed channels may yet come, as history.
-    Gap { until: u64 },
+    /// Without a channel, they may be of any.
+    Gap { channel: Option<ChannelId>, until: u64 },
     /// What this home may lack of a channel has changed, as it does with each page that is fetched.
     GapsChanged(ChannelId),
     /// An edit has named the member in a post that this home lacks. Once fetched, that comes with [`Post::adds_mention`].

@@ -107,7 +107,7 @@ impl Direct {
         Ok(())
     }
 
-    /// For a choice that the relays lack, which another client on this disk may have made. Returns whether it is news.
+    /// For a choice that the relays lack, from an earlier run. Returns whether it is news.
     pub fn hear_of_untold(
         &mut self,
         core: &mut Core,

@@ -1,15 +1,14 @@
 //! Messages that will not be sent. Nobody may be looking when that is decided, so each is kept until the member dismisses it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use folkmoot_protocol::codec::{Codec, DecodeError};
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Content;
 
 use crate::core::Core;
 use crate::record::Key;
-use crate::{Event, Progress, Refusal};
+use crate::{Progress, Refusal};
 
 #[derive(Debug)]
 pub struct Entry {
@@ -31,33 +30,11 @@ impl Entry {
 #[derive(Debug, Default)]
 pub struct GivenUp {
     entries: BTreeMap<MessageId, Entry>,
-    /// The disk may have been read before their deletion reached it.
-    dismissed: BTreeSet<MessageId>,
 }
 
 impl GivenUp {
     pub fn restore(&mut self, id: MessageId, entry: Entry) {
         self.entries.insert(id, entry);
-    }
-
-    /// Reports a record that another client on the same disk may have written. Returns whether it was news.
-    pub fn hear_of(
-        &mut self,
-        core: &mut Core,
-        id: MessageId,
-        record: &[u8],
-    ) -> Result<bool, DecodeError> {
-        if self.entries.contains_key(&id) || self.dismissed.contains(&id) {
-            return Ok(false);
-        }
-        let entry = Entry::from_bytes(record)?;
-        core.io.emit(Event::Outbox {
-            id,
-            channel: entry.content.channel,
-            progress: entry.progress(),
-        });
-        self.entries.insert(id, entry);
-        Ok(true)
     }
 
     pub fn keep(&mut self, core: &mut Core, id: MessageId, entry: Entry) {
@@ -68,7 +45,6 @@ impl GivenUp {
     pub fn dismiss(&mut self, core: &mut Core, id: MessageId) -> Option<Entry> {
         let entry = self.entries.remove(&id)?;
         core.io.delete(Key::GivenUp(id));
-        self.dismissed.insert(id);
         Some(entry)
     }
 

@@ -64,22 +64,9 @@ impl Known {
         !parents.is_empty()
     }
 
-    /// Stands in for the past of an event whose parent is lost. Its signer was caught up, so knew what is dated no later.
-    /// That leaves out whatever follows a later event, as one from a slow clock can.
-    pub fn assume_until(&mut self, authority: &Authority, signed_s: u64) {
-        if self.heads.iter().all(|&head| authority.is_placed(head)) {
-            return;
-        }
-        let later = self.later(authority, |event| event.at() > signed_s);
-        let later = Vec::from_iter(later.map(|event| event.id()));
-        for event in authority.events().rev().filter(|event| event.at() <= signed_s) {
-            if authority.event_rank(event.id()).is_some()
-                && !self.is_under_heads(authority, event.id())
-                && !later.iter().any(|&it| authority.in_past(it, event.id()))
-            {
-                self.heads.push(event.id());
-            }
-        }
+    /// Whether a part of its past is nowhere, so that nobody can tell which decisions came later.
+    pub fn is_lost(&self, authority: &Authority) -> bool {
+        !self.heads.iter().all(|&head| authority.is_placed(head))
     }
 
     /// Whether any part of `command` would overrule a later decision.

@@ -126,7 +126,8 @@ impl Signer {
         !gone.is_empty()
     }
 
-    /// Suspends the events whose past a fresh reading of the relays has not brought, since nobody could place them.
+    /// Suspends the events whose past a fresh reading of the relays has not brought, since nobody could place them. Only a damaged
+    /// disk has those, or one that several processes of an earlier release have shared.
     /// Says whether there were any. In an emergency that reading is of too few relays.
     pub fn suspend_orphans(&mut self, core: &mut Core, fold: &mut Fold) -> bool {
         let is_lost = |each: &mut Unsaved| {
@@ -166,14 +167,9 @@ impl Signer {
         self.unsaved.extract_if(.., |each| each.is_suspended).map(|each| each.event).collect()
     }
 
-    /// Says whether it was this process's own, so that its command may be queued again.
-    pub fn discard(&mut self, core: &mut Core, id: EventId) -> bool {
+    pub fn discard(&mut self, core: &mut Core, id: EventId) {
         self.log.unheard.remove(&id);
-        let is_own = !self.borrowed.remove(&id);
-        if is_own {
-            core.io.outputs.push_back(Output::Store(Write::Discard(id)));
-            core.io.delete(Key::Unsaved(id));
-        }
-        is_own
+        core.io.outputs.push_back(Output::Store(Write::Discard(id)));
+        core.io.delete(Key::Unsaved(id));
     }
 }

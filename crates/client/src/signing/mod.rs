@@ -8,7 +8,6 @@ pub mod removals;
 mod reread;
 pub mod steps;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,8 +57,6 @@ impl Unsaved {
 pub struct Signer {
     pub log: Log,
     unsaved: Vec<Unsaved>,
-    /// Those of them whose records, and whose commands if they are discarded, are another process's concern.
-    borrowed: BTreeSet<EventId>,
     /// Saved, and still to be [confirmed](confirmation). Their records are kept until then.
     unconfirmed: Vec<EventId>,
     /// Nothing new goes out before this, while the ending of a term waits for its rotation.
@@ -129,36 +126,9 @@ impl Signer {
 
     /// Takes on the genesis, or an event of ours from before a restart.
     pub fn adopt(&mut self, core: &mut Core, fold: &mut Fold, event: Arc<ControlEvent>) -> EventId {
-        if self.borrowed.remove(&event.id()) {
-            return event.id();
-        }
         let id = self.put_back(core, fold, event);
         self.unsaved.last_mut().into_iter().for_each(|adopted| adopted.checked = None);
         id
-    }
-
-    /// For the events that other processes on this disk have signed and not saved. They are in the shared log, so ours will cite them.
-    /// If one is a decision, it may yet be discarded, so we too must review and publish them.
-    pub fn borrow(&mut self, core: &Core, fold: &Fold, ids: BTreeSet<EventId>) {
-        let authority = &fold.authority;
-        let mut events = Vec::from_iter(ids.iter().filter_map(|&id| authority.event(id)));
-        let is_founding = ids.contains(&authority.community().genesis());
-        // A review would take it out of the log, and an heir without her succession deletes the founder's key.
-        let is_heir = events
-            .iter()
-            .any(|it| matches!(it.action(), Action::Succeed { heir, .. } if *heir == core.key()));
-        if is_founding
-            || is_heir
-            || !events.iter().any(|event| delayed::is_decision(event.action()))
-        {
-            return;
-        }
-        events.sort_by_key(|event| authority.offset(event.id()));
-        for event in events.into_iter().cloned() {
-            self.borrowed.insert(event.id());
-            self.log.unheard.insert(event.id());
-            self.unsaved.push(Unsaved::new(fold, event, None));
-        }
     }
 
     /// Takes on an event of ours that may go out as it is.
@@ -222,10 +192,9 @@ impl Signer {
             }
             core.net.release(envelope, core.io.now + CONTROL_LIFETIME);
             self.log.unheard.remove(&event.id());
-            let is_borrowed = self.borrowed.remove(&event.id());
             if change.is_some() || confirmation::is_needed(event) {
-                self.unconfirmed.extend(Some(event.id()).filter(|_| !is_borrowed));
-            } else if !is_borrowed {
+                self.unconfirmed.extend([event.id()]);
+            } else {
                 core.io.delete(Key::Unsaved(event.id()));
             }
             core.io.raise(Change::Progress(Part::Signer));

@@ -119,9 +119,7 @@ impl<'a> Pen<'a> {
     ) -> EventId {
         let id = event.id();
         // Before the log has it: an event that we might cite must never be one that only we hold.
-        if !self.signer.borrowed.contains(&id) {
-            core.io.put(Key::Unsaved(id), &**event);
-        }
+        core.io.put(Key::Unsaved(id), &**event);
         let step = log::place_own(fold, event.clone());
         self.signed.push(Signed::Event(event, step));
         id

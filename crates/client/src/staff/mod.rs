@@ -1,6 +1,5 @@
 //! What staff ask for: checking it, signing it when the [queue](crate::queue) lets it go, and reporting how it ended.
 
-mod elsewhere;
 mod jobs;
 mod overruled;
 

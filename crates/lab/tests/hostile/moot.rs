@@ -61,8 +61,6 @@ pub struct Member {
     identity: usize,
     /// Whether it does a steward's work once it has been restarted.
     pub is_steward: bool,
-    /// Another process on its disk, whose work it looks at once a second, as the runtime does.
-    pub beside: Option<usize>,
     pub received_bytes: usize,
     pub cost: Cost,
     /// How long frames take to reach it.
@@ -285,7 +283,6 @@ impl Moot {
             is_disk_full: false,
             identity: self.members.len(),
             is_steward: self.members.len() == OWNER,
-            beside: None,
             received_bytes: 0,
             cost: Cost::default(),
             lag: Duration::ZERO,
@@ -337,33 +334,14 @@ impl Moot {
         self.restart_at(member, self.members[member].client.address());
     }
 
-    /// Starts another process of `member` on the disk of `app`, as the runtime does.
-    pub fn process_beside(&mut self, member: usize, app: usize) -> usize {
-        let (work, shared): (Vec<_>, Vec<_>) = self.members[app]
-            .records
-            .clone()
-            .into_iter()
-            .partition(|(key, _)| folkmoot_client::is_work(key));
-        let process = self.second_device(member);
-        self.members[process].log = self.fold(app).events().cloned().collect();
-        self.members[process].records = shared.into_iter().collect();
-        self.restart_beside(process, self.address.clone(), work);
-        (self.members[process].beside, self.members[app].beside) = (Some(app), Some(process));
-        process
-    }
-
     fn restart_at(&mut self, member: usize, address: Address) {
-        self.restart_beside(member, address, Vec::new());
-    }
-
-    fn restart_beside(&mut self, member: usize, address: Address, work: Vec<(Vec<u8>, Vec<u8>)>) {
         let mut log = Authority::new(self.address.community);
         self.members[member].log.iter().for_each(|event| _ = log.restore(event.clone()));
         self.sever(member);
         self.members[member].on_the_way.clear();
         self.dialling.retain(|each| each.member != member);
         let records = self.members[member].records.clone().into_iter().collect();
-        let saved = Saved { log: Arc::new(log), records, work_elsewhere: work };
+        let saved = Saved::new(Arc::new(log), records);
         let Member { is_steward: steward, identity: whose, .. } = self.members[member];
         let setup = Setup { steward, identity: identity(whose), ..setup(member) };
         let client = Client::open(self.now_for(member), setup, address, saved).unwrap();
@@ -854,12 +832,6 @@ impl Moot {
 
     fn run(&mut self, member: usize) {
         let now = self.now_for(member);
-        if let Some(other) = self.members[member].beside.filter(|_| now.elapsed.subsec_nanos() == 0)
-        {
-            let mut work = Vec::from_iter(self.members[other].records.clone());
-            work.retain(|(key, _)| folkmoot_client::is_staff_work(key));
-            self.members[member].client.set_staff_work_elsewhere(now, &work);
-        }
         let is_due = |each: &mut Dialling| each.member == member && each.due <= now.elapsed;
         for Dialling { connection, relay, .. } in
             Vec::from_iter(self.dialling.extract_if(.., is_due))

@@ -1,14 +1,11 @@
 //! Nothing is signed or published on a view too old for it, and an older decision never overrules a newer one.
 
-use std::time::Duration;
-
 use folkmoot_client::{Command, Event, RelayList, Setting, StaffCommand, Succession, Theft};
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::message::{Body, KeyRef, epoch_ref};
 use folkmoot_protocol::request::Ask;
 
-use crate::flooder::TICKS_A_SECOND;
 use crate::known_bug::known_bug;
 use crate::member_roles::{audited, give, refusal, role, say, take, view};
 use crate::moot::*;
@@ -468,23 +465,19 @@ fn a_grant_that_was_set_aside_and_turns_up_lets_nobody_back() {
 
 /// Ann's app signs a hand-over that no relay gets, and the owner bans its heir. Ann then bans Meg.
 #[test]
-fn a_command_beside_the_app_publishes_no_hand_over_to_an_heir_who_was_since_banned() {
-    let holds = [false, true].map(|is_beside| {
-        let mut moot = Moot::on(3, true);
-        let [xan, meg] = [XAN, MEG].map(|member| moot.key(member));
-        let (owner, unsent) = (moot.fold(YUL).owner(), hand_over(&moot, XAN));
-        let app = laptop_that_signed(&mut moot, ANN, vec![Command::Succeed(unsent.into())]);
-        moot.ban(OWNER, xan);
-        moot.wait(30);
-        let process = if is_beside { moot.process_beside(ANN, app) } else { app };
-        moot.wake(app);
-        moot.wait(30);
-        moot.ban(process, meg);
-        moot.wait(60);
-        let fold = moot.fold(YUL);
-        fold.owner() == owner && fold.is_banned(xan) && fold.is_banned(meg)
-    });
-    assert_eq!(holds, [true, true]);
+fn a_later_ban_publishes_no_hand_over_to_an_heir_who_was_since_banned() {
+    let mut moot = Moot::on(3, true);
+    let [xan, meg] = [XAN, MEG].map(|member| moot.key(member));
+    let (owner, unsent) = (moot.fold(YUL).owner(), hand_over(&moot, XAN));
+    let app = laptop_that_signed(&mut moot, ANN, vec![Command::Succeed(unsent.into())]);
+    moot.ban(OWNER, xan);
+    moot.wait(30);
+    moot.wake(app);
+    moot.wait(30);
+    moot.ban(app, meg);
+    moot.wait(60);
+    let fold = moot.fold(YUL);
+    assert!(fold.owner() == owner && fold.is_banned(xan) && fold.is_banned(meg));
 }
 
 fn topic(moot: &Moot, text: &str) -> StaffCommand {
@@ -496,41 +489,23 @@ fn topic_of(moot: &Moot, member: usize) -> Option<Setting> {
 }
 
 #[test]
-fn a_command_beside_the_app_neither_cites_nor_publishes_its_overtaken_decision() {
+fn a_new_command_neither_cites_nor_publishes_an_overtaken_decision() {
     let mut moot = Moot::on(3, true);
     let (meg, unsent) = (moot.key(MEG), Command::Staff(topic(&moot, "older")));
     let app = laptop_that_signed(&mut moot, ANN, vec![unsent]);
     moot.order(OWNER, topic(&moot, "newer"));
     moot.wait(30);
-    let process = moot.process_beside(ANN, app);
     moot.wake(app);
-    moot.ban(process, meg);
+    moot.command(app, Command::Staff(ban(meg)));
     moot.wait(60);
     assert!(moot.fold(YUL).is_banned(meg));
     assert_eq!(topic_of(&moot, YUL), Some(Setting::Text("newer".into())));
-    assert_eq!([app, process].map(|it| moot.members[it].client.status().set_aside), [1, 0]);
+    assert_eq!(moot.members[app].client.status().set_aside, 1);
 }
 
+/// The removal follows an overtaken topic, so it is signed again.
 #[test]
-fn a_command_beside_the_app_follows_its_unsaved_decision() {
-    let mut moot = Moot::on(3, true);
-    let xan = moot.key(XAN);
-    let app = laptop_that_signed(&mut moot, OWNER, vec![Command::Staff(grant(xan, Rank::ADMIN))]);
-    let process = moot.process_beside(OWNER, app);
-    moot.order(process, StaffCommand::Demote(xan));
-    let has_ended = |moot: &Moot| {
-        moot.fold(YUL).grants(xan).count() == 1 && moot.fold(YUL).terms(xan).is_empty()
-    };
-    moot.wait(5);
-    assert!(has_ended(&moot), "it does not wait for the app");
-    moot.wake(app);
-    moot.wait(60);
-    assert!(has_ended(&moot));
-}
-
-/// The removal follows an overtaken topic, so it is signed again. The app is slow to do that.
-#[test]
-fn a_command_beside_the_app_sends_nothing_past_a_removal_that_is_signed_again() {
+fn nothing_is_sent_past_a_removal_that_is_signed_again() {
     let mut moot = with_a_private_channel(true);
     let (targets, reason) = (vec![moot.key(YUL)], String::new());
     let removal = StaffCommand::Kick { scope: VAULT.scope(), targets, reason };
@@ -538,57 +513,20 @@ fn a_command_beside_the_app_sends_nothing_past_a_removal_that_is_signed_again() 
     let app = laptop_that_signed(&mut moot, ANN, unsent.into());
     moot.order(OWNER, topic(&moot, "newer"));
     moot.wait(30);
-    let process = moot.process_beside(ANN, app);
-    moot.command(process, Command::Send { channel: VAULT, body: Body::text("secret") });
-    moot.wait(60);
     moot.wake(app);
-    moot.wait(60);
-    assert_eq!(moot.members[process].client.outbox(), []);
+    moot.command(app, Command::Send { channel: VAULT, body: Body::text("secret") });
+    moot.wait(120);
+    assert_eq!(moot.members[app].client.outbox(), []);
     moot.command(YUL, Command::History { channel: VAULT, until: None, count: 10 });
     moot.wait(30);
     assert!(!moot.shown(YUL).contains(&"secret"));
 }
 
-/// The app is offline when the removal is queued, and is slower to reconnect than the command.
+/// The post is given in the same moment as the removal, online or not.
 #[test]
-fn a_command_beside_the_app_sends_nothing_past_a_removal_that_the_app_has_queued() {
-    for is_beside in [false, true] {
-        let mut moot = with_a_private_channel(true);
-        let (targets, reason) = (vec![moot.key(YUL)], String::new());
-        moot.part(ANN, 0..moot.relays.len());
-        moot.wait(20);
-        let removal = StaffCommand::Kick { scope: VAULT.scope(), targets, reason };
-        moot.command(ANN, Command::Staff(removal));
-        moot.wait(5);
-        let process = if is_beside { moot.process_beside(ANN, ANN) } else { ANN };
-        moot.command(process, Command::Send { channel: VAULT, body: Body::text("secret") });
-        moot.wait(10);
-        moot.part(ANN, []);
-        moot.wait(120);
-        assert!(!moot.fold(OWNER).is_member(VAULT.scope(), moot.key(YUL)));
-        assert_eq!(moot.members[process].client.outbox(), []);
-        moot.command(YUL, Command::History { channel: VAULT, until: None, count: 10 });
-        moot.wait(30);
-        assert!(!moot.shown(YUL).contains(&"secret"), "beside: {is_beside}");
-    }
-}
-
-/// Ann's first process is offline and queues `command`. Her second has been running, and is then given a post.
-fn post_beside(moot: &mut Moot, command: StaffCommand) -> usize {
-    let process = moot.process_beside(ANN, ANN);
-    moot.part(ANN, 0..moot.relays.len());
-    moot.wait(20);
-    moot.command(ANN, Command::Staff(command));
-    moot.wait(5);
-    moot.command(process, Command::Send { channel: VAULT, body: Body::text("secret") });
-    moot.wait(10);
-    process
-}
-
-#[test]
-fn a_running_process_sends_only_under_the_key_that_follows_anothers_removal() {
-    for (feeds, case) in BOTH_KINDS.into_iter().flat_map(|feeds| (0..5).map(move |it| (feeds, it)))
-    {
+fn a_post_goes_only_under_the_key_that_follows_a_removal() {
+    let ways = BOTH_KINDS.into_iter().flat_map(|feeds| [(feeds, false), (feeds, true)]);
+    for ((feeds, is_offline), case) in ways.flat_map(|way| (0..5).map(move |it| (way, it))) {
         let mut moot = with_a_private_channel(feeds);
         let (meg, yul, reason) = (moot.key(MEG), moot.key(YUL), String::new());
         let command = match case {
@@ -598,18 +536,18 @@ fn a_running_process_sends_only_under_the_key_that_follows_anothers_removal() {
             3 => StaffCommand::Rotate(Scope::Community),
             _ => StaffCommand::Kick { scope: VAULT.scope(), targets: vec![yul], reason },
         };
-        let keys = |moot: &Moot| {
-            let epoch = |scope| epoch_ref(moot.fold(OWNER).epoch(scope).unwrap());
-            KeyRef { community: epoch(Scope::Community), channel: Some(epoch(VAULT.scope())) }
-        };
-        let (before, process) = (keys(&moot), post_beside(&mut moot, command));
-        // It is signed, and for a while reaches no relay. Then its record goes before the other process has heard of it.
-        moot.swallowing = (0..moot.relays.len()).collect();
+        let epoch = |scope| epoch_ref(moot.fold(OWNER).epoch(scope).unwrap());
+        let before =
+            KeyRef { community: epoch(Scope::Community), channel: Some(epoch(VAULT.scope())) };
+        if is_offline {
+            moot.part(ANN, 0..moot.relays.len());
+            moot.wait(20);
+        }
+        moot.command(ANN, Command::Staff(command));
+        moot.command(ANN, Command::Send { channel: VAULT, body: Body::text("secret") });
+        moot.wait(10);
         moot.part(ANN, []);
         moot.wake(ANN);
-        moot.wait(3);
-        moot.swallowing.clear();
-        moot.members[process].lag = Duration::from_millis(1500);
         moot.wait(90);
         let reader = moot.second_device(ANN);
         moot.wait(10);
@@ -622,47 +560,13 @@ fn a_running_process_sends_only_under_the_key_that_follows_anothers_removal() {
             _ => None,
         });
         let keys = Vec::from_iter(copies);
-        assert!(!keys.is_empty() && !keys.contains(&before), "case {case}, feeds: {feeds}");
+        assert!(!keys.is_empty() && !keys.contains(&before), "case {case}, {feeds}, {is_offline}");
     }
 }
 
+/// If the grant follows an overtaken topic, it is signed again.
 #[test]
-fn a_post_waits_no_longer_once_the_other_process_has_cancelled_its_removal_or_ended() {
-    for has_ended in [false, true] {
-        let mut moot = with_a_private_channel(true);
-        let (targets, reason) = (vec![moot.key(YUL)], String::new());
-        let removal = StaffCommand::Kick { scope: VAULT.scope(), targets, reason };
-        let process = post_beside(&mut moot, removal);
-        assert_eq!(moot.members[process].client.outbox().len(), 1);
-        if has_ended {
-            stop(&mut moot, [ANN]);
-            let mut work = Vec::from_iter(std::mem::take(&mut moot.members[ANN].records));
-            work.retain(|(key, _)| folkmoot_client::is_work(key));
-            let now = moot.now();
-            moot.members[process].client.resume(now, &work).unwrap();
-        } else {
-            let id = moot.members[ANN].client.queued_work()[0].id;
-            moot.command(ANN, Command::CancelWork(id));
-        }
-        moot.wait(if has_ended { 30 } else { 2 });
-        assert_eq!(moot.members[process].client.outbox(), []);
-        moot.command(YUL, Command::History { channel: VAULT, until: None, count: 10 });
-        moot.wait(30);
-        assert_eq!(moot.shown(YUL).contains(&"secret"), !has_ended);
-    }
-}
-
-#[test]
-fn a_post_does_not_wait_for_another_process_to_set_a_topic() {
-    let mut moot = with_a_private_channel(true);
-    let command = topic(&moot, "queued");
-    let process = post_beside(&mut moot, command);
-    assert_eq!(moot.members[process].client.outbox(), []);
-}
-
-/// The grant follows an overtaken topic, so the app signs it again.
-#[test]
-fn a_command_beside_the_app_follows_a_grant_that_is_signed_again() {
+fn a_demotion_follows_a_grant_that_is_unsaved_or_signed_again() {
     for is_overtaken in [false, true] {
         let mut moot = Moot::on(3, true);
         let xan = moot.key(XAN);
@@ -672,16 +576,11 @@ fn a_command_beside_the_app_follows_a_grant_that_is_signed_again() {
             moot.order(ANN, topic(&moot, "newer"));
         }
         moot.wait(30);
-        let process = moot.process_beside(OWNER, app);
-        moot.command(process, Command::Staff(StaffCommand::Demote(xan)));
-        moot.wait(10);
         moot.wake(app);
-        moot.wait(60);
-        let has_ended = moot.fold(YUL).terms(xan).is_empty();
-        match is_overtaken {
-            false => assert!(has_ended && moot.fold(YUL).grants(xan).count() == 1),
-            true => known_bug("command-misses-a-decision-signed-again", has_ended),
-        }
+        moot.command(app, Command::Staff(StaffCommand::Demote(xan)));
+        moot.wait(70);
+        assert!(moot.fold(YUL).terms(xan).is_empty(), "overtaken: {is_overtaken}");
+        assert!(is_overtaken || moot.fold(YUL).grants(xan).count() == 1);
     }
 }
 
@@ -704,55 +603,54 @@ fn assert_second_thoughts_count(moot: &Moot) {
     assert_eq!(topic_of(moot, XAN), Some(Setting::Text("newer".into())));
 }
 
-/// Ends `process`, and has `heir` take over its work.
-fn inherit(moot: &mut Moot, heir: usize, process: usize) {
-    stop(moot, [process]);
-    let mut work = Vec::from_iter(std::mem::take(&mut moot.members[process].records));
-    work.retain(|(key, _)| folkmoot_client::is_work(key));
-    moot.members[heir].records.extend(work.clone());
-    let now = moot.now();
-    moot.members[heir].client.resume(now, &work).unwrap();
+/// A second process on the disk of `app`, as earlier releases had. It has the log, and none of the work.
+fn earlier_process(moot: &mut Moot, member: usize, app: usize) -> usize {
+    let process = moot.second_device(member);
+    moot.members[process].log = moot.fold(app).events().cloned().collect();
+    moot.members[process].records = moot.members[app].records.clone();
+    moot.members[process].records.retain(|key, _| !folkmoot_client::is_work(key));
+    moot.restart_with_records(process);
+    process
+}
+
+/// The first owner of that disk has the work of both.
+fn upgrade(moot: &mut Moot, app: usize, process: usize) {
+    let mut work = std::mem::take(&mut moot.members[process].records);
+    work.retain(|key, _| folkmoot_client::is_work(key));
+    moot.members[app].records.extend(work);
+    moot.restart_with_records(app);
 }
 
 #[test]
 fn what_is_queued_behind_a_discarded_decision_is_not_settled_by_older_ones() {
-    for is_beside in [false, true] {
-        let mut moot = with_a_private_channel(true);
+    let mut moot = with_a_private_channel(true);
+    let commands = second_thoughts(&mut moot);
+    let unsent = Command::Staff(topic(&moot, "older"));
+    let app = laptop_that_signed(&mut moot, OWNER, vec![unsent]);
+    moot.part(app, 0..moot.relays.len());
+    moot.wake(app);
+    commands.into_iter().for_each(|it| moot.command(app, Command::Staff(it)));
+    moot.wait(20);
+    stop(&mut moot, [app]);
+    moot.order(ANN, topic(&moot, "newer"));
+    moot.wait(30);
+    moot.part(app, []);
+    moot.wake(app);
+    moot.wait(90);
+    assert_second_thoughts_count(&moot);
+    assert_eq!(moot.members[app].client.status().set_aside, 1);
+}
+
+/// The app discarded its topic, and never learnt what a command had signed on top of that.
+#[test]
+fn what_an_earlier_release_signed_on_a_discarded_decision_is_held_until_it_is_resumed() {
+    for feeds in BOTH_KINDS {
+        let mut moot = with_a_private_channel(feeds);
         let commands = second_thoughts(&mut moot);
         let unsent = Command::Staff(topic(&moot, "older"));
         let app = laptop_that_signed(&mut moot, OWNER, vec![unsent]);
-        let process = if is_beside { moot.process_beside(OWNER, app) } else { app };
-        moot.part(process, 0..moot.relays.len());
-        moot.wake(process);
-        commands.into_iter().for_each(|it| moot.command(process, Command::Staff(it)));
-        moot.wait(20);
-        stop(&mut moot, [process]);
-        moot.order(ANN, topic(&moot, "newer"));
-        moot.wait(30);
-        moot.part(app, []);
-        moot.wake(app);
-        moot.wait(30);
-        if is_beside {
-            inherit(&mut moot, app, process);
-        }
-        moot.wait(60);
-        assert_second_thoughts_count(&moot);
-        assert_eq!(moot.members[app].client.status().set_aside, 1);
-    }
-}
-
-/// The app discards its topic before it learns what a command has signed on top of that.
-#[test]
-fn what_cites_a_discarded_decision_is_signed_again_unless_it_is_overtaken() {
-    for (feeds, restarts) in BOTH_KINDS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        let mut moot = with_a_private_channel(feeds);
-        let mut commands = second_thoughts(&mut moot);
-        let name = |text: &str| StaffCommand::Edit(vec![(Field::Name, Setting::Text(text.into()))]);
-        commands.push(name("older"));
-        let unsent = Command::Staff(topic(&moot, "older"));
-        let app = laptop_that_signed(&mut moot, OWNER, vec![unsent]);
         moot.swallowing = (0..moot.relays.len()).collect();
-        let process = moot.process_beside(OWNER, app);
+        let process = earlier_process(&mut moot, OWNER, app);
         commands.into_iter().for_each(|it| moot.command(process, Command::Staff(it)));
         moot.wait(8);
         assert_eq!(moot.members[process].client.queued_work().len(), 0, "not all was signed");
@@ -760,58 +658,21 @@ fn what_cites_a_discarded_decision_is_signed_again_unless_it_is_overtaken() {
         moot.swallowing.clear();
         moot.wait(10);
         moot.order(ANN, topic(&moot, "newer"));
-        moot.order(OWNER, name("newer"));
         moot.wake(app);
         moot.wait(30);
-        inherit(&mut moot, app, process);
-        if restarts {
-            moot.restart_with_records(app);
-        }
+        let own = moot.members[app].client.queued_work()[0].id;
+        moot.command(app, Command::CancelWork(own));
+        moot.wait(1);
+        upgrade(&mut moot, app, process);
+        moot.wait(120);
+        assert!(!moot.fold(XAN).is_banned(moot.key(MEG)));
+        let held = moot.members[app].client.queued_work();
+        assert_eq!(held.len(), 3);
+        held.iter().for_each(|work| moot.command(app, Command::ResumeWork(work.id)));
         moot.wait(120);
         assert_second_thoughts_count(&moot);
-        assert_eq!(view(&moot, XAN).setting(Field::Name), Some(Setting::Text("newer".into())));
-        assert_eq!(moot.members[app].client.status().set_aside, 2);
         assert_eq!(moot.fold(XAN).waiting().count(), 0);
     }
-}
-
-/// The command queues the removal and exits. The app reads the disk at each whole second.
-#[test]
-fn post_overtakes_a_fresh_removal() {
-    let [is_read_later, is_read_at_once] = [TICKS_A_SECOND + 1, 1].map(|ticks| {
-        let mut moot = with_a_private_channel(true);
-        let command = moot.process_beside(ANN, ANN);
-        moot.part(command, 0..moot.relays.len());
-        moot.command(ANN, Command::Typing);
-        moot.wait(2);
-        while moot.now().elapsed.subsec_nanos() != 0 {
-            moot.tick();
-        }
-        moot.tick();
-        let (targets, reason) = (vec![moot.key(YUL)], String::new());
-        let removal = StaffCommand::Kick { scope: VAULT.scope(), targets, reason };
-        moot.command(command, Command::Staff(removal));
-        moot.tick();
-        assert!(
-            moot.members[command].records.keys().any(|key| folkmoot_client::is_staff_work(key))
-        );
-        stop(&mut moot, [command]);
-        (0..ticks).for_each(|_| moot.tick());
-        moot.command(ANN, Command::Send { channel: VAULT, body: Body::text("secret") });
-        moot.wait(1);
-        let mut work = Vec::from_iter(std::mem::take(&mut moot.members[command].records));
-        work.retain(|(key, _)| folkmoot_client::is_work(key));
-        let now = moot.now();
-        moot.members[ANN].client.resume(now, &work).unwrap();
-        moot.wait(60);
-        assert!(!moot.fold(OWNER).is_member(VAULT.scope(), moot.key(YUL)));
-        assert!(moot.shown(ANN).contains(&"secret"));
-        moot.command(YUL, Command::History { channel: VAULT, until: None, count: 10 });
-        moot.wait(30);
-        moot.shown(YUL).contains(&"secret")
-    });
-    assert!(!is_read_later);
-    known_bug("post-overtakes-a-fresh-removal", !is_read_at_once);
 }
 
 /// Ann's ban of Xan cites a topic that her app discards. The owner then bans and pardons him, and Meg makes an invite.
@@ -824,7 +685,7 @@ fn pardon_outlasts_an_orphan(anns_lead_ms: u64, megs_lag_ms: u64) -> bool {
     let (xan, unsent) = (moot.key(XAN), Command::Staff(topic(&moot, "older")));
     let app = laptop_that_signed(&mut moot, ANN, vec![unsent]);
     moot.swallowing = (0..moot.relays.len()).collect();
-    let process = moot.process_beside(ANN, app);
+    let process = earlier_process(&mut moot, ANN, app);
     moot.members[process].fast_ms = anns_lead_ms;
     moot.command(process, Command::Staff(ban(xan)));
     moot.wait(8);
@@ -838,14 +699,14 @@ fn pardon_outlasts_an_orphan(anns_lead_ms: u64, megs_lag_ms: u64) -> bool {
     moot.order(MEG, StaffCommand::Invite(Default::default()));
     moot.wake(app);
     moot.wait(30);
-    inherit(&mut moot, app, process);
+    upgrade(&mut moot, app, process);
     moot.wait(120);
     !moot.fold(OWNER).is_banned(xan)
 }
 
 #[test]
-fn an_orphan_overrules_no_pardon_that_a_slow_clock_has_followed() {
+fn an_orphan_overrules_no_pardon_whatever_the_clocks() {
     assert!(pardon_outlasts_an_orphan(0, 0));
     assert!(pardon_outlasts_an_orphan(0, 60_000));
-    known_bug("orphan-is-judged-by-dates", pardon_outlasts_an_orphan(60_000, 0));
+    assert!(pardon_outlasts_an_orphan(60_000, 0));
 }

@@ -290,37 +290,6 @@ fn cancelled_work_is_never_signed() {
     assert_eq!(too_late, Err(Refusal::NoSuchWork));
 }
 
-#[test]
-fn a_running_client_reports_once_what_another_on_its_disk_gave_up() {
-    let mut moot = Moot::new();
-    let before = moot.members[YUL].records.clone();
-    let relays: Vec<_> = (0..moot.relays.len()).map(|relay| moot.stop_relay(relay)).collect();
-    moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("in the dark") });
-    moot.wait(1);
-    (moot.members[YUL].running, moot.relays) = (false, relays);
-    moot.ban(OWNER, moot.key(YUL));
-    moot.restart_with_records(YUL);
-    moot.wait(20);
-    let disk = std::mem::replace(&mut moot.members[YUL].records, before);
-    let notices =
-        Vec::from_iter(disk.into_iter().filter(|(key, _)| folkmoot_client::is_notice(key)));
-
-    // This client started before the message was given up.
-    moot.restart_with_records(YUL);
-    moot.members[YUL].events.clear();
-    let told_after_reading = |moot: &mut Moot| {
-        let now = moot.now();
-        moot.members[YUL].client.resume(now, &notices).unwrap();
-        moot.wait(1);
-        let events = moot.members[YUL].events.drain(..);
-        events.filter(|event| matches!(event, Event::Outbox { .. })).count()
-    };
-    assert_eq!([told_after_reading(&mut moot), told_after_reading(&mut moot)], [1, 0]);
-    let [(content, _)] = &moot.members[YUL].client.outbox()[..] else { panic!("it is not listed") };
-    moot.command(YUL, Command::Dismiss(content.id()));
-    assert_eq!(told_after_reading(&mut moot), 0);
-}
-
 /// Ann cancels a ban while she is offline, and is online for a moment before her disk is rolled back.
 fn a_cancelled_ban_stays_cancelled(mut moot: Moot) {
     let [xan, yul] = [XAN, YUL].map(|member| moot.key(member));

@@ -8,7 +8,6 @@ use folkmoot_protocol::message::Body;
 use folkmoot_protocol::request::Ask;
 
 use crate::direct::{decide, dm, state};
-use crate::known_bug::known_bug;
 use crate::member_roles::{audited, channel, give, role, take, view};
 use crate::moot::*;
 use crate::moves::stop;
@@ -277,20 +276,6 @@ fn queued_drop_is_never_answered() {
     });
 }
 
-/// The notices that a command leaves on the disk. The laptop's app has started before it.
-fn left_by(moot: &mut Moot, command: Command) -> Vec<(Vec<u8>, Vec<u8>)> {
-    let before = moot.members[XAN].records.clone();
-    ask(moot, XAN, command);
-    let disk = std::mem::replace(&mut moot.members[XAN].records, before);
-    moot.restart_with_records(XAN);
-    disk.into_iter().filter(|it| folkmoot_client::is_notice(&it.0)).collect()
-}
-
-fn read_disk(moot: &mut Moot, notices: &[(Vec<u8>, Vec<u8>)]) {
-    let now = moot.now();
-    moot.members[XAN].client.resume(now, notices).unwrap();
-}
-
 #[test]
 fn stay_is_never_recorded() {
     let (mut moot, ..) = offline(true);
@@ -365,11 +350,7 @@ fn old_join_undoes_a_leave() {
         each_way(|mut moot, _, phone, restarts| {
             moot.restart_with_records(XAN);
             let invite = moot.invite();
-            let notices = left_by(&mut moot, Command::Join(Box::new(invite)));
-            match restarts {
-                true => moot.members[XAN].records.extend(notices.clone()),
-                false => come_back(&mut moot, false),
-            }
+            ask(&mut moot, XAN, Command::Join(Box::new(invite)));
             match is_kicked {
                 true => {
                     let (scope, targets) = (Scope::Community, vec![moot.key(XAN)]);
@@ -378,9 +359,6 @@ fn old_join_undoes_a_leave() {
                 false => ask(&mut moot, phone, Command::Leave),
             }
             moot.wait(5);
-            if !restarts {
-                read_disk(&mut moot, &notices);
-            }
             come_back(&mut moot, restarts);
             let expected = if is_kicked { Membership::Kicked } else { Membership::Left };
             assert_eq!(moot.members[XAN].client.status().membership, expected);
@@ -473,17 +451,14 @@ fn a_running_client_does_not_wait_for_the_date_of_a_fast_clocks_work() {
         moot.members[XAN].fast_ms = 200_000;
         moot.restart_with_records(XAN);
         let pick = Command::PickRole { role: blue, on: true };
-        let notices = left_by(&mut moot, if leaves { Command::Leave } else { pick });
+        ask(&mut moot, XAN, if leaves { Command::Leave } else { pick });
         ask(&mut moot, phone, Command::Leave);
         rejoin(&mut moot, phone);
         give(&mut moot, ANN, blue, &[XAN]);
         take(&mut moot, ANN, blue, XAN);
         moot.members[XAN].fast_ms = 0;
         come_back(&mut moot, true);
-        for _ in 0..3 {
-            read_disk(&mut moot, &notices);
-            moot.wait(100);
-        }
+        moot.wait(300);
         assert!(is_in(&moot) && !ends_with(&moot, blue));
     }
 }
@@ -977,18 +952,14 @@ fn after_a_fast_pick_the_last_wish_still_counts() {
 }
 
 #[test]
-fn a_commands_post_overtakes_one_that_the_app_holds() {
-    let is_in_order = |is_beside: bool| {
-        let (mut moot, ..) = offline(true);
-        let channel = moot.general();
-        ask(&mut moot, XAN, Command::Send { channel, body: Body::text("first") });
-        let sender = if is_beside { moot.process_beside(XAN, XAN) } else { XAN };
-        ask(&mut moot, sender, Command::Send { channel, body: Body::text("second") });
-        come_back(&mut moot, false);
-        moot.shown(YUL) == ["first", "second"]
-    };
-    assert!(is_in_order(false));
-    known_bug("command-overtakes-a-queued-post", is_in_order(true));
+fn posts_that_wait_keep_their_order() {
+    let (mut moot, ..) = offline(true);
+    let channel = moot.general();
+    for text in ["first", "second"] {
+        ask(&mut moot, XAN, Command::Send { channel, body: Body::text(text) });
+    }
+    come_back(&mut moot, false);
+    assert_eq!(moot.shown(YUL), ["first", "second"]);
 }
 
 #[test]

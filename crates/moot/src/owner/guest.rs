@@ -234,6 +234,9 @@ impl<'a> Guest<'a> {
     async fn visit(&mut self, Owner { line, greeting }: &mut Owner) -> Parting {
         (self.has_begun, self.notes.1) = (true, self.notes.0.len());
         let is_own = greeting.process == self.own.process;
+        if !is_own {
+            crate::app::give_up_port().await;
+        }
         let (mut next, mut read) = (Some(FromGuest::Run(Box::new(self.request.clone()))), 0);
         let (mut silence, mut has_warned, mut has_interrupted) = (Duration::ZERO, false, false);
         loop {

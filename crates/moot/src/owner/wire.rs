@@ -20,7 +20,7 @@ pub enum Life {
     Short,
     /// Until it is interrupted.
     Resident,
-    /// The same, and it runs in no process but its own, so that its connections do not end with another's.
+    /// The same, and it takes the home from any owner but another app, so that its connections do not end with that.
     App,
 }
 

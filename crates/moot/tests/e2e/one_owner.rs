@@ -199,17 +199,44 @@ fn a_guest_needs_the_passphrase_and_does_not_unlock_the_app() {
     let (stranger, mut olive) = (world.owner.clone(), world.owner.clone());
     olive.start(["passphrase"]).input("high tide\n").exits(0);
     olive.environment = vec![("MOOT_PASSPHRASE", "high tide".into())];
-    let (unlocked, place) = app(&olive);
+    let is_locked = |place: &Value| {
+        let (mut api, _) = tungstenite::connect(place["api"].as_str().unwrap()).unwrap();
+        api.send(json!({ "token": place["token"] }).to_string().into()).unwrap();
+        let mut frames = std::iter::repeat_with(|| api.read().unwrap().to_string());
+        frames.find(|frame| frame.contains(r#""event":"account""#)).unwrap().contains(r#""locked""#)
+    };
+    let (first, unlocked) = app(&olive);
     stranger.fails(["read", "general"], "passphrase");
-    stranger.fails(["app", "--no-open"], "passphrase");
-    assert_eq!(olive.json(["app", "--no-open"]), place);
-    drop(unlocked);
+    let (second, locked) = app(&stranger);
+    assert_eq!([&unlocked, &locked].map(is_locked), [false, true]);
 
-    let (_locked, place) = app(&stranger);
+    drop(first);
+    let printed = || serde_json::from_str(second.output().lines().nth(1)?).ok();
+    let locked = eventually("the second has taken over", printed);
     olive.say("beside a locked app");
+    assert!(is_locked(&locked));
+}
+
+#[test]
+fn a_suspended_app_gives_the_home_up_and_comes_back_at_its_link() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, mut job) = (&world.owner, Command::new(MOOT));
+    std::os::unix::process::CommandExt::process_group(&mut job, 0);
+    let app = olive.start_with(job, ["app", "--no-open", "--port", "0", "--json"]);
+    let place: Value = eventually("it has started", || serde_json::from_str(&app.output()).ok());
+    let follower = olive.follow();
+    app.signal(Signal::TSTP);
+    until("it has stopped", || app.is_stopped());
+    olive.say("meanwhile");
+    follower.prints("meanwhile");
+    app.signal(Signal::CONT);
     let (mut api, _) = tungstenite::connect(place["api"].as_str().unwrap()).unwrap();
     api.send(json!({ "token": place["token"] }).to_string().into()).unwrap();
-    assert!(api.read().unwrap().to_text().unwrap().contains("locked"));
+    while !api.read().unwrap().to_string().contains("Commons") {}
+    olive.say("afterwards");
+    follower.prints("afterwards");
+    assert_eq!(follower.fields("text"), ["meanwhile", "afterwards"]);
+    assert_eq!(app.output().lines().count(), 1);
 }
 
 #[test]

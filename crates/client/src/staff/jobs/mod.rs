@@ -9,7 +9,6 @@ use folkmoot_protocol::control::{ControlEvent, Field};
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::invite::Invite;
 
-use super::elsewhere::RemovalElsewhere;
 use super::overruled::Overruled;
 use crate::core::Core;
 use crate::keys::Keys;
@@ -153,7 +152,6 @@ pub struct Jobs {
     /// Counted apart, so that no ban waits because of a pardon.
     pardons: Batches,
     pub overruled: Overruled,
-    pub elsewhere: RemovalElsewhere,
 }
 
 type Done = Result<(Vec<EventId>, Option<Box<Invite>>), Refusal>;
@@ -197,7 +195,7 @@ impl Jobs {
         queue: &mut Queue,
         (event, place): (&ControlEvent, u64),
         (command, known): (StaffCommand, Known),
-    ) {
+    ) -> WorkId {
         let draft = queue.draft(core, fold, Work::Staff(command.clone()));
         let mut item = Item { place, given_s: event.at(), ..draft };
         item.basis.log = known;
@@ -207,7 +205,9 @@ impl Jobs {
         let tasks = self.signed.extract_if(.., is_waiting).map(|signed| signed.task).collect();
         let may_be_out = core.net.read() != core.net.all();
         self.insert(Job { may_be_out, ..Job::new(&item, command, tasks) });
+        let id = item.id;
         queue.push_unwatched(core, item);
+        id
     }
 
     /// Drops the job of an item that is cancelled or held, if it has one.
@@ -255,7 +255,7 @@ impl Jobs {
         self.jobs.iter().any(|job| Self::shuts_out(fold, &job.command))
     }
 
-    pub fn shuts_out(fold: &Fold, command: &StaffCommand) -> bool {
+    fn shuts_out(fold: &Fold, command: &StaffCommand) -> bool {
         match command {
             StaffCommand::Rotate(_) | StaffCommand::Kick { scope: Scope::Channel(_), .. } => true,
             command => !ended_terms(fold, command).is_empty(),
