@@ -50,6 +50,8 @@ pub enum Ask {
     Stuck {
         events: Vec<EventId>,
     },
+    /// The asker has seen most relays go back to an earlier state, and needs the owner's word of which rotation is current.
+    Word,
     /// Takes back the asker's requests to join or to leave that have this round, and this date or an earlier one.
     Retract,
     /// The asker has made new keys for a private channel, and needs a steward to sign the rotation.
@@ -87,7 +89,7 @@ pub fn hint(key: PublicKey) -> [u8; 4] {
     std::array::from_fn(|i| key.0[i])
 }
 
-codec_enum!(Ask { 0 => Join { invite, identity, name }, 1 => Leave, 2 => Keys { epochs, rubbish }, 3 => Stuck { events }, 4 => Retract, 5 => Deal(deal), 7 => Role { role, on }, 8 => LargeDeal { deal, pieces }, 9 => Approve { members } });
+codec_enum!(Ask { 0 => Join { invite, identity, name }, 1 => Leave, 2 => Keys { epochs, rubbish }, 3 => Stuck { events }, 4 => Retract, 5 => Deal(deal), 7 => Role { role, on }, 8 => LargeDeal { deal, pieces }, 9 => Approve { members }, 10 => Word });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Request {

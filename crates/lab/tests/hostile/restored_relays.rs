@@ -311,3 +311,27 @@ fn but_she_can_by_a_rescue_onto_the_same_relays() {
         assert!(!sealed_under(&moot, MEG).is_empty(), "{relays} relays");
     }
 }
+
+#[test]
+fn a_member_who_sees_all_relays_go_back_under_their_names_sends_once_the_owner_is_back() {
+    let mut moot = Moot::on(3, true);
+    let mut snapshots = back_up(&moot);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moot.wait(15);
+    moot.part(YUL, 0..3);
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(15);
+    crate::moves::stop(&mut moot, [OWNER, ANN, MEG, XAN]);
+    stop(&mut moot, 0..3);
+    snapshots.iter_mut().for_each(|(_, relay)| relay.as_mut().unwrap().restart());
+    start(&mut moot, snapshots);
+    moot.part(YUL, []);
+    moot.wake(YUL);
+    moot.wait(20);
+    say(&mut moot, YUL);
+    moot.wait(100);
+    assert_eq!(sealed_under(&moot, YUL), []);
+    moot.restart_with_records(OWNER);
+    moot.wait(120);
+    assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+}

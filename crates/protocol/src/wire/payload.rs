@@ -46,6 +46,8 @@ pub enum Place<'a> {
     Mark([u8; 16]),
     /// The word of one of the staff that the relay with this new store has been given the log.
     Refilled([u8; 4]),
+    /// The owner's word of which rotation is current, for members who have seen most relays go back.
+    Word,
     /// Receipts for what was copied from the former relays that this edit of the list names.
     Receipts(EventId),
     /// One member's lists of the queued work that they have withdrawn, by the key that signs them.
@@ -164,6 +166,7 @@ impl ControlKey {
             Place::Copies(address) => (10, &address.0),
             Place::Mark(name) => (11, name),
             Place::Refilled(store) => (16, store),
+            Place::Word => (48, &[]),
             Place::Receipts(edit) => (12, &edit.0),
             Place::Withdrawals(key) => (20, &key.0),
             Place::AllWithdrawals => (21, &[]),
