@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::direct::Stance;
-use folkmoot_protocol::ids::{InviteId, MemberKey, MessageId, RoleId, Scope};
+use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey, MessageId, RoleId, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::message::{Body, Content};
 
@@ -115,26 +115,39 @@ impl Client {
         };
         item.basis.decided = self.queue.last_amended_ms(post);
         self.queue.note_amended_ms(post, written_ms);
-        let earlier = self.queue.about(Subject::Post(post)).filter(|it| it.is_edit && item.is_edit);
-        for Item { id, work, basis, held, .. } in Vec::from_iter(earlier.cloned()) {
-            match (work, held) {
-                // The new text replaces it.
-                (_, Some(_)) => self.cancel_work(id)?,
-                // Its date says nothing of what the device has seen.
-                (Work::Message { id, .. }, None) => {
-                    item.basis.decided = item.basis.decided.min(basis.decided);
-                    item.basis.own.extend(basis.own.into_iter().chain([id]));
-                    item.basis.own.sort();
-                    item.basis.own.dedup();
-                }
-                _ => {}
-            }
+        let goes = |it: &&Item| it.is_edit && item.is_edit && it.held.is_none();
+        // The date of an edit that is still queued says nothing of what the device has seen.
+        for Item { work, basis, .. } in self.queue.about(Subject::Post(post)).filter(goes) {
+            let &Work::Message { id, .. } = work else { continue };
+            item.basis.decided = item.basis.decided.min(basis.decided);
+            item.basis.own.extend(basis.own.iter().chain([&id]));
         }
+        item.basis.own.sort();
+        item.basis.own.dedup();
         self.queue.push(&mut self.core, item);
         if self.outbox.held_message(post).is_some() {
             self.hold_work(vec![(id.into(), judge::ITS_POST_IS_HELD.into())]);
         }
         Ok(id)
+    }
+
+    /// A message that the member gives. A new edit replaces the held ones of its post.
+    pub(crate) fn give_message(
+        &mut self,
+        channel: ChannelId,
+        body: Body,
+        mentioned: Vec<MemberKey>,
+    ) -> Result<Accepted, Refusal> {
+        let edited = if let Body::Edit { of, .. } = body { Some(of) } else { None };
+        let accepted = self.send(channel, body, mentioned)?;
+        edited.map_or(Ok(()), |post| self.cancel_held_edits(post, u64::MAX))?;
+        Ok(accepted)
+    }
+
+    fn cancel_held_edits(&mut self, post: MessageId, last_place: u64) -> Result<(), Refusal> {
+        let all = self.queue.about(Subject::Post(post));
+        let held = all.filter(|it| it.is_edit && it.held.is_some() && it.place <= last_place);
+        Vec::from_iter(held.map(|it| it.id)).into_iter().try_for_each(|id| self.cancel_work(id))
     }
 
     pub(crate) fn queue_join(&mut self, invite: &Invite) -> Result<(), Refusal> {
@@ -288,12 +301,11 @@ impl Client {
         let (content, mentioned) = self.outbox.held_message(id).ok_or(Refusal::NoSuchWork)?;
         let (channel, body, mentioned) = (content.channel, content.body.clone(), mentioned.into());
         let reason = self.queue.get(item.id).and_then(|it| it.held.as_deref());
-        let (written_ms, was_judged) = (content.written_ms, reason != Some(judge::COPIED));
+        // An edit would lose in silence to one that was made while it was held.
+        let is_read_again =
+            reason == Some(judge::COPIED) || item.is_edit && reason != Some(judge::UNCHECKED);
+        let (written_ms, place) = (content.written_ms, item.place);
         let edited = item.post.filter(|_| item.is_edit);
-        let is_later = |other: &Item| other.place > item.place && other.is_edit;
-        if edited.is_some_and(|post| self.queue.about(Subject::Post(post)).any(is_later)) {
-            return self.cancel_work(item.id);
-        }
         edited.into_iter().for_each(|post| self.queue.note_amended_ms(post, item.basis.decided));
         // Readers show the edit that says it was written last.
         let is_outdated = |post| {
@@ -306,7 +318,8 @@ impl Client {
             self.put_back(item);
             Accepted::Message(id)
         };
-        if !was_judged && let Accepted::Message(resumed) = resumed {
+        edited.map_or(Ok(()), |post| self.cancel_held_edits(post, place))?;
+        if is_read_again && let Accepted::Message(resumed) = resumed {
             self.queue.unwatch(&mut self.core, resumed.into());
         }
         let follows =

@@ -296,7 +296,7 @@ impl Queue {
         }
     }
 
-    /// For work that is resumed, and was held before the relays had been read for it.
+    /// For work that is resumed, and must be read for all the same.
     pub fn unwatch(&mut self, core: &mut Core, id: WorkId) {
         if let Some(entry) = self.entries.get_mut(&id) {
             entry.watch = None;

@@ -4,7 +4,7 @@
 //!
 //! - each subject has the value of the last work on it that is neither held nor cancelled, so none was lost or done late;
 //! - each post is shown once, unless it is held, cancelled or listed as given up, and those of one device keep their order;
-//! - held work that is resumed takes effect, and held work that is cancelled takes none.
+//! - held work that is resumed takes effect or is held again, and held work that is cancelled takes none.
 //!
 //! `QUEUE_SEEDS=A..B` plays other seeds.
 
@@ -368,6 +368,7 @@ impl Play {
             let is_unjudged = self.queue(device).iter().any(|it| {
                 it.id == id && it.held.as_ref().is_some_and(|why| why.contains("copied"))
             });
+            let is_unjudged = is_unjudged || matches!(deed, Some(Deed::Set(Subject::Text, _)));
             let resumes = self.rng.random()
                 && deed.is_some()
                 && self.try_command(device, Command::ResumeWork(id));
@@ -392,7 +393,7 @@ impl Play {
             } else {
                 2 * STEP_S
             });
-            // What was held only as a copy is judged once it is resumed.
+            // An edit, and what was held only as a copy, is judged again once it is resumed.
             let again = self.held()?.into_keys().find(|it| *it == id || !before.contains_key(it));
             if let Some(again) = again.filter(|_| resumes && is_unjudged) {
                 self.given.iter_mut().filter(|it| it.id == id).for_each(|it| it.id = again);
@@ -477,7 +478,7 @@ fn play(seed: u64, fault: Option<Fault>) -> Result<(), String> {
 
 /// Plays every fourth seed, so that four tests share them.
 fn play_seeds(share: usize) {
-    let seeds = std::env::var("QUEUE_SEEDS").unwrap_or("0..16".into());
+    let seeds = std::env::var("QUEUE_SEEDS").unwrap_or("0..20".into());
     let (from, until) = seeds.split_once("..").expect("QUEUE_SEEDS is A..B");
     let seeds = (from.parse().unwrap()..until.parse().unwrap()).skip(share).step_by(4);
     let failures = Vec::from_iter(seeds.filter_map(|seed| play(seed, None).err()));
