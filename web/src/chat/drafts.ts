@@ -80,10 +80,13 @@ export const dropDrafts = (channels: string[]) => keepOnly((name) => !channels.s
 export function intend(channel: string, next?: Intent) {
   const all = intentsOf(draftIn(channel));
   if (!next) return amend(channel, withIntents(all.slice(0, -1)));
+  // A draft is stored, and must not keep the words that it answers once they are deleted.
+  const begun: Intent =
+    next.kind === "reply" ? { ...next, post: { id: next.post.id, author: next.post.author } } : next;
   const isReplaced = ({ kind, post }: Intent) => kind === next.kind && (kind === "reply" || post.id === next.post.id);
   const worthKeeping = all.filter((intent) => intent.kind === "reply" || intent.isChanged);
   const resumed = next.kind === "edit" && !next.isChanged ? worthKeeping.find(isReplaced) : undefined;
-  amend(channel, withIntents([...worthKeeping.filter((intent) => !isReplaced(intent)), resumed ?? next]));
+  amend(channel, withIntents([...worthKeeping.filter((intent) => !isReplaced(intent)), resumed ?? begun]));
 }
 
 export function noteWaiting(channel: string, texts: string[]) {

@@ -5,7 +5,7 @@ import type { Cursor, GapCause, Post } from "../api/types";
 import type { Ask } from "../state/community";
 import { type Seat, useStore } from "../state/store";
 import { nowIn } from "../state/time";
-import { type Feed, LOWEST_ID } from "./feed";
+import { type Feed, LOWEST_ID, mayYetCome } from "./feed";
 
 /** What lies in such a gap will yet be fetched, and would be born read if the mark had passed it. */
 const WILL_BE_FILLED: GapCause[] = ["unfetched", "skipped", "unread"];
@@ -46,7 +46,8 @@ export class Reading {
 
   private isNews(post: Post, after: number) {
     const isOthers = post.author.key !== this.seat.community.me.key;
-    return isOthers && post.at > after && !post.deleted && post.id !== this.feed.thread;
+    const counts = !post.deleted && !post.unverified && !post.mark && post.id !== this.feed.thread;
+    return isOthers && counts && post.at > after;
   }
 
   /** The first post of the window that goes under the line "New". */
@@ -93,7 +94,7 @@ export class Reading {
     const [first] = seen;
     if (!first && (loading || partial)) return;
     const isBehind = first !== undefined && this.isBehind(first, mark);
-    const isWhole = !loading && !partial && this.seat.community.hold === null;
+    const isWhole = !loading && !mayYetCome(feed.store.getState()) && this.seat.community.hold === null;
     const watching = this.pace && "watchingSince" in this.pace ? this.pace : { watchingSince: nowIn(this.community) };
     this.pace = isBehind ? undefined : !feed.pinned ? { scrollingFrom: target } : isWhole ? watching : undefined;
     this.isSkipping &&= loading && feed.pinned;
