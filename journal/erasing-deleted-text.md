@@ -15,6 +15,7 @@ An edit's old text, removed and purged posts and deleted channels stayed for goo
 
 The first plan had the writer work that out from each change to the log. But blocks, timeouts, removals and a copy with an earlier date can all change which edit counts, and one missed case would be a wrong answer.
 So the reader notices: it meets the blank row, a gap opens, and the read begins again. A search would not meet the row, so it first looks at all blanked rows, once for each state of the log.
+That left an open screen without the posts, since it reads only the disk after an undo. So in a followed channel the client fills such a gap unasked, and the screen is told when the text is back (`erased.spec.ts`).
 
 The writer only has to find what to erase, where a missed case costs no answer. A removal names its post. A purge, a deleted channel or the end of a term has all posts read, 4,096 at a time and at most every 5 s.
 An index by author would spare that, but would cost each message one more page at the peak. Admissions and rotations cost one small write a second at most.

@@ -4,6 +4,8 @@ use std::sync::Weak;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use folkmoot_client::Command;
+
 use super::{Community, Running};
 use crate::driver::Stopped;
 use crate::host::sleep;
@@ -31,17 +33,16 @@ impl Community {
         &self,
         query: impl FnOnce(&Reader) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
-        let (store, mut mendings) = (&self.0.dispatch.store, 0);
+        let mut mendings = 0;
         let name_damage = |error| Error::or_damaged_archive(&self.0.folder)(error);
         loop {
             let (inner, query) = (self.0.clone(), query.clone());
             let attempt = move || inner.attempt(query);
             let (attempt, lacking) = blocking(attempt).await.map_err(name_damage)?;
             if !lacking.is_empty() {
-                match store.message_writer.store(Job::Want(lacking)).await {
-                    Ok(()) => _ = store.setbacks.fetch_add(1, Relaxed),
+                match self.want(lacking).await {
                     // Reading goes on after closing.
-                    Err(Error::Stopped(_)) => {}
+                    Ok(()) | Err(Error::Stopped(_)) => {}
                     Err(error) => return Err(error),
                 }
             }
@@ -52,6 +53,19 @@ impl Community {
                 Attempt::Damaged(_) => mendings += 1,
             }
         }
+    }
+
+    /// Opens gaps for these rows. A channel that is followed may be on a screen, so there the client fills them unasked.
+    async fn want(&self, lacking: Vec<Lacking>) -> Result<()> {
+        let (dispatch, gaps) = (&self.0.dispatch, Lacking::gaps(&lacking));
+        dispatch.store.message_writer.store(Job::Want(lacking)).await?;
+        dispatch.store.setbacks.fetch_add(1, Relaxed);
+        for (channel, gap) in gaps {
+            if lock(&dispatch.waiting).follows.contains_key(&channel) {
+                self.submit(Command::FillGaps { channel, gaps: vec![gap] }, |_, _| ()).await?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn read_note(&self, note: Note) -> Result<Vec<u8>> {

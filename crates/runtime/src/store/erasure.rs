@@ -3,6 +3,8 @@
 //! Staff can undo what they have hidden, and a ban or a block can change which edit counts. So a row whose text is erased
 //! stays. A reading that needs the text again notes the row as [`Lacking`], which opens a gap, and the relays' copy restores it.
 
+use std::collections::BTreeMap;
+
 use folkmoot_client::{Arrival, Cause, ConversationState, Gap, GapChange, View};
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::file::Attachment;
@@ -49,6 +51,22 @@ pub(crate) struct Lacking {
     version: i64,
     channel: ChannelId,
     second: u64,
+}
+
+impl Lacking {
+    /// One in each channel, over all of these rows.
+    pub fn gaps(rows: &[Self]) -> BTreeMap<ChannelId, Gap> {
+        let mut gaps = BTreeMap::new();
+        for &Self { channel, second, .. } in rows {
+            let gap = gaps.entry(channel).or_insert(Gap {
+                from: second,
+                until: second,
+                cause: Cause::Skipped,
+            });
+            (gap.from, gap.until) = (second.min(gap.from), second.max(gap.until));
+        }
+        gaps
+    }
 }
 
 /// Enough to tell that verdicts may have changed: the number of control events, and how each conversation stands.
@@ -101,25 +119,21 @@ impl Archive {
         self.run(sql, params![without_names(&files)?, serial]).map(drop)
     }
 
-    /// Opens one gap in each channel, over all of these rows.
+    /// Opens the [`Lacking::gaps`] of those rows that no gap has been opened for.
     pub(super) fn want(&self, rows: &[Lacking]) -> Result<()> {
-        let mut spans = std::collections::BTreeMap::new();
-        for &Lacking { version, channel, second } in rows {
-            let sql = match version > 0 {
+        let mut new = Vec::new();
+        for row in rows {
+            let sql = match row.version > 0 {
                 true => "UPDATE posts SET wanted = 1 WHERE serial = ? AND erased AND NOT wanted",
                 false => {
                     "UPDATE amendments SET wanted = 1 WHERE serial = ? AND erased AND NOT wanted"
                 }
             };
-            if self.run(sql, [version.abs()])? {
-                let (from, until) = spans.entry(channel).or_insert((second, second));
-                (*from, *until) = (second.min(*from), second.max(*until));
-            }
+            new.extend(self.run(sql, [row.version.abs()])?.then_some(*row));
         }
-        spans.into_iter().try_for_each(|(channel, (from, until))| {
-            let gap = Gap { from, until, cause: Cause::Skipped };
-            self.change_gaps(channel, &GapChange::Opened(gap))
-        })
+        Lacking::gaps(&new)
+            .into_iter()
+            .try_for_each(|(channel, gap)| self.change_gaps(channel, &GapChange::Opened(gap)))
     }
 
     fn stored(&self, of: Subject) -> Result<Option<Stored>> {
@@ -200,17 +214,17 @@ impl Reader {
         }
     }
 
-    /// Takes from another copy of a stored message what has been erased of it, and is shown again.
+    /// Takes from another copy of a stored message what has been erased of it, and is shown again. Says whether there was any.
     pub(super) fn restore(
         &self,
         Arrival { message, .. }: &Arrival,
         view: Option<&View>,
-    ) -> Result<()> {
-        let (archive, Some(of)) = (&self.archive, Subject::of(message)) else { return Ok(()) };
+    ) -> Result<bool> {
+        let (archive, Some(of)) = (&self.archive, Subject::of(message)) else { return Ok(false) };
         if let Body::Edit { text, .. } = &message.content.body {
             let sql = "SELECT -serial FROM amendments WHERE id = ? AND erased";
             let Some(version) = self.rows(sql, [message.id.0], |row| row.get(0))?.pop() else {
-                return Ok(());
+                return Ok(false);
             };
             let is_kept =
                 self.kept_edit(of, archive.stored(of)?.as_ref(), view)? == Some(Some(version));
@@ -219,24 +233,24 @@ impl Reader {
                 archive.note_untidy(of.id)?;
             }
             let sql = "UPDATE amendments SET erased = NOT ?1, wanted = 0 WHERE serial = -?2 AND (?1 OR wanted)";
-            return archive.run(sql, params![is_kept, version]).map(drop);
+            return archive.run(sql, params![is_kept, version]).map(|_| is_kept);
         }
         let (Some(parts), Some(post)) = (message.content.body.post(), archive.stored(of)?) else {
-            return Ok(());
+            return Ok(false);
         };
         if post.erased == 0 {
-            return archive.restore_first_text(of.id, parts.text);
+            return archive.restore_first_text(of.id, parts.text).map(|()| false);
         }
         let Some(edit) = self.kept_edit(of, Some(&post), view)? else {
             let sql = "UPDATE posts SET wanted = 0 WHERE serial = ? AND wanted";
-            return archive.run(sql, [post.serial]).map(drop);
+            return archive.run(sql, [post.serial]).map(|_| false);
         };
         let (text, erased) = if edit.is_none() { (parts.text, 0) } else { ("", TEXT) };
         let files = post.files.map(|_| parts.files.to_vec().to_bytes());
         let sql = "UPDATE posts SET text = ?2, files = ?3, erased = ?4, wanted = 0 WHERE serial = ?1 AND (erased > ?4 OR wanted)";
         match archive.run(sql, params![post.serial, text, files, erased])? {
-            true => archive.note_untidy(of.id),
-            false => Ok(()),
+            true => archive.note_untidy(of.id).map(|()| true),
+            false => Ok(false),
         }
     }
 

@@ -77,7 +77,7 @@ impl Batch {
                 false
             }
             Update::Control(event) => bears_on_posts(event.action()),
-            Update::Gap { .. } | Update::Lagged => true,
+            Update::Gap { .. } | Update::Lagged | Update::Restored => true,
             _ => false,
         }
     }
