@@ -25,7 +25,7 @@ The store keeps a mark until a copy comes without one. Slow mode never hides a p
 
 ## Restrictions that wait
 
-Under load, two followers were once shown a post 6 and 8 s into a lockdown, after a partition. No record of that run is left, but reading the code gave three ways to it, and all are closed.
+Under load, two followers were once shown a post 6 and 8 s into a lockdown, after a partition. Its seed did not show it again. Reading the code gave three ways to it, and all are closed. Only the first two have tests.
 
 - A lockdown or timeout that waited for its past counted for nothing. It now marks posts as a ban does, but for two minutes only, since a made-up lockdown would mark everyone.
 - Chat that had waited 2 s for a sync was shown.
@@ -37,5 +37,6 @@ Under load, two followers were once shown a post 6 and 8 s into a lockdown, afte
 - Each run of a reader gives out turns afresh. So each time that an altered client's burst is fetched, up to two more of its posts lose their marks. In history those are the newest.
 - Three devices that post within 3 s get one post marked. So does a device that cannot hear of the other's post, which takes a fault.
 - An upgraded home fetches a channel again from its first interval of slow mode, when it is next read, since what was hidden is not on the disk.
+- Outside tests, 752 lines went and 664 came. The look before sealing stayed, so less went than we had hoped.
 
 Tests: `hostile::slow_mode`, `hostile::overtaking`, the store's `tests/marked.rs`, and `e2e::late_copies::slow_mode_marks_a_second_post_and_hides_none`.

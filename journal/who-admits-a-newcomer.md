@@ -15,7 +15,7 @@ A returner, or a newcomer without history, can read nothing until the next rotat
 
 So an honest admission that needs a key is now always by someone who owes the rotation, and it is kept back for up to 3 s to go out with that. A sender who has it alone waits for the rotation with no limit, as after a demotion. Its signer could hold sends that way before. A greeter's admission holds nothing.
 
-`keys/newcomer_hold.rs` (64 lines) and its timer went. About 110 lines came.
+`keys/newcomer_hold.rs` (64 lines) and its timer went.
 
 ## Limits
 

@@ -14,4 +14,4 @@ and `e2e::moved_history::someone_who_is_out_awaits_no_name` forbids it. Giving t
 
 ## Later
 
-`moot channels` now gives such a text as null, names it in `unreadable`, and says in words that it was set since she was out.
+`moot channels` now gives such a text as null, names it in `unreadable`, and says in words that it was set since she was out. An export's index has `unreadable` too.

@@ -22,9 +22,8 @@ test("a marked post is folded until it is asked for", async ({ world }) => {
   const [ada, bede] = await world.community("Ada", "Bede");
   await bede.intercept({
     toPage(text, pass) {
-      const frame = JSON.parse(text);
-      if (frame.event === "posts" && frame.new[0]?.text === "Buy now")
-        Object.assign(frame, { new: [], marked: [{ ...frame.new[0], mark: "overSlowMode" }] });
+      const frame = JSON.parse(text, (_, it) => (it?.text === "Buy now" ? { ...it, mark: "overSlowMode" } : it));
+      if (frame.event === "posts" && frame.new[0]?.mark) Object.assign(frame, { new: [], marked: frame.new });
       pass(JSON.stringify(frame));
     },
   });

@@ -761,7 +761,7 @@ export type Stance = "open" | "closed" | "blocked";
 
 export type ExportIndex = { community: string, name: string, channels: Array<ExportedChannel>, };
 
-export type ExportedChannel = { id: string, name: string, topic: string, path: string, };
+export type ExportedChannel = { id: string, name: string, topic: string, unreadable: Array<string>, path: string, };
 
 export type ExportPage = { 
 /**

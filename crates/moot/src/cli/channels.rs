@@ -259,20 +259,8 @@ fn posters_of(view: &View, channel: &Channel) -> Vec<String> {
     channel.posters.iter().filter_map(|&id| Some(view.member_role(id)?.name)).collect()
 }
 
-/// Which of a public channel's texts were set after the member was out, so that she will never have their key.
-fn unreadable(view: &View, &Channel { id, .. }: &Channel) -> Vec<&'static str> {
-    let is_out = !id.is_private() && !view.is_in(id, view.me());
-    let texts = [
-        ("name", Field::ChannelName(id)),
-        ("topic", Field::ChannelTopic(id)),
-        ("category", Field::ChannelCategory(id)),
-    ];
-    let lacking = texts.into_iter().filter(|&(_, field)| is_out && view.lacks_key_of(field));
-    lacking.map(|(text, _)| text).collect()
-}
-
 fn json(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> serde_json::Value {
-    let unreadable = unreadable(view, channel);
+    let unreadable = view.unreadable_texts(channel.id);
     let known = |name, text| (!unreadable.contains(&name)).then_some(text);
     json!({
         "id": channel.id, "name": known("name", &channel.name), "topic": known("topic", &channel.topic),
@@ -285,7 +273,7 @@ fn json(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> serde_json::V
 
 fn row(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> [String; 4] {
     let (role, posters) = (role_of(view, channel), posters_of(view, channel));
-    let unreadable = unreadable(view, channel);
+    let unreadable = view.unreadable_texts(channel.id);
     let remarks = remarks([
         (channel.id.is_private(), "private".into()),
         (role.is_some(), format!("for {}", role.unwrap_or_default())),

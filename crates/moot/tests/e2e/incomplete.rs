@@ -113,4 +113,12 @@ fn a_leaver_is_given_no_blank_for_a_name_or_topic_that_she_cannot_read() {
     texts.sort();
     assert_eq!(texts, [r#""general" null ["topic"]"#, r#"null null ["name","topic"]"#]);
     assert!(ana.ok(["channels"]).contains("name and topic set since you were out"));
+
+    let folder = tempfile::tempdir().unwrap();
+    let export = folder.path().join("export");
+    ana.start(["export-history", export.to_str().unwrap()]).wait();
+    let index: Value =
+        serde_json::from_slice(&std::fs::read(export.join("index.json")).unwrap()).unwrap();
+    let general = index["channels"].as_array().unwrap().iter().find(|it| it["name"] == "general");
+    assert_eq!(general.unwrap()["unreadable"][0], "topic");
 }

@@ -43,6 +43,7 @@ impl Community {
                 id: Id(id),
                 name,
                 topic,
+                unreadable: view.unreadable_texts(id),
                 path: format!("{}/{file}", folder(&view, id)),
             }
         });

@@ -19,6 +19,7 @@ pub struct ExportedChannel {
     pub id: Id<ChannelId>,
     pub name: String,
     pub topic: String,
+    pub unreadable: Vec<&'static str>,
     pub path: String,
 }
 
