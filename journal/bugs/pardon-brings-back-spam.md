@@ -18,3 +18,5 @@ A Rust bot that gives `StaffCommand::Unban` itself still brings the posts back; 
 Staff now hide nothing in a direct conversation. So a purged raider's requests stay listed until their recipients close them.
 
 **Tests.** `hostile::purges` and `e2e::pardons`.
+
+A story written before this, such as `messages/undone-purge-stays-out-of-exports`, expects a plain `unban` to bring the posts back. It needs `--restore-posts` to be played.

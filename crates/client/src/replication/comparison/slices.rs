@@ -215,9 +215,15 @@ impl Slices {
 
     /// Lists the present page.
     pub fn listing(&self, purpose: Purpose, until: Option<u64>) -> Search {
+        self.listing_since(purpose, 0, until)
+    }
+
+    /// The same, but nothing older than `since`.
+    pub fn listing_since(&self, purpose: Purpose, since: u64, until: Option<u64>) -> Search {
+        let since = since.max(self.dates.since);
         let filter = |slice: &Slice| {
             let search = Search::new(purpose, slice.addresses.clone()).by(slice.authors.clone());
-            search.under(slice.write_keys.clone()).since(self.dates.since).until(slice.until(until))
+            search.under(slice.write_keys.clone()).since(since).until(slice.until(until))
         };
         Search::new(purpose, Vec::new())
             .until(until)

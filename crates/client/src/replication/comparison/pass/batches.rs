@@ -25,6 +25,8 @@ impl Pass {
             return Some(self.end_page(context));
         } else if !self.has_room(context) {
             return None;
+        } else if let Some(search) = self.begin_trimming(context.core, context.job) {
+            return Some(Stage::Trimming(search));
         }
         let Share { sources, targets, .. } = self.share;
         let count = if context.job.terms.is_thrifty { THRIFTY_BATCH } else { COMPARISON_PAGE };
@@ -100,6 +102,7 @@ impl Pass {
                 continue;
             } else if Some(event.created_at) <= self.found.next {
                 self.beyond.insert(id, event.created_at);
+                self.trim.wasted_bytes += event.size();
             } else if self.copy(core, fold, keys, job, lacking, &event) {
                 self.has_copied = true;
                 self.tallied.settle(id);

@@ -6,6 +6,7 @@
 mod batches;
 mod ending;
 mod tallied;
+mod trimming;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use folkmoot_protocol::wire::Received;
 use tracing::{debug, trace};
 
 use self::tallied::Tallied;
+use self::trimming::Trim;
 use super::authors::{Authors, Round};
 use super::evidence::{EvidenceCopy, TracedSpans};
 use super::pace::Pace;
@@ -58,6 +60,8 @@ enum Stage {
     BetweenPages,
     Listing(SearchId),
     BetweenBatches,
+    /// Listing the page again, down to its last second only.
+    Trimming(SearchId),
     Fetching(SearchId),
     /// Waiting for the keys that tell the batch's messages from junk.
     Keys,
@@ -94,6 +98,7 @@ pub struct Pass {
     batch: Vec<(ShortId, RelaySet)>,
     /// Ids come without dates, and relays list some beyond the end of a page. These are the dates of those that we fetched.
     beyond: Map<ShortId, u64>,
+    trim: Trim,
     /// The slices of the page in which all the relays listed the same.
     agreed: BTreeMap<usize, Option<u64>>,
     has_copied: bool,
@@ -144,6 +149,7 @@ impl Pass {
             relays_took: Duration::ZERO,
             batch: Vec::new(),
             beyond: Map::default(),
+            trim: Trim::default(),
             agreed: BTreeMap::new(),
             has_copied: false,
             barren_pages: 0,
@@ -165,7 +171,8 @@ impl Pass {
     }
 
     pub fn is_searching(&self) -> bool {
-        matches!(self.stage, Stage::Listing(_) | Stage::Fetching(_)) || !self.evidence.is_empty()
+        matches!(self.stage, Stage::Listing(_) | Stage::Trimming(_) | Stage::Fetching(_))
+            || !self.evidence.is_empty()
     }
 
     pub fn awaits_addresses(&self) -> bool {
@@ -173,8 +180,10 @@ impl Pass {
     }
 
     pub fn stop(&mut self, core: &mut Core) {
-        if let Stage::Listing(search) | Stage::Fetching(search) | Stage::FetchingTallied(search) =
-            self.stage
+        if let Stage::Listing(search)
+        | Stage::Trimming(search)
+        | Stage::Fetching(search)
+        | Stage::FetchingTallied(search) = self.stage
         {
             core.net.cancel(search);
         }
@@ -186,8 +195,10 @@ impl Pass {
     }
 
     pub fn listed(&mut self, listed: Listed) {
-        if matches!(self.stage, Stage::Listing(_)) {
-            self.page.list_slice(listed);
+        match self.stage {
+            Stage::Listing(_) => self.page.list_slice(listed),
+            Stage::Trimming(_) => self.trim.listed(&self.page, listed),
+            _ => {}
         }
     }
 
@@ -247,6 +258,7 @@ impl Pass {
                 Stage::BetweenPages => self.begin_page(context),
                 Stage::Listing(search) => self.end_listing(context, search),
                 Stage::BetweenBatches => self.begin_batch(context),
+                Stage::Trimming(search) => self.end_trimming(context.core, search),
                 Stage::Fetching(search) => self.end_fetch(context, search),
                 Stage::Keys => self.copy_batch(context),
                 Stage::FetchingTallied(search) => self.copy_tallied(context, search),
@@ -368,7 +380,7 @@ impl Pass {
             _ => pace.page_size(),
         };
         self.has_skipped = false;
-        (self.page, self.has_copied) = (Page::default(), false);
+        (self.page, self.trim, self.has_copied) = Default::default();
         job.addresses.extend(self.slices.turn_to(keys, self.share.until, core.io.unix_s()));
         job.copied.sent_bytes += self.relays().len() * self.slices.bytes();
         let listing = self.slices.listing(self.purpose(), self.share.until);
