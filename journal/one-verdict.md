@@ -24,12 +24,14 @@ A small model of the design was played first: in 10,000 runs no whole read lacke
 | How does a search for edits use tallies? | Only when it is in doubt without them, and then the relays list the ids | Believing a tally unchecked. Talliers keep tallies and no chat, so after a wipe the tallies come back and the posts do not. The model broke in 53 runs of 300 that way |
 | How does an old page find a tally that ends after it? | Tallies are also filed by the length of their span, so at most four bounded queries | Widening one query until a tally is met takes up to five round trips in an untallied channel. Dating a tally by its start makes it expire before what it covers |
 | Do conversations use tallies? | No. The verdict says what is in doubt, and vouchers say what has been carried | Only the member's own tallies, as first designed. If both sleep through a move and then both return, neither has read the old relays, and the conversation would be incomplete for good. Yet each has all that they wrote. A voucher says just that, so it stays, and the peer's now counts only for the peer's half |
-| When does a store's own date count? | After the relay's first listing and the community's first admission | Always. A relay that starts late, or a founder's slow clock, would then mark a new community as lost |
+| When does a store's own date count? | After the relay's first listing, and if it began as a copy or the community had a second member or a private channel | Always. A relay that starts late, or a founder's slow clock, would then mark a new community as lost |
 
 ## What it costs
 
 - A page makes one more query beside its own, two if it is an old page in a young community, and five at most. If it spans more than eight tallies it takes further round trips.
 - **A moved folder looks like a restored one.** If a majority of the relays is moved at once, the time since the last tally is incomplete until the owner accepts it. In the tests that is 57 to 104 s. Without a steward it is all the time since staff were last online. Two tests that expected otherwise were changed, since each played the same frames as an open wrong answer.
+
+In the reader's files 1,062 lines went and 1,611 came, unit tests included. The verdict is 377 lines, its evidence 286, and the audit of a read 419. The client is not smaller. The gain is that a new fault needs no new rule.
 
 ## Two pages that called themselves whole
 
@@ -43,6 +45,10 @@ The large run was not played again, so it is not proved that these were its caus
 
 ## Wrong guesses
 
+- Tallies were first asked for at the priority of pages. A connection has one request of each priority at a time, so they went before the page and not beside it: a distant stock relay's history took 21 s, and 17 s once they had another.
+- They were first asked for without write keys until the page had ended. A stranger's junk at their address then cost a new device 4.3 MB, against a limit of 1 MB.
+- An emptied relay first answered for no date at all. A member who had yet to see it refilled then called the time after the wipe incomplete.
+- A store's date first counted only after an admission. An owner alone in her community was then not told of a restore. A restored store now always counts.
 - We expected the first run of the two checks to find faults in the verdict. All six failing seeds had one cause outside it: resets were not yet being written, so a move forgot an earlier wipe. The model had warned of just that.
 - We expected `wipe-marks-a-former-channel` to end. A tally is under the newest address of its channel, which a former member does not know, and showing it to her would tell her when the channel is in use.
 - A page does not stop waiting for a slow relay that tallies account for. The newest page always has seconds that are not tallied, and the open tests of slow pages are all of that one.

@@ -5,13 +5,14 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use folkmoot_feeds::WriteKey;
+use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, Scope};
 use folkmoot_protocol::tally::{Source, Tally, TallyKey};
 use folkmoot_protocol::wire::{ShortId, Tag};
 
 use crate::core::Core;
 use crate::keys::tally_keys::TallyKeys;
-use crate::keys::{Keys, write_keys};
+use crate::keys::{Keys, missing_keys, write_keys};
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::{custody, rules};
@@ -64,6 +65,8 @@ pub struct Audit {
     /// When the read ended.
     began: Duration,
     patience: Patience,
+    /// It has gone on without some search.
+    is_cut_short: bool,
 }
 
 /// What a read has covered.
@@ -92,6 +95,7 @@ impl Audit {
             found: BTreeSet::new(),
             began: Duration::ZERO,
             patience: Patience::default(),
+            is_cut_short: false,
         }
     }
 
@@ -266,13 +270,24 @@ impl Audit {
             return None;
         }
         self.cancel(core);
-        evidence.tallies = self.checked(fold, &evidence, seconds);
-        Some(verdict::judge(&evidence, seconds))
+        evidence.tallies = self.checked(fold, keys, &evidence, seconds);
+        let mut verdict = verdict::judge(&evidence, seconds);
+        // Nothing asks again for what is lost, and the tallies that we did not wait for may show that it is not.
+        if let Verdict::Short(gaps) = &mut verdict
+            && self.is_cut_short
+        {
+            let lost = gaps.iter().filter(|gap| matches!(gap.cause, Cause::Lost { .. }));
+            gaps.extend(Vec::from_iter(lost.map(|gap| Gap { cause: Cause::Skipped, ..*gap })));
+        }
+        Some(verdict)
     }
 
     fn has_waited(&mut self, core: &mut Core, wait: Duration, longest: Duration) -> bool {
         let finds = self.tallies.len() + self.found.len();
-        self.patience.is_stalled(&mut core.io, finds, 1, wait) || core.io.due(self.began + longest)
+        let has_waited = self.patience.is_stalled(&mut core.io, finds, 1, wait)
+            || core.io.due(self.began + longest);
+        self.is_cut_short |= has_waited;
+        has_waited
     }
 
     /// Goes on with the tallies back to the Unix second `since`.
@@ -335,25 +350,32 @@ impl Audit {
     fn checked(
         &self,
         fold: &Fold,
+        keys: &Keys,
         evidence: &Evidence,
         seconds: &RangeInclusive<u64>,
     ) -> Vec<Checked> {
         let urls = BTreeMap::from_iter(evidence.relays.keys().map(|url| (Source::of(url), url)));
-        let former_staff = BTreeSet::from_iter(rules::former_staff(&fold.authority));
         let check = |(signer, tally): &(MemberKey, Tally)| {
             let read = tally.read.iter();
             let read = read.filter_map(|it| Some(((*urls.get(&it.source)?).clone(), it.seconds())));
             let missing = self.missing_of(tally, seconds, evidence.since);
-            Checked {
-                signer: *signer,
-                is_staff: rules::is_staff(&fold.authority, *signer)
-                    || former_staff.contains(signer),
-                read: read.collect(),
-                missing: missing.into_iter().map(|(date, _)| date).collect(),
-            }
+            let missing = Vec::from_iter(missing.into_iter().map(|(date, _)| date));
+            // They may be at an address that was never ours to know. If it is, the page says that it lacks a key.
+            let may_be_elsewhere = |dates| {
+                !missing_keys::unlocated(fold, keys, self.channel.scope(), &dates).is_empty()
+            };
+            let dates = missing.first().zip(missing.last()).map(|(&first, &last)| first..=last);
+            let is_staff = dates.is_some_and(|dates| {
+                has_been_staff(&fold.authority, *signer) && !may_be_elsewhere(dates)
+            });
+            Checked { signer: *signer, is_staff, read: read.collect(), missing }
         };
         self.tallies.values().map(check).collect()
     }
+}
+
+fn has_been_staff(authority: &Authority, key: MemberKey) -> bool {
+    rules::is_staff(authority, key) || rules::former_staff(authority).any(|former| former == key)
 }
 
 fn evidence(
@@ -396,7 +418,7 @@ fn hangs_on_stores(core: &Core, evidence: &Evidence, seconds: &RangeInclusive<u6
 /// See [`crate::Client::review_gaps`].
 pub fn review(core: &Core, fold: &Fold, gaps: Gaps) -> Gaps {
     let known = (core.net.all() & core.net.open()) - core.net.unjudged();
-    let has_gone = |LaterStore { url, since }: &crate::LaterStore| {
+    let has_gone = |LaterStore { url, since }: &LaterStore| {
         let relays = core.net.named(std::slice::from_ref(url)) & known;
         relays.iter().any(|relay| core.net.store_began(relay).unwrap_or(0) != *since)
     };

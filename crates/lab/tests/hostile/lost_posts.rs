@@ -540,3 +540,20 @@ fn a_restart_that_only_a_private_post_follows_is_no_loss_once_the_others_are_ref
         assert!(is_whole, "{is_steward_online}");
     }
 }
+
+#[test]
+fn a_newcomer_without_history_is_not_told_that_tallied_posts_from_before_her_are_missing() {
+    let mut moot = with_a_quiet_channel(3);
+    moot.set(OWNER, Field::WithholdHistory, Setting::Flag(true));
+    let (general, invite) = (moot.general(), moot.invite());
+    moot.post(XAN, "just before", moot.now().unix_ms);
+    let newcomer = moot.arrive(&invite);
+    moot.wait(10);
+    post(&mut moot, "after");
+    moot.wait(120);
+    moot.command(newcomer, Command::History { channel: general, until: None, count: 50 });
+    moot.wait(20);
+    assert_eq!(moot.shown(newcomer), ["after"]);
+    let gaps = stored_gaps(&moot, newcomer);
+    assert!(gaps.iter().all(|gap| gap.cause == Cause::Unfetched), "{gaps:?}");
+}

@@ -15,6 +15,8 @@ pub struct Asked {
     seconds: Option<RangeInclusive<u64>>,
     /// Such a span joins no other, so that it is fetched again, when the key may have come.
     lacks_a_key: bool,
+    /// The last second that a fetch has reached. Only following has brought anything later.
+    pub(super) fetched_until: u64,
 }
 
 impl Asked {
@@ -35,7 +37,8 @@ impl Asked {
     }
 
     /// A fetch from the present starts afresh, which is how a reader has everything asked for again.
-    pub(super) fn note(&mut self, until: Option<u64>, fetched: Fetched) {
+    pub(super) fn note(&mut self, until: Option<u64>, fetched: Fetched, now_s: u64) {
+        let fetched_until = self.fetched_until.max(until.map_or(now_s, |until| until.min(now_s)));
         let (mut first, mut last) = fetched.seconds(until).into_inner();
         let lacks_a_key = fetched.locked > 0 || fetched.unknown_address;
         if let Some(old) = &self.seconds
@@ -46,6 +49,6 @@ impl Asked {
         {
             (first, last) = (first.min(*old.start()), last.max(*old.end()));
         }
-        *self = Self { seconds: Some(first..=last), lacks_a_key };
+        *self = Self { seconds: Some(first..=last), lacks_a_key, fetched_until };
     }
 }

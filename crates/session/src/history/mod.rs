@@ -213,7 +213,8 @@ impl<S: Source> Reading<'_, S> {
             page => *self.stored().await?.seconds(page).end(),
         };
         let last = last.min(now_s + RESUME_SLACK_S);
-        if last + RESUME_SLACK_S >= now_s {
+        if last + RESUME_SLACK_S >= now_s && last >= self.source.asked(|asked| asked.fetched_until)
+        {
             let gaps = self.source.gaps().await?;
             if self.source.asked(|asked| asked.around(last, &gaps)).is_some() {
                 return Ok(self.fetch(Some(last)).await?.map(drop));
@@ -299,7 +300,8 @@ impl<S: Source> Reading<'_, S> {
             self.stopped = Some(Doubt::TimedOut);
             return Ok(None);
         };
-        self.source.asked(|asked| asked.note(until, fetched));
+        let now_s = self.source.now_s();
+        self.source.asked(|asked| asked.note(until, fetched, now_s));
         let (first, last) = fetched.seconds(until).into_inner();
         let mut gaps = self.source.gaps().await?.after_fetching(&(first..=last));
         // A fetch from the present replaces no gap that a fast clock has left in the future.

@@ -226,7 +226,7 @@ fn a_page_stops_short_of_an_old_mention_beyond_a_hole() {
 fn a_followed_channel_is_fetched_once_however_the_reader_scrolls_until_there_is_a_gap() {
     let mut channel = Channel::of(100);
     channel.follow(true);
-    channel.now_ms += 60_000;
+
     channel.page(Page::Newest);
     for place in (50..=95).rev().step_by(5) {
         channel.page(Page::Before(channel.cursor(place)));
