@@ -20,7 +20,7 @@ A small model of the design was played first: in 10,000 runs no whole read lacke
 | Question | Chosen | Not chosen, and why |
 | --- | --- | --- |
 | What accounts for a retired relay? | The relays that were given its copy, or a tally | A tally alone, as in the model. A tally claims only dates that are some way past, so every move would wait for that, and older logs would need a rule of their own. The chosen rule covers both. It has the same limit as a post: if the heirs are rolled back without a sign and no tally is left, nothing shows it |
-| Are a backup's dates believed? | Only in a community that has not switched its format | Always: a backup of a store that had itself been wiped then hides that loss. Never: an older community has no tallies, so moving its one relay to another disk would make all of its history incomplete |
+| Are a backup's dates believed? | Only for a store from before the switch of format | Always: a backup of a store that had itself been wiped then hides that loss. Never: an older community has no tallies, so moving its one relay to another disk would make all of its history incomplete |
 | How does a search for edits use tallies? | Only when it is in doubt without them, and then the relays list the ids | Believing a tally unchecked. Talliers keep tallies and no chat, so after a wipe the tallies come back and the posts do not. The model broke in 53 runs of 300 that way |
 | How does an old page find a tally that ends after it? | Tallies are also filed by the length of their span, so at most four bounded queries | Widening one query until a tally is met takes up to five round trips in an untallied channel. Dating a tally by its start makes it expire before what it covers |
 | Do conversations use tallies? | No. The verdict says what is in doubt, and vouchers say what has been carried | Only the member's own tallies, as first designed. If both sleep through a move and then both return, neither has read the old relays, and the conversation would be incomplete for good. Yet each has all that they wrote. A voucher says just that, so it stays, and the peer's now counts only for the peer's half |

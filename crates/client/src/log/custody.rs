@@ -208,10 +208,12 @@ fn store(
     let is_recorded =
         id.is_some_and(|id| !core.net.with_feeds().contains(id)) && word <= logged + RESUME_SLACK_S;
     let word = if is_recorded { 0 } else { word };
-    // A community of the earlier format may never have been tallied, so a backup is believed as it always was there.
-    let backup = id.filter(|_| logged == 0 && !format::is_switched(authority));
+    // What came before the switch of format may never have been tallied, so a backup from then is believed as it always was.
+    let is_earlier = format::switch(authority).is_none_or(|switch| says_began < switch.at());
+    let backup = id.filter(|_| is_earlier && logged <= says_began);
     let restored_before = backup.and_then(|id| core.net.restored_before(id)).unwrap_or(0);
-    Relay { state: State::Silent, began: word.max(logged), says_began, restored_before }
+    let began = if restored_before == u64::MAX { 0 } else { word.max(logged) };
+    Relay { state: State::Silent, began, says_began, restored_before }
 }
 
 /// Each run of the owner's lists that name the same relays, after any that a thief made.

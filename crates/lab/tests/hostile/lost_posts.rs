@@ -146,6 +146,9 @@ fn a_moved_folder_has_lost_nothing_in_a_community_of_the_earlier_format() {
     move_the_folder(&mut moot);
     let general = moot.general();
     assert_eq!(loss(&mut moot, general), None);
+    moot.order(OWNER, StaffCommand::switch_format());
+    moot.wait(60);
+    assert_eq!(loss(&mut moot, general), None);
 }
 
 #[test]
