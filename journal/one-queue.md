@@ -35,7 +35,7 @@ The device no longer guesses. It can always tell *that* there was another decisi
 ## Wrong guesses
 
 - We expected the stored "never sent" to replace all looking for a post's earlier copies. But a snapshot that is rolled back in place says "never sent" of a post that has gone out since, and two tests failed. So a stored post that would now reach new readers is still looked for, as one topic of the reading.
-- The seeded test, `hostile::queue_at_random`, found in its first 16 seeds that an edit which was resumed in a moved home lost silently to one that the device had never read. Resuming had skipped the reading. Seven of the next 44 seeds showed two more: an edit lost to one that was made while it was held, and resuming the earlier of two held edits did nothing. `QUEUE_SEEDS=A..B` plays any seeds, and `a_faulty_queue_is_caught` shows that three kinds of faulty queue fail.
+- The seeded test, `hostile::queue_at_random`, found in its first 16 seeds that an edit which was resumed in a moved home lost silently to one that the device had never read. Resuming had skipped the reading. Seven of the next 44 seeds showed two more: an edit lost to one that was made while it was held, and resuming the earlier of two held edits did nothing. Four of 100 further seeds failed on the test's own model: a cancelled edit that a backup brings back is refused when it is resumed. `QUEUE_SEEDS=A..B` plays any seeds, and `a_faulty_queue_is_caught` shows that three kinds of faulty queue fail.
 
 ## What it does not fix
 

@@ -84,6 +84,8 @@ struct Play {
     invite: Invite,
     first_post: MessageId,
     given: Vec<Given>,
+    /// Held work that she has cancelled.
+    cancelled: BTreeSet<WorkId>,
     story: Vec<String>,
 }
 
@@ -110,6 +112,7 @@ impl Play {
             invite,
             first_post,
             given,
+            cancelled: BTreeSet::new(),
             story,
         }
     }
@@ -316,6 +319,13 @@ impl Play {
         })
     }
 
+    /// Whether the device has said so, in its events from the one numbered `from` on.
+    fn was_given_up(&self, device: usize, work: WorkId, from: usize) -> bool {
+        self.moot.members[device].events[from..].iter().any(|event| {
+            matches!(event, Event::Outbox { id, progress: Progress::Refused(_) | Progress::Unconfirmed(_), .. } if work == (*id).into())
+        })
+    }
+
     fn check_posts(&self, held: &BTreeMap<WorkId, usize>) -> Result<(), String> {
         let mut last_ms = BTreeMap::new();
         for given in &self.given {
@@ -324,9 +334,7 @@ impl Play {
                 self.messages(YUL).filter(|it| it.content.body == Body::text(number.to_string()))
             };
             let times = BTreeSet::from_iter(copies().map(|it| it.id)).len();
-            let was_given_up = self.moot.members[given.device].events.iter().any(|event| {
-                matches!(event, Event::Outbox { id, progress: Progress::Refused(_) | Progress::Unconfirmed(_), .. } if given.id == (*id).into())
-            });
+            let was_given_up = self.was_given_up(given.device, given.id, 0);
             let is_excused = given.is_void || was_given_up || held.contains_key(&given.id);
             if times > 1 || times == 0 && !is_excused {
                 return Err(format!("post {number} is shown {times} times"));
@@ -369,6 +377,7 @@ impl Play {
                 it.id == id && it.held.as_ref().is_some_and(|why| why.contains("copied"))
             });
             let is_unjudged = is_unjudged || matches!(deed, Some(Deed::Set(Subject::Text, _)));
+            let told = self.moot.members[device].events.len();
             let resumes = self.rng.random()
                 && deed.is_some()
                 && self.try_command(device, Command::ResumeWork(id));
@@ -381,6 +390,7 @@ impl Play {
                 Some(Deed::Post(_)) => {}
                 None => {
                     self.moot.command(device, Command::CancelWork(id));
+                    self.cancelled.insert(id);
                     // A backup may have brought it back after it was done.
                     self.given
                         .iter_mut()
@@ -397,6 +407,9 @@ impl Play {
             let again = self.held()?.into_keys().find(|it| *it == id || !before.contains_key(it));
             if let Some(again) = again.filter(|_| resumes && is_unjudged) {
                 self.given.iter_mut().filter(|it| it.id == id).for_each(|it| it.id = again);
+                *values = values_before;
+            } else if self.cancelled.contains(&id) && self.was_given_up(device, id, told) {
+                // A backup brought it back, and a message that was once cancelled is never sent.
                 *values = values_before;
             }
             self.expect(values)?;
