@@ -1,6 +1,8 @@
 //! Who tallies what, what that costs, and what the log is told of new stores.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use folkmoot_client::{Cause, Command, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
@@ -15,7 +17,7 @@ use crate::filled_gaps::stored_gaps;
 use crate::moot::*;
 use crate::moves::{self, Move, NEW, OLD, urls};
 use crate::old_decisions::set_steward;
-use crate::traffic::{BOTH_KINDS, general_address};
+use crate::traffic::{BOTH_KINDS, general_address, lists};
 use crate::witnesses::{start, stop, stop_everyone, wipe};
 
 fn tally_key(moot: &mut Moot) -> TallyKey {
@@ -85,6 +87,36 @@ fn what_a_minority_has_is_tallied_only_once_a_majority_has_taken_it() {
         moot.relays.iter().flatten().filter(|it| it.events().any(|json| json.contains(&address)));
     assert!(holders.count() >= 3);
     assert_eq!(tallied_ids(&mut moot, 4), 1);
+}
+
+/// They are unread for the first minute, which is therefore read again, and they never finish that answer either.
+#[test]
+fn three_relays_that_drip_do_not_stop_the_tallying() {
+    let mut moot = Moot::on(8, false);
+    moves::stop(&mut moot, ANN..=YUL);
+    let (address, unended) = (general_address(&mut moot), Rc::new(RefCell::new(Vec::new())));
+    let (noted, date) = (unended.clone(), moot.unix_s());
+    moot.tamper = Box::new(move |p| {
+        if p.relay < 3 && lists(p.cause, address) && p.frame.is_end() {
+            noted.borrow_mut().push((p.relay, p.cause.clone()));
+            return Vec::new();
+        }
+        vec![p.frame]
+    });
+    for posts in 1..=5 {
+        moot.post(XAN, "hello", moot.now().unix_ms);
+        for _ in 0..48 {
+            moot.wait(5);
+            for (relay, asked) in unended.borrow().clone().into_iter().rev().take(12) {
+                let write_key = moot.seal(XAN, "", 0).2.write_key;
+                let noise = moot.unix_s().to_be_bytes();
+                let junk =
+                    Envelope::under(Some(&write_key), &identity(9), KIND, date, &[address], &noise);
+                moot.inject(relay, OWNER, asked.answer(junk.compact().clone()));
+            }
+        }
+        assert_eq!(tallied_ids(&mut moot, 7), posts);
+    }
 }
 
 #[test]

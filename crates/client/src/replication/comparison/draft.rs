@@ -29,6 +29,10 @@ impl Draft {
         Self { channels, most_bytes, found: Map::default() }
     }
 
+    pub fn count(&self) -> usize {
+        self.found.len()
+    }
+
     pub fn has(&self, id: &folkmoot_feeds::ShortId) -> bool {
         self.found.contains_key(id)
     }

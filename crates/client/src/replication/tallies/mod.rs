@@ -51,6 +51,9 @@ struct Duty {
     has_kept_up: bool,
     /// It may be worth going back, which is costly to work out.
     may_go_back: bool,
+    /// The rounds back that have failed in a row, and when the next may begin. The present is not held up for that.
+    failures_back: u32,
+    go_back_at: Duration,
     failures: u32,
     retry_at: Duration,
     /// The change for which a round has been made at once.
@@ -271,7 +274,8 @@ impl Tallies {
                 && (duty.heeded_s != changed_s
                     || core.io.due(planning::claimable_at(core, changed_s)));
         let goes_on = is_urgent || is_routine && core.io.due(duty.routine_at);
-        let may_go_back = asked_s.is_some() || duty.may_go_back && may_heed;
+        let may_go_back =
+            asked_s.is_some() || duty.may_go_back && may_heed && core.io.due(duty.go_back_at);
         if !goes_on && !may_go_back {
             return !is_behind && !duty.may_go_back;
         }
@@ -292,7 +296,8 @@ impl Tallies {
             })
         } else if goes_on {
             // No second has become claimable since the last round, or the clock has gone back.
-            duty.retry_at = core.io.now + TALLIES_SETTLE;
+            duty.retry_at =
+                planning::claimable_at(core, progress.next_s).min(core.io.now + TALLY_EVERY);
             return core.io.due(duty.retry_at);
         } else {
             let wanted_before = asked_s.map(|_| u64::MAX).or(is_fresh.then_some(changed_s + 1));
@@ -325,6 +330,12 @@ impl Tallies {
                 (round.plan.kind, round.plan.signs_silences && !round.plan.is_asked);
             let progress = self.progress.get(&lot).cloned().unwrap_or_default();
             let outcome = round.end((core, fold, keys), comparisons, progress);
+            if kind == Kind::Back {
+                duty.failures_back = if outcome.is_some() { 0 } else { duty.failures_back + 1 };
+                let waits =
+                    duty.failures_back.checked_sub(1).map(|n| core.io.backoff(COMPARE_AGAIN, n));
+                duty.go_back_at = core.io.now + waits.unwrap_or_default();
+            }
             duty.may_go_back |= kind != Kind::KeepingUp || is_caused;
             let Some(outcome) = outcome else {
                 duty.fail(core);

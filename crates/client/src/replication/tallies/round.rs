@@ -44,6 +44,7 @@ pub struct Round {
     /// On another a source may have another disk.
     connections: Vec<Connection>,
     rest: Patience,
+    stragglers: Patience,
 }
 
 /// What a round leaves, once a majority of the relays has its tallies.
@@ -71,7 +72,8 @@ impl Round {
         let draft = Draft::new(channels, most_bytes);
         let ticket = comparisons.draft(core, scope, draft, &plan.seconds, plan.sources, is_paced);
         let connections = core.net.connections().collect();
-        Self { plan, scope, ticket, sight, connections, rest: Patience::default() }
+        let (rest, stragglers) = Default::default();
+        Self { plan, scope, ticket, sight, connections, rest, stragglers }
     }
 
     pub fn cancel(self, core: &mut Core, comparisons: &mut Comparisons) {
@@ -80,7 +82,13 @@ impl Round {
 
     /// It does not wait long for the few relays that have been left to passes of their own.
     pub fn is_over(&mut self, core: &mut Core, comparisons: &Comparisons) -> bool {
+        // All the sources of a round that goes back may be liars, and the present must not wait for them.
+        let found =
+            comparisons.drafted_by_stragglers(self.ticket).filter(|_| self.plan.kind == Kind::Back);
         !comparisons.is_running(self.ticket)
+            || found.is_some_and(|found| {
+                self.stragglers.is_stalled(&mut core.io, found, 1, TALLY_EVERY)
+            })
             || !self.read(core, comparisons).is_empty()
                 && self.rest.is_stalled(&mut core.io, 0, 1, MINORITY_PATIENCE)
     }
