@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::limits::MAX_PAYLOAD_BYTES;
@@ -94,8 +95,8 @@ fn relays_that_come_back_empty_are_refilled() {
     ana.say("worth keeping");
     let address = ana.field(["address"], "address");
 
-    // Requests are answered once and then done with, and a mark speaks only of the disk that it is on. Every other event
-    // must come back, under its own id.
+    // Requests are answered once and then done with, with the markers that tell a member's other devices of them. A mark
+    // speaks only of the disk that it is on. Every other event must come back, under its own id.
     let control = address.parse::<Address>().unwrap().control;
     let request_address = control.address(Place::Requests);
     let parsed = |relay: &Relay| -> Vec<_> {
@@ -104,7 +105,12 @@ fn relays_that_come_back_empty_are_refilled() {
     let kept_of = |events: Vec<Received>| -> BTreeSet<_> {
         (events.into_iter())
             .filter(|event| !event.addresses.contains(&request_address))
-            .filter(|event| !matches!(control.open(&event.content), Ok(Payload::Mark { .. })))
+            .filter(|event| {
+                !matches!(
+                    control.open(&event.content),
+                    Ok(Payload::Mark { .. } | Payload::Withdrawals(_))
+                )
+            })
             .map(|event| event.id)
             .collect()
     };
@@ -126,9 +132,16 @@ fn relays_that_come_back_empty_are_refilled() {
             &(&kept_of(events.clone()) - &trials) - &resealed.map(|event| event.id).collect();
         assert!(!held.is_empty());
         relay.restore(&[]);
+        let wiped_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs();
         until("the relay has been refilled", || {
             let has = |addresses| parsed(relay).iter().any(|event| event.addresses == addresses);
             kept_of(parsed(relay)).is_superset(&held) && choices.iter().all(|&at| has(at.clone()))
+        });
+        // Until then a post from before this wipe could still be on its way to the next relay.
+        until("the time of the wipe has been tallied", || {
+            let is_tally =
+                |event: &Received| event.addresses.len() == 3 && event.write_key().is_some();
+            parsed(relay).iter().any(|event| is_tally(event) && event.created_at >= wiped_s)
         });
     }
     drop(steward);
