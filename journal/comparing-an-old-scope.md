@@ -18,5 +18,13 @@ Small spans share a filter, up to 256 keys, so a young community asks just what 
 
 ## Result
 
+The owner's app on a new device, with 1,200 channels, 3,000 epochs and eight relays that lack nothing. One run each.
+
+| Uploaded | Before | After |
+| --- | --- | --- |
+| In the first 100 s, which compare all history | 126 MB | 25 MB, of which 7 are its first tallies |
+| In the ten minutes from 120 s | Not measured. A member's look cost 117 MB in an earlier run | 8.6 MB, of which the look is 4.4 and presence 1.7 |
+| In 100 s after a restart | Not measured | 2.8 MB |
+
 `hostile::tallying::what_a_steward_uploads_does_not_grow_with_the_communitys_age` counts 3.56 MB an hour at 12 addresses for each channel, and 3.80 MB at 48.
 An audit of all history, which follows a relay's restart, still names each address once. It is now paced by that.

@@ -40,6 +40,12 @@ Each round still walks the scope's rotations in memory a few times, as a compari
 - **One tally took the one token** of a relay that allows an event a second, and a post waited 4.8 s. Tallies now wait while relays throttle.
 - **Announcements worked on stock relays only.** They relied on the envelope's signature, which feeds leave out of streams. They now have one inside.
 - **A follower who had the post already was shown it twice.** She now remembers the last late envelopes that she got.
+- **Three liars could have stopped all tallying,** by being the only sources of a round for earlier time and dragging it out. Found by reading. Such a round now ends after a minute without a find.
+
+## Relays that are replaced in quick succession
+
+A test wiped three relays in turn within three seconds, each after a whole refill, and expected a whole read. It now gets an incomplete one, and the test waits for a tally between wipes.
+Claiming dates up to the present would pass it. But a post can be acknowledged by one store just before its wipe and by the next just after it was read, and a claim would then hide its loss.
 
 ## Not done
 
