@@ -13,7 +13,7 @@ And a flipped bit in a stored post was shown as its text. Both need something be
 | Sealing each row | | | No: the index has the same words |
 
 It is SQLite 3.54.1, where we had 3.55. The browser's SQLite, as an archive of objects, grew from 1,354 to 1,469 KB, or from 591 to 640 KB with gzip, with all ciphers but two left out. It does not compile without one kind of AES.
-The site's download was not measured again. Its linker drops unused code, so 49 KB of about 2.8 MB is an upper estimate.
+The whole module grew from 2.95 to 3.25 MB with Brotli, but that includes all other fixes of the time.
 
 `libsqlite3-sys` is told to link nothing by its feature `in_gecko`, which was made for another purpose. The tidy way, an environment variable, would not reach a bot that depends on our crate.
 
@@ -41,6 +41,20 @@ Encrypting, adding checksums and mending are one operation: copy row by row, and
 Closing and reopening the community would have dropped every follower. Instead each holder of a connection looks every second whether the file is unfit, closes it, and waits. SQLite's exclusive lock says when all have.
 That works between processes too, so `moot passphrase` need not own the home. It costs an idle community about six failed `open` calls a second.
 
+## What it costs
+
+A debug build with SQLite optimised, on four cores of a busy machine, so these are rough. Pages without any check were not measured beside them.
+
+| | Checksummed | Encrypted |
+| --- | --- | --- |
+| `store_cost` on a disk: processor time for a message, three runs | 72 to 73 µs | 102 to 112 µs |
+| The same in memory, two runs | 60 µs | 93 µs |
+| There, until a message is shown: median | 0.6 ms | 0.7 to 0.8 ms |
+| The 99th percentile | 10 and 21 ms | **155 and 184 ms**, not traced |
+| Rewriting 200,000 posts, 75 MB, once | 2.5 s | 3.2 to 4.5 s, under a follower |
+
+The encrypted file is 2% larger than a bare one. The first search afterwards took 9 s, to build the index.
+
 ## Wrong guesses
 
 - That the search index could be copied like any table. With its one row of settings lost, FTS5 refuses even to be emptied. A copy now has no index, so the first search after an upgrade builds it again.
@@ -51,6 +65,7 @@ That works between processes too, so `moot passphrase` need not own the home. It
 ## What is left
 
 - Damage to a page near a table's root loses all below it, and then only what the relays still hold comes back. Damage to the file's header still asks the member to delete it.
+- A rewrite that takes over 10 s, which would need an archive of several hundred megabytes, can fail a running app's reads as busy until it ends. That was not tried.
 - Under a passphrase a browser holds a file in a `Blob` and not in its own storage, and may page that out to its disk until it closes.
 - A `state.db` that was put aside as damaged is not encrypted by a later passphrase. Its records are sealed, and its control log is not.
 
