@@ -151,7 +151,8 @@ fn an_extension_travels_only_where_earlier_versions_read_past_it() {
 
 #[test]
 fn the_date_of_a_pick_is_read_in_either_format() {
-    let scope = RoleId::for_members(Rank::ADMIN, &mut rand::rng()).scope();
+    let mut rng: rand_chacha::ChaCha8Rng = rand::SeedableRng::seed_from_u64(0);
+    let scope = RoleId::for_members(Rank::ADMIN, &mut rng).scope();
     for (is_switched, tag) in [(false, 3), (true, 129)] {
         let members = vec![Admission::of_pick(XAN, 77, is_switched)];
         assert_eq!(members[0].picked_at(), Some(77));
