@@ -42,8 +42,7 @@ export function setPanel(panel: Overlays["panel"]) {
   useOverlays.setState({ panel });
 }
 
-const closeCoveringPanel = () => roomForPanel() || useOverlays.setState({ panel: null });
-addEventListener("popstate", () => history.state?.isPanel || closeCoveringPanel());
+export const closeCoveringPanel = () => roomForPanel() || useOverlays.setState({ panel: null });
 
 /** In a narrow window the drawer and a panel cover the conversation. */
 export function uncover() {

@@ -2,7 +2,7 @@
 
 import { create } from "zustand";
 import type { Cursor } from "../api/types";
-import { uncover } from "./overlays";
+import { closeCoveringPanel, uncover } from "./overlays";
 
 interface Route {
   community?: string;
@@ -27,6 +27,7 @@ function read(): Route {
 
 export const useRoute = create<Route>(read);
 
+addEventListener("popstate", () => history.state?.isPanel || closeCoveringPanel());
 addEventListener("hashchange", () => {
   const route = read();
   // One who has only chosen a community has yet to choose a channel.
