@@ -28,8 +28,8 @@ enum Step {
         at: u64,
         action: Action,
     },
-    /// Signed by a member, under the current key.
-    Message(Sealing),
+    /// A [`Sealing`], signed by a member under the current key. It needs a length, since its extras run to the end.
+    Message(Vec<u8>),
     /// Signed by a member.
     Request(Request),
     History,
@@ -75,17 +75,17 @@ pub const CLIENT: Target = Target {
             Payload::Pack(pack(&events[..2]).remove(0).bytes.into()),
             Payload::Presence { device: [1; 8], claim_ms: 2_000 },
         ];
+        let post = |sealing: &Sealing| Step::Message(sealing.to_bytes());
+        let sealings = SAMPLE.sealings();
         let steps = (controls.chain(frames).chain(payloads.map(Step::Payload)))
-            .chain(SAMPLE.sealings().into_iter().map(Step::Message))
+            .chain(sealings.iter().map(post))
             .chain(SAMPLE.requests().into_iter().map(Step::Request))
             .chain([
                 Step::Records(message([Reply::Skipped { feed: 1, offset: 9 }])),
                 Step::History,
                 Step::Wait { tenths: 10 },
             ]);
-        steps
-            .map(|step| vec![Step::Message(SAMPLE.sealings().remove(0)), step].to_bytes())
-            .collect()
+        steps.map(|step| vec![post(&sealings[0]), step].to_bytes()).collect()
     },
 };
 
@@ -136,6 +136,7 @@ fn take(session: &mut Session, step: Step) -> Option<()> {
             session.publish(&publisher.control(&*draft.sign(&SAMPLE.owner).ok()?, 0, rng));
         }
         Step::Message(sealing) => {
+            let sealing = Sealing::from_bytes(&sealing).ok()?;
             let epoch = log.epoch(Scope::Community)?;
             let key = KeyRef { community: epoch_ref(epoch), channel: None };
             let secret = view.keyring().chat_key(epoch, None)?;
