@@ -23,6 +23,8 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Copying what former staff signed](copying-what-former-staff-signed.md)
 - [What a link is trusted with](what-a-link-is-trusted-with.md), and [safe defaults for invites](safe-defaults-for-invites.md)
 - [Roles without permissions, and losing a role](badges-and-lost-roles.md), and [what an undo leaves](what-an-undo-leaves.md)
+- [One switch of format](one-switch-of-format.md), and [judging old epochs](judging-old-epochs.md)
+- [Batching leaves](batching-leaves.md), [who admits a newcomer](who-admits-a-newcomer.md), and [locking out in one place](locking-out-in-one-place.md)
 
 ## Transport
 
@@ -35,7 +37,9 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Catching up without a clock](catching-up.md), and [what a client drops](what-a-client-drops.md)
 - [How often channel addresses move](channel-addresses.md)
 - [Refilling a relay](refilling-a-relay.md), [refilling each one apart](refilling-each-relay-apart.md), and [checking new relays](checking-new-relays.md)
-- [What a move owes](what-a-move-owes.md)
+- [One verdict on whether an answer is whole](one-verdict.md), [making tallies](making-tallies.md), and [comparing an old scope](comparing-an-old-scope.md)
+- [Giving back a lost past](giving-back-a-lost-past.md)
+- [What a move owes](what-a-move-owes.md), and [unfinished moves](unfinished-moves.md)
 - [Relays that push on a tick](relays-that-push-on-a-tick.md)
 - [Signature cost](signature-cost.md), [naming sets of authors](naming-sets-of-authors.md), [what the control plane costs](what-the-control-plane-costs.md), and [the same by its profile](the-control-plane-by-its-profile.md)
 
@@ -52,15 +56,17 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Images and files](files.md)
 - [Threads, pins and links](threads.md)
 - [Direct messages](direct-messages.md)
-- [Slow mode on two devices](slow-mode-on-two-devices.md)
+- [A third verdict](a-third-verdict.md): a post in doubt is marked
+- [One queue](one-queue.md) for all of a member's work
 - [Listing a post after what its author had seen](order-follows-causes.md)
 - [Waking the parts of the client, and their layers](waking-and-layers.md), and [what a delivery costs](what-a-delivery-costs.md)
-- [Driving the client](driving-the-client.md), and [several processes on one home](several-processes-on-one-home.md)
+- [Driving the client](driving-the-client.md), and [one owner for a home](one-owner-for-a-home.md)
 - [What a returning member is shown](catching-up-on-chat.md), and [traces in private channels](private-traces.md)
 - [Storing messages](storing-messages.md), and [what the disk cannot say about queued work](what-the-disk-cannot-say.md)
+- [Encrypting the store](encrypting-the-store.md), and [erasing deleted text](erasing-deleted-text.md)
 - [Judging at reading](judging-at-reading.md)
 - [One reader of history](one-reader-of-history.md), [stored gaps](stored-gaps.md), [judging every read by one record](one-record-of-gaps.md), [incomplete answers](incomplete-answers.md), and [keys that a page lacks](keys-that-a-page-lacks.md)
-- [Unread marks and mentions](unread-marks-and-mentions.md), and [what counts as read](what-counts-as-read.md)
+- [Unread marks and mentions](unread-marks-and-mentions.md), [what counts as read](what-counts-as-read.md), and [who decides that](who-decides-what-is-read.md)
 - [The client in a browser](the-client-in-a-browser.md), and [invites that open in one](invites-that-open-in-a-browser.md)
 - [Several devices](several-devices.md)
 - [The app](the-app.md), [one bad post](one-bad-post.md), and [a squatter on its port](a-squatter-on-the-apps-port.md)
@@ -78,6 +84,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [The baseline](baseline.md), [carrying Tidewater](carrying-tidewater.md), and [room to spare](room-to-spare.md), all measured on the first transport
 - [First runs on several machines](first-runs-on-several-machines.md), and [real faults on many](real-faults-on-many-machines.md)
 - [The peak on many machines](the-peak-on-many-machines.md)
+- [Where the time goes at the peak](where-the-time-goes.md), and [overflow checks in releases](overflow-checks.md)
 
 ## Bugs and attacks
 
@@ -119,3 +126,5 @@ Each series names the commit that it applies to with `git am`.
 - [Recovering from overload](recovering-from-overload.md)
 - [When a relay comes back](when-a-relay-comes-back.md)
 - [Trouble at our own end](trouble-at-our-own-end.md)
+
+[One owner for a home](one-owner-for-a-home.md) replaced [several processes on one](several-processes-on-one-home.md), and [a third verdict](a-third-verdict.md) replaced [slow mode on two devices](slow-mode-on-two-devices.md).

@@ -731,6 +731,11 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## Others
 
+- [Small cases that the redesigns left or made](left-by-the-redesigns.md)
+- [A relay took others' files for its own](others-files-in-a-relays-folder.md)
+- [A pardon brought purged spam back, and a purge took its victim's evidence](pardon-brings-back-spam.md)
+- [Relays that seemed rolled back stopped a member's sends until she restarted](rewound-majority-stops-sends.md)
+- [A running app's count of actions fell by one (open)](own-public-action-is-suspended.md)
 - [Four seeds of the simulator](four-simulator-seeds.md)
 - [Five limits that the threat model only described](limits-on-staff-keys-and-invites.md)
 - [A relay's limit held sends with no explanation](stock-limits-are-not-read.md)

@@ -1,0 +1,16 @@
+# Small cases that the redesigns left or made
+
+Each was noticed by the model that wrote the change beside it, mostly by reading. All are open, and none has a test.
+
+| Bug | Beside | Cause |
+| --- | --- | --- |
+| `repeat-is-in-no-tally` | [Making tallies](../making-tallies.md) | A repeated envelope can be saved inside a span that has been tallied, and is not treated as a late find |
+| `search-lacks-the-newest-post` | [One verdict](../one-verdict.md) | A page fetches the last 15 s even of a followed channel. Searches and exports still rely on following for those |
+| `carried-note-returns-late` | [Making tallies](../making-tallies.md) | `has_choices` in `direct/mod.rs` leaves the note out. In one run it came back a minute later, after a further wipe |
+| `longer-name-of-a-stranger` | [Names](one-name-is-taken-for-another.md) | A space ends a name unless a present member has the longer one |
+| `backup-counted-without-a-file` | [The app](../the-app.md) | The client notes the backup when it has made it, and another tab then has nobody to give it to |
+| `purged-raider-stays-listed` | [Pardons](pardon-brings-back-spam.md) | A purge no longer takes direct messages from those who received them, and a request is one |
+| `raw-unban-shows-spam` | [Pardons](pardon-brings-back-spam.md) | The purge is kept by the plan of a pardon, which a raw command skips |
+| `offline-reactions-go-by-dates` | [One queue](../one-queue.md) | A reaction has no basis to be overtaken on |
+
+An older program that has stopped at [the switch of format](../one-switch-of-format.md) also goes on after a change of owner, until the heir signs an action of the new format. It lacks newer posts until it is upgraded.
