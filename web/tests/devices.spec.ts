@@ -249,7 +249,7 @@ test("a device that is restored while a request waits says so, and drops it once
   await bede.bot.call("start", { name: "Bede" });
   await bede.bot.call("join", { link: link ?? "" });
   await expect(bede.text("Waiting for a moderator to approve")).toBeVisible();
-  const phone = await restore(world, (await bede.bot.call("backup", { passphrase: SECRET })).file);
+  const phone = await restore(world, await bede.backup(SECRET));
   await expect(phone.text("You asked to join on another device.")).toBeVisible();
 
   await bede.bot.call("leave", {});
@@ -258,7 +258,7 @@ test("a device that is restored while a request waits says so, and drops it once
 
 test("a backup that holds a community since left opens the present one", async ({ world }) => {
   const [, bede] = await world.community("Ada", "Bede");
-  const { file } = await bede.bot.call("backup", { passphrase: SECRET });
+  const file = await bede.backup(SECRET);
   await bede.bot.call("leave", {});
   await expect.poll(() => bede.bot.community?.membership).toBe("left");
   const later = await bede.bot.call("create", { name: "Allotments", relays: world.relays.map(({ url }) => url) });
