@@ -21,3 +21,6 @@ The destination is now on the owner's disk until the call ends. The app goes on 
 ## Giving a relay up
 
 `--anyway` had three sums of its own for whether an uncopied relay must be recorded as abandoned. It now asks the verdict whether the relays that were copied account for every date. Without `--anyway` a move still wants every relay copied, which is stricter.
+
+A hole showed on real processes: a relay was wiped, and the owner moved off it at once. Her command had dropped it before her client, which first listens for other stewards, had signed its reset. A read then lacked a post and exited with 0.
+A move now signs the resets of the relays that go before it retires them. A community of the earlier format cannot, so there the move is refused, or with `--anyway` gives those relays up.

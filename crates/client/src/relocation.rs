@@ -7,6 +7,7 @@ use folkmoot_protocol::ids::EventId;
 
 use crate::limits::{FRESH, PROVE_AGAIN, SEARCH_AGAIN};
 use crate::log::LogState;
+use crate::log::abandoned::was_a_thiefs;
 use crate::log::custody;
 use crate::log::derived;
 use crate::log::relay_list::is_on_a_void_list;
@@ -16,7 +17,7 @@ use crate::net::addition::Addition;
 use crate::record::Key;
 use crate::replication::ensure::{Ensure, Turn};
 use crate::wake::Change;
-use crate::{Client, Now, Owed, RelayList};
+use crate::{Client, Now, Owed, RelayList, StaffCommand};
 
 /// How long we stay for the old relays to take what we are still publishing.
 const LONGEST_FAREWELL: Duration = Duration::from_millis(2_500);
@@ -160,6 +161,21 @@ impl Client {
     /// Whether the log can tell of a loss on relays that are `going` only once the owner has switched its format.
     pub fn would_hide_a_loss(&self, going: &[String]) -> bool {
         custody::hides_a_loss(&self.core, &self.fold, going)
+    }
+
+    /// The resets that the log lacks for former relays that are `going`. Once they have gone, nothing else tells of their new stores.
+    pub fn resets_before_retiring(&self, going: &[String]) -> Vec<StaffCommand> {
+        let (core, view) = (&self.core, self.view());
+        let copied = (core.net.named(going) & core.net.reachable()) - core.net.emptied_former();
+        // No list of ours says since when a thief's relay was in use, so its first store would pass for a later one.
+        let urls = core.net.all_urls().filter(|(relay, url)| {
+            copied.contains(*relay) && !was_a_thiefs(&self.fold.authority, url)
+        });
+        let reset = |(relay, url): (_, String)| {
+            view.reset(&url, custody::store_of(core, &self.fold, relay).began, core.io.unix_s())
+                .ok()
+        };
+        urls.filter_map(reset).collect()
     }
 
     /// Where a move was going that this device has begun and not ended.

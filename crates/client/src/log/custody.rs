@@ -124,7 +124,9 @@ pub fn had_company(authority: &Authority, second: u64) -> bool {
 pub fn hides_a_loss(core: &Core, fold: &Fold, going: &[String]) -> bool {
     let evidence = evidence(core, fold, Scope::Community, core.net.reachable());
     let is_unrecorded = |url: &String| {
-        going.contains(url) && evidence.relays[url].began > format::reset_at(&fold.authority, url)
+        going.contains(url)
+            && !super::abandoned::was_a_thiefs(&fold.authority, url)
+            && evidence.relays[url].began > format::reset_at(&fold.authority, url)
     };
     let gaps = verdict::judge(&evidence, &(0..=core.io.unix_s())).into_gaps();
     !format::is_switched(&fold.authority)

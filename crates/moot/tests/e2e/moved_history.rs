@@ -419,3 +419,20 @@ fn move_onto_a_damaged_store() {
     olive.ok(["relays", "set", &sound]);
     assert!(!olive.ok(["relays"]).contains(&damaged));
 }
+
+/// The command has dropped the relay before the owner's client, as a steward, would have noted its new store.
+#[test]
+fn a_loss_outlasts_a_relay_that_is_dropped_as_soon_as_it_is_restored() {
+    let mut world = World::on(Kind::Ours, 1);
+    let ([ada], olive) = (world.admit(["ada"]), world.owner.clone());
+    let (backup, new) = (world.relays[0].data().with_extension("backup"), world.spare_relay("new"));
+    let [data, to] = [world.relays[0].data(), &backup].map(|path| path.to_str().unwrap());
+    olive.ok(["relay", "backup", "--data", data, "--to", to]);
+    ada.say("lost");
+    world.relays[0].roll_back(backup);
+    // A store that is dated after its relay was dropped stays owed, and the two clocks can differ by a second.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    olive.ok(["relays", "set", new.url()]);
+    world.only([]);
+    assert_eq!(new_device(&world, &ada, "phone").read_partly(), [""; 0]);
+}
