@@ -13,7 +13,7 @@ use super::fold::Fold;
 use super::{format, rules};
 use crate::Cause;
 use crate::core::Core;
-use crate::limits::{MARK_SLACK_S, RESUME_SLACK_S};
+use crate::limits::{CLOCK_SPREAD_MS, MARK_SLACK_S, RESUME_SLACK_S};
 use crate::net::{Found, RelayId, RelaySet};
 use crate::verdict::{self, Accepted, Evidence, Handover, Listing, Relay, State};
 use crate::{ConversationState, RelayList};
@@ -43,8 +43,15 @@ pub fn evidence(core: &Core, fold: &Fold, scope: Scope, answered: RelaySet) -> E
         }
         (url.clone(), relay)
     });
-    let accepted = format::acceptances(authority)
-        .map(|it| Accepted { seconds: it.from..=it.until, given_at: it.given_at });
+    // One that reaches its own present covers a store which has just begun, though that one's clock and its doubt run a little ahead.
+    let accepted = format::acceptances(authority).map(|it| {
+        let slack =
+            if it.given_at.saturating_sub(it.until) <= 1 { CLOCK_SPREAD_MS / 1000 } else { 0 };
+        Accepted {
+            seconds: it.from..=it.until.saturating_add(slack),
+            given_at: it.given_at.saturating_add(slack),
+        }
+    });
     Evidence {
         since: core.net.kept_from(core.io.unix_s()).unwrap_or(0),
         relays: relays.collect(),

@@ -140,6 +140,19 @@ fn a_folder_that_was_moved_to_another_disk_is_in_doubt_only_for_what_was_not_yet
 }
 
 #[test]
+fn a_loss_can_be_accepted_in_the_second_of_the_restore() {
+    let mut moot = with_a_quiet_channel(3);
+    let (general, (made_s, mut backups)) = (moot.general(), back_up(&mut moot));
+    backups.truncate(2);
+    let restored_s = moot.unix_s();
+    restore(&mut moot, made_s, backups);
+    moot.wait(60);
+    assert!(loss(&mut moot, general).is_some());
+    moot.order(OWNER, StaffCommand::accept(0, restored_s, restored_s));
+    assert_eq!(loss(&mut moot, general), None);
+}
+
+#[test]
 fn a_moved_folder_has_lost_nothing_in_a_community_of_the_earlier_format() {
     let mut moot = Moot::before_the_switch(1, true);
     post(&mut moot, "first");
