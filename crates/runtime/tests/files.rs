@@ -607,13 +607,13 @@ async fn a_record_from_elsewhere_is_sent_only_with_its_file() {
 
     let file = world.upload(b"minutes").await.unwrap();
     std::fs::remove_dir_all(world.servers[0].folder(&file.blob)).unwrap();
+    let sound = world.upload(b"sound").await.unwrap();
     let home = Home::open(world.folder.path().join("home"), None).unwrap();
     world.owner.close().await.unwrap();
     let restarted = home.connect(world.owner.id(), Duty::Member).await.unwrap();
     // A fresh copy would leave the first on the servers after the post's deletion.
     assert_eq!(restarted.attach(file.clone()).await.unwrap().blob, file.blob);
 
-    let sound = world.upload(b"sound").await.unwrap();
     world.servers[0].be(Mood::Down);
     let general = names::channel(&restarted.view().await.unwrap(), "general").unwrap().id;
     let send = async |file| {
