@@ -130,6 +130,7 @@ fn a_channel_is_not_queued_twice() {
     olive.start(["channel", "create", "den", "--timeout", "1"]).exits(3);
     olive.fails(["channel", "create", "den", "--timeout", "1"], "queued");
     world.only([0]);
+    until("it is saved", || olive.status()["queued"] == 0);
     assert!(olive.list(["outbox"], "id").is_empty());
     assert_eq!(olive.list(["channels"], "name"), ["general", "den"]);
 }
