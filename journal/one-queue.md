@@ -29,6 +29,7 @@ The device no longer guesses. It can always tell *that* there was another decisi
 ## What it costs
 
 - **Work that used to go by itself now asks.** A member leaves and rejoins on her phone, and then leaves on a laptop that has been offline throughout. With true clocks the dates got that right. Now the leave is held. Eleven tests in `hostile::wishes` gained a resume.
+- A post whose client crashed before storing its sealing is held if newcomers would now read it, though it may never have left. That happens in 3 of the simulation's 300 compound seeds, where the simulated member resumes it.
 - A request about a role or a leave takes one query first, and publishes one marker. A first join skips the query: with it, it took 232 requests against a limit of 230.
 - The client's source gained about 3,600 lines and lost about 2,300. `log/rounds.rs`, `outbox/unrecorded.rs`, `membership/overruling.rs`, `membership/later_request.rs` and slow mode's look for deletions went. About 300 of the new lines read earlier records.
 
