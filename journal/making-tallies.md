@@ -40,6 +40,7 @@ Each round still walks the scope's rotations in memory a few times, as a compari
 - **One tally took the one token** of a relay that allows an event a second, and a post waited 4.8 s. Tallies now wait while relays throttle.
 - **Announcements worked on stock relays only.** They relied on the envelope's signature, which feeds leave out of streams. They now have one inside.
 - **A follower who had the post already was shown it twice.** She now remembers the last late envelopes that she got.
+- **A steward downloaded twice the chat that she followed,** 2.41 times its size against a limit of 2. A round now takes what she has been sent, if most relays list it.
 - **Three liars could have stopped all tallying,** by being the only sources of a round for earlier time and dragging it out. Found by reading. Such a round now ends after a minute without a find.
 
 ## Relays that are replaced in quick succession

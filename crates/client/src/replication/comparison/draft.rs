@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use folkmoot_protocol::ids::ChannelId;
-use folkmoot_protocol::wire::{Envelope, ShortId};
+use folkmoot_protocol::wire::{Envelope, Received, ShortId, Tag};
 
 use crate::io::Map;
+use crate::limits::FOLLOWED_FOR_TALLIES;
 use crate::net::RelaySet;
 
 /// The envelopes of some channels that were fit to copy. A comparison with one fetches all that is listed, and not only what is lacking.
@@ -63,6 +64,25 @@ impl Draft {
             ids.entry(entry.channel).or_default().push((entry.date, ShortId(id.0)));
         }
         ids
+    }
+}
+
+/// The messages that a tallier has lately been sent as a follower, so that a round need not download them again.
+#[derive(Debug, Default)]
+pub struct Followed(Map<folkmoot_feeds::ShortId, (Tag, u64)>);
+
+impl Followed {
+    pub fn note(&mut self, envelope: &Received) {
+        if self.0.len() >= FOLLOWED_FOR_TALLIES {
+            self.0.clear();
+        }
+        let address = envelope.addresses.first();
+        self.0.extend(address.map(|&at| (envelope.id.short().into(), (at, envelope.created_at))));
+    }
+
+    /// Its first address and its date.
+    pub fn get(&self, id: &folkmoot_feeds::ShortId) -> Option<(Tag, u64)> {
+        self.0.get(id).copied()
     }
 }
 

@@ -129,6 +129,10 @@ impl Tallies {
             .for_each(|duty| (duty.failures, duty.retry_at) = Default::default());
     }
 
+    pub fn is_on_duty(&self) -> bool {
+        !self.duties.is_empty() && !self.lots.is_empty()
+    }
+
     /// What we do unasked keeps no command waiting, unless followers are waiting for it.
     pub fn is_busy(&self) -> bool {
         !self.requests.is_empty() || self.late.is_busy() || self.shelf.is_giving()

@@ -31,12 +31,21 @@ impl Pass {
         let Share { sources, targets, .. } = self.share;
         let count = if context.job.terms.is_thrifty { THRIFTY_BATCH } else { COMPARISON_PAGE };
         let targets = targets - expired(context.core, context.job, self.share.until);
-        let draft = &mut context.job.draft;
+        let (Job { draft, addresses, .. }, net) = (&mut *context.job, &context.core.net);
+        let followed = context.followed;
         let is_wanted = |id, holders| {
             if (targets - holders).is_empty() {
                 self.tallied.settle(id);
             }
-            draft.iter_mut().for_each(|draft| draft.note_holders(id, holders));
+            if let Some(draft) = draft {
+                draft.note_holders(id, holders);
+                if let Some((address, date)) = followed.get(&id)
+                    && let Some(&Some(channel)) = addresses.get(&address)
+                    && net.suffice(holders & net.all(), Need::Majority)
+                {
+                    draft.note(id, channel, date, holders);
+                }
+            }
             self.sample == Some(id) || draft.as_ref().is_some_and(|draft| !draft.has(&id))
         };
         self.batch = self.page.take_lacking((sources, targets), is_wanted, count);

@@ -24,7 +24,7 @@ use super::pace::Pace;
 use super::page::Page;
 use super::slices::{Dates, Places, Slices};
 use super::subject::NOTHING_UNKNOWN;
-use super::{Job, LateFind, PassId, Reach, Subject, Ticket};
+use super::{Followed, Job, LateFind, PassId, Reach, Subject, Ticket};
 use crate::core::Core;
 use crate::io::Map;
 use crate::keys::Keys;
@@ -131,6 +131,7 @@ pub struct Context<'a> {
     pub junk: &'a mut Budget,
     pub pace: &'a mut Pace,
     pub late_finds: &'a mut Vec<LateFind>,
+    pub followed: &'a Followed,
 }
 
 impl Pass {
