@@ -509,3 +509,85 @@ A model that wrote none of these changes judged them from the diffs, and ran not
 | `a_false_receipt_retires_no_server` gives its lie an empty list of stores | As strict | Such a receipt always counts, so the lie is as strong. It is still expected to fail |
 | `members_pick_roles_that_let_them_post` tries to cancel a pick | Stricter | It adds an assertion, and removes nothing |
 | The disk stories' shim can stall a thread, and the app stories' stage counts unread mentions | As strict | The stall is off unless a story asks for it, and only a new story reads the count |
+
+## Changes that came with the redesigns
+
+A model that wrote none of these changes read every change to an existing test, checker or story after a0c9632e. It played the cases marked *seen* on real processes of both versions, and judged the rest by reading.
+Tests that only lost their mark, gained cases or followed a new signature are not listed. No scenario, no limit of the lab and no seed changed.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `relays_that_come_back_empty_are_refilled` waits for a tally after each wipe | **Weaker** | Its timing was changed after it failed, and that hides [a false loss](#what-the-weaker-tests-hide). To let choices come back resealed, and leave out the markers of requests, follows the design |
+| `what_only_two_restored_relays_had_saved_reads_as_lost` expects exit code 4 and "gone" when the third relay was up | **Weaker** | That half was the control, in which nothing is lost. It now requires the false loss |
+| `a_folder_that_was_moved_to_another_disk` and `two_restored_relays` in `lost_posts` require a loss, where they required none | **Weaker** | The same. They do bound it, and show that an acceptance ends it. The old assertion is kept only for a moved folder before the switch of format |
+| `late_writes` leaves `Lost` and `Replaced` out of the gaps that must end | **Weaker** | It was changed after it failed. Its subject, the page's own gap, must still end. But every envelope is given back, so this is the false loss again, and a `Lost` of any length passes |
+| `what_was_read_while_the_relays_ran_on_temporary_folders` expects exit code 4 until the owner accepts | Stricter | Here posts really went with the temporary folder, and the old test took a whole answer without them |
+| `a_private_channel_that_nobody_could_refill` allows other gaps beside the loss, and `wiped_conversation_passes_for_whole` wants no warning on a device that stayed online | As strict | A loss is still required in exactly the same cases |
+| `an_old_post_that_its_sender_offers_again` counts one post fewer at risk | Accepted | The loss must still be told. Nothing asserts that the post was delivered, and not just dropped from the count |
+| `moved_addresses` removes repeats before it compares what was shown | **Weaker in its bound** | It was changed after it failed, from one copy to any number, of which at most one is live. The store shows an id once, so no member sees a repeat. The cause that is given explains two copies, so require at most two |
+| The simulator's members resume a post that is held as "may have been sent before" | **Weaker** | It was changed after compound seeds 14, 88 and 171 failed `sends_complete`. It hides [a post that now waits](#what-the-weaker-tests-hide), and any number of such holds pass |
+| `hostile::moot::shown` leaves out marked posts, and the black box leaves out those marked `removalPending` or `unsynced` | **Weaker where a post must not be shown** | It is stricter where one must be. But a post that is stored and listed with a mark now passes every "is not shown", and `silence` too. Such assertions should include marked posts |
+| `overtaking` expects a post that meets a waiting ban to be marked, where it was held | **Weaker** | No test asks what becomes of it once the ban counts. [It stays](#what-the-weaker-tests-hide). That a made-up ban now folds a member's posts is the design's cost |
+| `hostile::order` compares the order on a screen, and no longer that of dates | **Weaker** | The old assertions are not kept for a community that has not switched, where [they no longer hold](#what-the-weaker-tests-hide) |
+| `old_device_misses_conversations` is deleted, and so is the expected failure of `old_close_new_answer` | **Weaker** | The fix went with its test, also before the switch of format, when such devices still run |
+| `newcomers` no longer has a greeter sign the admission, and expects posts to wait when the signer may rotate | **Weaker beside an earlier release** | It is stricter for this one. The old control, in which a steward is 8 s late and the newcomer misses nothing, is gone with the 15 s wait |
+| `commands_share_a_home` suspends its steward with SIGTSTP, not SIGSTOP | **Weaker** | A frozen steward used to stop no command, and now fails every one after 10 s. `one_owner` requires that it is named, and `suspended-process` says so. Only a guest that can take the home over would restore it |
+| `a_relay_that_refuses_old_dates` allows up to 21 new envelopes after the switch, where it allowed one | Accepted, at a cost | The old bound is kept before the switch. A lying relay now gets a reset signed for each wipe. That is capped at 12 a day, which the test's ten wipes do not reach |
+| The expected failure of `full-disk-resends-a-saved-post` is replaced by a test of a disk that takes no writes | **Weaker** | The new test is sound, but the rolled-back disk is still an open bug and has lost its test. Put that line back |
+| Eleven tests in `wishes` resume held work before their last assertion | Accepted, at a cost | They also require the hold. With true clocks that work used to be done unasked, and now waits for the member |
+| Work that is already done ends and is not set aside, and a copied or moved home holds its work | As strict | The same outcomes are required. A moved home's work must now be done exactly once, after a resume |
+| `the_later_edit_wins_between_two_fast_clocks` is replaced by `wishes::offline_edit_loses_to_a_fast_clock` | As strict | No store could have passed the old one. The later edit wins once it is resumed |
+| The tests of two processes on one disk, in `old_decisions`, `wishes`, `queued_work` and the store, give the work to one client or are deleted | As strict | There is one client now. `e2e::one_owner` plays the order of posts and a queued ban with real processes, and no post may slip past a removal any more |
+| `old_program_takes_the_outbox` is deleted | Accepted | Earlier releases cannot open an upgraded home (*seen* with a0c9632e). No test shows that |
+| The tests of resending in `slow_mode` and of turns in the store are deleted, and `late_copies` expects a mark | Accepted, at a cost | Their successors require one envelope for each post, none hidden, and two of a burst of 20 unmarked. Readers need no longer agree on which |
+| `slow_mode_agrees` wants every saved post | Stricter on losses | But no check under load looks at the marks, so a reader that marks all or none passes |
+| Three cases in `restrictions` expect honest posts to be shown plainly, and a backdated request in `direct` is listed as unverified | Accepted | The first also require no mark. The request's text is still withheld |
+| `a_crowd_of_requests`, `a_gap_in_the_mentions` and `a_channel_that_was_silent` assert what happens, where they had an expected failure | Accepted | Each requires that the reader is told. The request, the mentions and the whole read come no sooner than before |
+| `a_first_follow_that_no_relay_answers` plays the next follow | Stricter, but for one case | It requires a gap, and no old post as news. Under a true clock it no longer requires that there is a mark |
+| Twelve leaves take four rotations, not three, and a page that reaches the present takes one more fetch | Accepted | Both counts are exact, and are the price of a fix |
+| `refills` and `relays` leave announcements out of their counts | As strict | Announcements are new, and the counts are the same |
+| The tests of damaged pages, edited text, passphrases, hidden posts' files and a leaver's channels | Stricter | They want the post back, the text gone or the exact answer, where an error or any warning passed |
+| `watched-channel-stays-unread` is replaced, and `threads.spec.ts` counts two mentions | As strict | The old test asserted a fault. Watching a live channel must still clear it, and a reply now mentions the thread's author |
+| `void-ban-reported` tries more leads, the stored stories' shim fakes two more files' inodes, and the lab vouches for relays that it fills | As strict | They set the scene, and no assertion changed |
+| The new `queue_at_random` excuses a cancelled edit that a backup brought back, and the new `a_channel_is_not_queued_twice` waits until its channel is saved | Accepted | The first needs both the cancelling and a reported refusal. The second asserts the same |
+| The new `a_loss_outlasts_a_relay_that_is_dropped_as_soon_as_it_is_restored` sleeps for 2 s | **Avoids an open bug** | By its author's count, without the pause `relays set` exits with 1 in 7 of 12 runs, and then takes `--anyway`. That has no row and no expected failure |
+
+### What the weaker tests hide
+
+In each case a0c9632e did better.
+
+| Regression | Steps | a0c9632e | Now | What would restore it |
+| --- | --- | --- | --- | --- |
+| A false loss (*seen*), listed as `whole-history-is-called-lost` | Post. Then move the only relay's folder with `cp -a`, or restore two of three relays from backups while the third stays up, or wipe three in turn 12 s apart beside a steward. Read on a new device | Exit code 0, with every post | Every post, "are gone" and exit code 4. After the move, 50 s of a steward did not end it | `verdict::judge` calls all untallied time lost. It would have to believe a backup's date, a relay that stayed up and a finished refill again, and a moved folder needs a sign of its own. Until then, keep the three old assertions as expected failures |
+| A banned member's post stays | A ban arrives before its past, its target posts, and the past arrives | Held, and never stored, unless the search for the past had failed | Stored with `removalPending`, for good. Pages, searches and `moot read` have it, and a new device hides it | When `Reader::judge` finds a marked post silenced, it tells the store nothing, and `Archive::keep` can only lift a mark. Pass the verdict on, and require in `overtaking` that the post goes |
+| A post waits for its author | A client crashes before it has stored a post's sealing, and it would now reach members who have joined since | Sent, if no copy was found | Held until `moot outbox --resume`, so an unattended bot never sends it | Send it when a whole look finds no copy (`NEW_READERS` in `queue/judge.rs`). Or list it, write the excuse into `sends_complete`, and bound the simulator's resumes |
+| An answer precedes its question, listed as `order-without-date` | Clocks are 2 to 5 s apart, in a community that has not switched or in the API's pages | In order | Out of order | Keep the sender's wait until the switch, and play the old assertions on `Moot::before_the_switch` |
+| A device on 0fc936e misses conversations | Begin one on an upgraded device, before the switch | Listed on both | The old device's `dms` is empty, with exit code 0 | Send the short opening until the switch, or list it |
+| A newcomer misses posts | A greeter on an earlier release admits her without history, and someone posts before the rotation | Senders waited 15 s | She never gets the post | Keep the wait until the switch, or list it |
+
+### The rows that left the README
+
+Of the 46 rows that went, 41 have a test that asserts the whole fix. These do not:
+
+| Row | Test |
+| --- | --- |
+| `old-close-new-answer` | None, and it is not fixed. It can happen until the community switches its format |
+| `dated-list-stalls-older-programs` | None. The code that dated a list is gone |
+| `chat-overtakes-a-ban`, `ban-without-a-past-holds-nothing` | They assert only that the post is not shown unmarked. It is stored, and stays after the ban counts |
+| `gaps-in-reactions-and-mentions` | The mentions are as late as before. The test asserts a status field, which the web app does not show |
+
+`newcomer-misses-posts-before-her-rotation` is tested only with staff on this release, and `command-eats-a-mention` is fixed only for a bot that calls `news`.
+
+Eleven rows that stay have lost their expected failure, and only the first says that no test shows it: `full-disk-resends-a-saved-post`, `long-loss-outlasts-a-restore`, `leaver-reads-on`,
+`restored-public-channel-passes-for-whole`, `majority-restored-while-the-third-was-down`, `slow-clock-post-missed`, `order-without-date`, `renamed-on-one-device`, `raid-buries-an-applicant`,
+`dm-under-mentions` and `unanswered-request-after-a-wipe`. The last one's test wipes three of eight relays, and would need five to show what is left.
+
+### Promises that were narrowed
+
+| Where | Change |
+| --- | --- |
+| `blackbox/PROMISES.md`, 89 | All readers of a slow channel were shown the same posts. Now none is hidden, and readers may differ on the marks |
+| The threat model, "Doubt folds a post" | An altered client can post at any rate in slow mode, and its excess is only folded. A moderator's made-up ban folds her target's posts and holds back the target's edits until she is demoted |
+| The threat model, "A whole read has every saved message" | The promise is newly stated, and two of its limits are new: a false tally can leave a message out, and staff can make reads incomplete with a message that never was |
+| The threat model, on what relays see | Markers let a relay link one member's requests to join, to leave and for roles |
+| Unchanged, but no longer true as written | `sends_complete` in `docs/security/promises.md` has no excuse for a held post. In `blackbox/PROMISES.md`, 25 does not hold beside a frozen process, 28 ("the later one wins") needs a resume for a held edit, and 41 says that slow mode is enforced |
