@@ -18,5 +18,3 @@ A real rollback of most relays would do the same, even after the owner had refil
 | Have her vouch for the store on request | A member who had seen a copy serve would then trust the older folder |
 
 **Tests.** `hostile::restored_relays::a_member_who_sees_all_relays_go_back…`, and the fuzz test. With the owner offline the member still waits.
-
-The fix landed as b4dcd2df, whose message was lost by mistake and reads only "x".
