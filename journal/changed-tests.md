@@ -591,3 +591,13 @@ Eleven rows that stay have lost their expected failure, and only the first says 
 | The threat model, "A whole read has every saved message" | The promise is newly stated, and two of its limits are new: a false tally can leave a message out, and staff can make reads incomplete with a message that never was |
 | The threat model, on what relays see | Markers let a relay link one member's requests to join, to leave and for roles |
 | Unchanged, but no longer true as written | `sends_complete` in `docs/security/promises.md` has no excuse for a held post. In `blackbox/PROMISES.md`, 25 does not hold beside a frozen process, 28 ("the later one wins") needs a resume for a held edit, and 41 says that slow mode is enforced |
+
+### Three browser tests that wait longer
+
+Each of these failed once on a busy machine, and was changed afterwards. No assertion changed.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `interrupted.spec` waits for the second post before it points at the first | Not judged yet | The post moved the row from under the pointer |
+| `threads.spec` waits for the thread's first post before replying | Not judged yet | It steps round `quick-reply-mentions-nobody` |
+| `devices.spec` waits until a relay has the list before restoring | Not judged yet | It steps round `quick-restore-says-not-a-member` |

@@ -13,4 +13,11 @@ Each was noticed by the model that wrote the change beside it, mostly by reading
 | `raw-unban-shows-spam` | [Pardons](pardon-brings-back-spam.md) | The purge is kept by the plan of a pardon, which a raw command skips |
 | `offline-reactions-go-by-dates` | [One queue](../one-queue.md) | A reaction has no basis to be overtaken on |
 
+Two more each failed a browser test once, on a busy machine. Their causes were read, and not proved. Those tests now wait past the race, so none shows them.
+
+| Bug | Cause |
+| --- | --- |
+| `quick-reply-mentions-nobody` | The composer takes the root's author from the thread's feed, which may not have loaded. The client should add that mention itself |
+| `quick-restore-says-not-a-member` | A request is listed on the relays only after a backup names them. A device that looks before that takes itself for alone, and does not look again soon |
+
 An older program that has stopped at [the switch of format](../one-switch-of-format.md) also goes on after a change of owner, until the heir signs an action of the new format. It lacks newer posts until it is upgraded.

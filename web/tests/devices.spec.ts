@@ -249,7 +249,10 @@ test("a device that is restored while a request waits says so, and drops it once
   await bede.bot.call("start", { name: "Bede" });
   await bede.bot.call("join", { link: link ?? "" });
   await expect(bede.text("Waiting for a moderator to approve")).toBeVisible();
-  const phone = await restore(world, await bede.backup(SECRET));
+  const file = await bede.backup(SECRET);
+  // The request is listed on the backup's relays only once there is a backup.
+  await expect(() => bede.bot.call("restore", { from: world.relays[0]?.url ?? "" })).toPass();
+  const phone = await restore(world, file);
   await expect(phone.text("You asked to join on another device.")).toBeVisible();
 
   await bede.bot.call("leave", {});

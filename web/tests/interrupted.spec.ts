@@ -9,6 +9,8 @@ test("an edit, a reply and a draft outlast each other, a refusal and their tab",
   const [ada, bede] = await world.community("Ada", "Bede");
   await ada.bot.say("Meet at five");
   await bede.bot.say("Where?");
+  // A post that arrives later moves the row from under the pointer.
+  await expect(ada.post("Where?")).toBeVisible();
   await ada.actOn("Meet at five", "Edit");
   await ada.box.fill("Meet at six");
   await ada.actOn("Where?", "Reply");

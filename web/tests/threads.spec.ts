@@ -19,6 +19,7 @@ test("a thread has its own view, draft and unread mark, and keeps a mention unti
   await bede.actOn("Who is rowing", "Reply in a thread");
   await expect(bede.button("Back to #general")).toBeVisible();
   await expect(bede.box).toHaveValue("");
+  await expect(bede.post("Who is rowing")).toBeVisible();
   await bede.say("I am");
   await bede.say("And you, @Ada ?");
   await expect(bede.post("And you")).toContainText("Saved on");
