@@ -84,7 +84,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [The baseline](baseline.md), [carrying Tidewater](carrying-tidewater.md), and [room to spare](room-to-spare.md), all measured on the first transport
 - [First runs on several machines](first-runs-on-several-machines.md), and [real faults on many](real-faults-on-many-machines.md)
 - [The peak on many machines](the-peak-on-many-machines.md)
-- [Where the time goes at the peak](where-the-time-goes.md), and [overflow checks in releases](overflow-checks.md)
+- [Where the time goes at the peak](where-the-time-goes.md), [what the redesigns cost](what-the-redesigns-cost.md), and [overflow checks in releases](overflow-checks.md)
 
 ## Bugs and attacks
 

@@ -594,10 +594,11 @@ Eleven rows that stay have lost their expected failure, and only the first says 
 
 ### Three browser tests that wait longer
 
-Each of these failed once on a busy machine, and was changed afterwards. No assertion changed.
+Each of these failed once on a busy machine, and was changed afterwards. No assertion changed. A model that did not write the changes judged them by reading.
+The two weaker ones break the rule against retiming a test: fix both races, and take the waits out again.
 
 | Change | Verdict | Reason |
 | --- | --- | --- |
-| `interrupted.spec` waits for the second post before it points at the first | Not judged yet | The post moved the row from under the pointer |
-| `threads.spec` waits for the thread's first post before replying | Not judged yet | It steps round `quick-reply-mentions-nobody` |
-| `devices.spec` waits until a relay has the list before restoring | Not judged yet | It steps round `quick-restore-says-not-a-member` |
+| `interrupted.spec` waits for the second post before it points at the first | As strict | The post moved the row from under the pointer |
+| `threads.spec` waits for the thread's first post before replying | **Weaker** | It steps round `quick-reply-mentions-nobody`, which no test shows now |
+| `devices.spec` waits until a relay has the list before restoring | **Weaker** | It steps round `quick-restore-says-not-a-member`, which no test shows now. Its wait is a `restore` on the first device, which also forces another round there |

@@ -65,3 +65,29 @@ These cover the whole run, and were not split at the 90%.
 
 The machines are busy in bursts, so each must have less to do: first at a rotation, which still makes passes over all epochs, and then for each delivery, which costs a sharing reader 2.5 times the floor.
 The relays are within twice the floor already. A shorter tick would gain 7 ms at the median for 2.4 cores, and is worth it only once the bursts are gone.
+
+## After the redesigns
+
+The same command and seed on d9523c8c, with [tallies, one queue and the rest](what-the-redesigns-cost.md). It is one run on another machine of the same kind, whose host withheld 0.4 of a core, so the two did not take turns.
+A first try filled that machine's disk, which also held the build. **It missed the limit of 250 ms, and broke `delivery` 7 times in 225 million.** The three cases that were printed are one reader's, of messages sent half a second before the demotion, and not shown 21 s later. They are not traced.
+
+| Wait, in ms | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- |
+| Send to read | 18 | 40 | 381 | 10,879 |
+| A ban, until its target is silent | 12 | 70 | 950 | 1,114 |
+| A saved rotation, until it is adopted | 61 | 363 | 792 | 1,362 |
+| A return after 200 epochs | 944 | 3,553 | 5,276 | 5,276 |
+| A first join | 2,036 | 4,557 | 6,090 | 6,090 |
+
+| | Before | After |
+| --- | --- | --- |
+| Cores computing, and in the kernel | 15.3, 5.3 | 16.7, 5.4 |
+| Members', and relays' | 13.7, 5.7 | 15.2, 5.9 |
+| Threads waiting for a core | 14.6 | 28.3 |
+| The median second's p99 | 32 ms | 43 ms |
+| Rotations | 11 | 12, which is the limit |
+| The worst reader's download, over one copy | 1.2 | 2.8 |
+| Events published | 1.23 million | 1.36 million |
+
+Every kind of thread took a little longer, by 2 to 25%, which may be the machine. But the stewards' threads waited twice as long for a core, and the backlog after the demotion lasted 13 s where it had lasted 2.
+The twelfth rotation is a leave's, at the start. The worst reader is probably a tallier, who downloads the channels that she does not follow.
