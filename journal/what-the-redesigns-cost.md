@@ -20,4 +20,15 @@ The proposal had expected about 6,200 to come and 2,500 to go. Marks, bookmarks 
 
 [The whole of Tidewater](where-the-time-goes.md#after-the-redesigns) was slower in its one run, and broke a promise.
 
-BENCH
+`audience-5000` was played in turns on 32 AMD EPYC cores. All six runs kept every promise, and the last missed the limit of 250 ms.
+
+| In order | a0c9632e | d9523c8c |
+| --- | --- | --- |
+| p99, send to read | 170, 133, 129 ms | 197, 137, **352** ms |
+| Seconds that the cores waited for the host | 45, 35, 11 | 57, 7, 87 |
+| Members' cores | 12.5, 12.3, 12.1 | 13.2, 12.9, 14.0 |
+| Relays' cores | 5.5, 5.5, 5.2 | 5.4, 5.2, 5.8 |
+| A member's memory | 34, 35, 33 MB | 36, 39, 38 MB |
+| Rotations | 4 | 5 |
+
+Members cost about 7% more, and there is one more rotation. The p99 follows the host's wait, so these runs cannot say how much of its rise is ours. The changes were not timed one by one.
