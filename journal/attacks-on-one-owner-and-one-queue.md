@@ -18,6 +18,9 @@ A waiting `join` starts from the top whenever the home changes hands, and overru
 Cause: in `crates/moot/src/cli/communities.rs`, `Command::run` marks a join as repeatable with `caller::begin`. Each run calls `home.join`, which asks anew, and `join` calls `set_current`. Only `before` is remembered.
 A second run should remember that it has asked and chosen, and only wait.
 
+Fixed: asking and choosing are now a change that is made once, and a later run only waits. A refusal no longer undoes a later choice either. The tests are in `crates/moot/tests/e2e/run_again.rs`.
+A role's pick, `relays set` and `servers set` are still run again from the top, and were not tried against a later, opposite command.
+
 ## `piped-file-is-cut`
 
 `--file` on a pipe sends what is left of the pipe after a change of owner, and exits with 0. a0c9632e sends all of it.

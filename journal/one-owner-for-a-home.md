@@ -30,7 +30,7 @@ A command tells its guest how far it has got, and waits for the answer before go
 
 | Stage | If the owner goes |
 | --- | --- |
-| Reading, or a change that is safe to repeat (`join`, `relays set`) | It is run again, with the input that it has read |
+| Reading, or a change that is safe to repeat (`relays set`, or a `join` that has asked and only waits) | It is run again, with the input that it has read |
 | Acting | Exit 5 |
 | Queued | Exit 3, with the post's id |
 | Settled | Its own result |

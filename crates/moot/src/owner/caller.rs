@@ -205,9 +205,12 @@ pub async fn act() {
     reach(Stage::Acting).await
 }
 
-/// The same before a change that giving the command again would finish.
+/// The same before a change that giving the command again would finish. The owner need not stay for that.
 pub async fn begin() {
-    reach(Stage::Repeatable).await
+    reach(Stage::Repeatable).await;
+    if let Some(caller) = current() {
+        caller.visit.release_owner();
+    }
 }
 
 /// Says that the change is on the disk, and will go out whatever becomes of this process.

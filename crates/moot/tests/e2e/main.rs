@@ -32,6 +32,7 @@ mod recovery;
 mod relays;
 mod rescue;
 mod roles;
+mod run_again;
 mod sending;
 mod shown;
 mod slow_line;
