@@ -34,6 +34,8 @@ Cause: `Attach::upload` in `cli/files.rs` has the owner open `/proc/GUEST/fd/0` 
 and `Guest::inputs` has none of those bytes. In the first row the owner is the pipe's writer, so the pipe cannot end before the owner has gone, and that waits out `COURTESY` and `DISMISSAL_PATIENCE`.
 `--file <(…)` and named pipes take the same path. The guest should read whatever is not a regular file, and keep it.
 
+Fixed: the guest reads whatever is not a regular file to its end, keeps it in an encrypted temporary file, and gives it to each owner that asks. Keeping it in memory could take a gigabyte.
+
 ## `piped-download-is-doubled`
 
 Beside a steward, give `moot download ID --to >(sleep 5; wc -c)` for 3,000,000 bytes, and kill the steward after 2 s. The reader gets **3,065,536 bytes, and the exit is 0**. a0c9632e gives 3,000,000.

@@ -82,11 +82,11 @@ impl Attach {
             "a message can have at most {MAX_ATTACHMENTS} files"
         );
         let about = |path: &Path| format!("cannot send {}", path.display());
-        let open = |path: &PathBuf| match NewFile::open(caller::path(path)) {
+        let open = |(number, path): (usize, &PathBuf)| match caller::open(number, path) {
             Err(Error::File { error, .. }) => Err(error).context(about(path)),
             opened => opened.context(about(path)),
         };
-        let files = self.files.iter().map(open).collect::<Result<Vec<_>>>()?;
+        let files = self.files.iter().enumerate().map(open).collect::<Result<Vec<_>>>()?;
         let mut uploaded = Vec::new();
         for (file, path) in files.into_iter().zip(&self.files) {
             let watch = progress("uploading", &file.name);

@@ -13,6 +13,7 @@ use std::{env, fs, io};
 
 use base64_simd::STANDARD as BASE64;
 use folkmoot_protocol::ids::MessageId;
+use folkmoot_runtime::files::NewFile;
 use jiff::fmt::temporal::DateTimeParser;
 use jiff::tz::TimeZone;
 use serde::Serialize;
@@ -110,6 +111,34 @@ pub fn read(input: Input) -> io::Result<String> {
     match current() {
         Some(caller) => caller.ask(Ask::Read(input)),
         None => terminal::read(&input),
+    }
+}
+
+/// The command's file of this `number`. The guest reads any but a regular one, and keeps it in case the command is run again.
+pub fn open(number: usize, given: &Path) -> folkmoot_runtime::Result<NewFile> {
+    let place = path(given);
+    match current().filter(|_| !place.is_file()) {
+        Some(caller) => NewFile::from_reader(given, Pipe { caller, number, path: given, at: 0 }),
+        None => NewFile::open(place),
+    }
+}
+
+/// One of the guest's, as far as this run has read it.
+struct Pipe<'a> {
+    caller: Arc<Caller>,
+    number: usize,
+    path: &'a Path,
+    at: u64,
+}
+
+impl io::Read for Pipe<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let (number, path, at, length) = (self.number, self.path.into(), self.at, buffer.len());
+        let text = self.caller.ask(Ask::ReadPipe { number, path, at, length })?;
+        let bytes = BASE64.decode_to_vec(text).map_err(io::Error::other)?;
+        let read = io::Read::read(&mut bytes.as_slice(), buffer)?;
+        self.at += read as u64;
+        Ok(read)
     }
 }
 

@@ -14,6 +14,7 @@ use tokio::net::UnixStream;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::pipes::Pipes;
 use super::wire::{
     self, Ask, Credentials, Ending, FromGuest, FromOwner, Greeting, Life, Line, Request, Stage,
 };
@@ -38,6 +39,7 @@ pub struct Guest<'a> {
     stage: Stage,
     /// All that the command has read, since standard input gives it only once.
     inputs: Vec<Result<String, String>>,
+    pipes: Pipes,
     /// What a short command has written to standard error, and how much of that its earlier runs did.
     notes: (Vec<String>, usize),
     is_interrupted: watch::Receiver<bool>,
@@ -80,6 +82,7 @@ impl<'a> Guest<'a> {
             has_begun: false,
             stage: Stage::Reading,
             inputs: Vec::new(),
+            pipes: Pipes::default(),
             notes: (Vec::new(), 0),
             is_interrupted,
         }
@@ -314,6 +317,10 @@ impl<'a> Guest<'a> {
                 }
                 *read += 1;
                 return Ok(self.inputs[*read - 1].clone());
+            }
+            Ask::ReadPipe { number, path, at, length } => {
+                let bytes = self.pipes.read(number, path.as_ref(), at, length);
+                return Ok(bytes.map(|bytes| BASE64.encode_to_string(bytes)));
             }
             Ask::Reach(stage) => self.stage = stage,
             Ask::Remember => {}

@@ -11,11 +11,13 @@
 //! | `host` | runs each guest's command on a thread, and gives the home up |
 //! | `caller` | how a command reaches its guest |
 //! | `terminal` | the guest's real streams |
+//! | `pipes` | the pipes and devices that a command names, which only the guest opens |
 
 pub mod caller;
 mod guest;
 mod host;
 mod invocation;
+mod pipes;
 mod terminal;
 mod wire;
 

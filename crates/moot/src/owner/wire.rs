@@ -106,6 +106,13 @@ pub enum Ask {
     /// The same, in base64.
     PrintBytes(String),
     Read(Input),
+    /// At most `length` bytes, in base64, of the command's file of this `number`, which is not a regular one. None at its end.
+    ReadPipe {
+        number: usize,
+        path: OsString,
+        at: u64,
+        length: usize,
+    },
     Reach(Stage),
     Remember,
 }

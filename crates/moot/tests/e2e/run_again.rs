@@ -1,10 +1,13 @@
 //! A command that is run again, because the home has changed hands, does nothing twice and loses nothing.
 
+use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use rustix::process::Signal;
 
+use crate::files::write;
 use crate::harness::{Kind, MOOT, Member, Running, World, until};
 
 fn chosen(member: &Member) -> String {
@@ -69,4 +72,58 @@ fn a_join_that_was_declined_does_not_ask_again_or_undo_a_later_choice() {
     assert!(joining.exits(1).errors().contains("declined"));
     assert!(!olive.ok(["applicants"]).contains("ana"));
     assert_eq!(chosen(&ana), "Third");
+}
+
+/// Several blocks, far more than a pipe holds, and no part like another.
+fn long_file() -> Vec<u8> {
+    (0..750_000_u32).flat_map(u32::to_le_bytes).collect()
+}
+
+fn post_long_file(member: &Member) -> String {
+    let file = write(member, "long", &long_file());
+    let id = member.field(["send", "general", "--file", &file], "id");
+    member.read();
+    id
+}
+
+fn last_file(member: &Member) -> Vec<u8> {
+    let (id, to) = (member.list(["read", "general"], "id").pop(), write(member, "got", b""));
+    member.ok(["download", &id.unwrap(), "--to", &to]);
+    fs::read(to).unwrap()
+}
+
+fn named_pipe(member: &Member) -> String {
+    let path = member.home.with_file_name("pipe");
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    path.to_str().unwrap().into()
+}
+
+#[test]
+fn a_piped_file_is_sent_whole_though_the_owner_is_killed_halfway() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, contents) = (&world.owner, long_file());
+    let (steward, path) = (olive.steward(), named_pipe(olive));
+    let sending = olive.start(["send", "general", "--file", &path]);
+    let mut pipe = File::options().write(true).open(&path).unwrap();
+    let (first, second) = contents.split_at(contents.len() / 2);
+    pipe.write_all(first).unwrap();
+    drop(steward);
+    pipe.write_all(second).unwrap();
+    drop(pipe);
+    sending.exits(0);
+    assert_eq!(olive.read().len(), 1);
+    assert!(last_file(olive) == contents);
+}
+
+#[test]
+fn a_file_that_the_owner_itself_pipes_in_is_sent_whole() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, mut shell) = (&world.owner, Command::new("sh"));
+    // The second begins once the first has printed, and so owns the home.
+    let pipeline =
+        r#""$0" download "$ID" --to - | (dd bs=4 count=1 of=/dev/null && exec "$0" "$@")"#;
+    shell.args(["-c", pipeline, MOOT]);
+    shell.env("ID", post_long_file(olive)).env("MOOT_HOME", &olive.home);
+    olive.start_with(shell, ["send", "general", "--file", "/dev/stdin"]).exits(0);
+    assert!(last_file(olive) == long_file()[4..]);
 }

@@ -147,7 +147,7 @@ impl SpoolWriter {
 }
 
 /// Reads no further than is needed to see that it is too large.
-fn spool_pipe(pipe: File, path: &Path) -> Result<Spool> {
+fn spool_pipe(pipe: impl Read, path: &Path) -> Result<Spool> {
     let mut pipe = BufReader::with_capacity(BLOCK_BYTES, pipe.take(MAX_FILE_BYTES as u64 + 1));
     let mut spool = SpoolWriter::create(&std::env::temp_dir(), true)?;
     while let bytes @ [_, ..] = pipe.fill_buf().map_err(Error::at(path))? {
@@ -164,12 +164,19 @@ impl NewFile {
         let path = path.as_ref();
         let file = File::open(path).map_err(Error::at(path))?;
         let about = file.metadata().map_err(Error::at(path))?;
-        let contents = match about.is_file() {
-            true => {
-                Spool { file: Arc::new((file, path.into())), size: about.len(), veil: Veil(None) }
-            }
-            false => spool_pipe(file, path)?,
-        };
+        if !about.is_file() {
+            return Self::from_reader(path, file);
+        }
+        let file = Arc::new((file, path.into()));
+        Self::at(path, Spool { file, size: about.len(), veil: Veil(None) })
+    }
+
+    /// The same for a pipe at `path` that is read through `reader`. It blocks.
+    pub fn from_reader(path: &Path, reader: impl Read) -> Result<Self> {
+        Self::at(path, spool_pipe(reader, path)?)
+    }
+
+    fn at(path: &Path, contents: Spool) -> Result<Self> {
         if contents.size > MAX_FILE_BYTES as u64 {
             return Err(FileError::TooLarge.into());
         }
