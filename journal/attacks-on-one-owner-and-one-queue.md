@@ -42,6 +42,8 @@ Beside a steward, give `moot download ID --to >(sleep 5; wc -c)` for 3,000,000 b
 
 Cause: `download` in `cli/files.rs` treats only `-`, `/dev/stdout` and `/dev/fd/1` as output. The owner writes to any other pipe itself, at `Stage::Reading`, and the next owner writes the file again after the first part.
 
+Fixed: the guest opens the pipe, keeps it open, and is told with each block how far the download has got. The next owner fetches the file again, and goes on from there.
+
 ## `deletion-is-held-for-a-newcomer`
 
 A deletion or post that nothing overtook is held as "it may have been sent before, and new members would now read it too". The deleted post stays readable until its author resumes that. a0c9632e sends everything.

@@ -26,6 +26,8 @@ use crate::owner::caller;
 /// How long a finished command stays to delete and to carry files.
 const TENDING: Duration = Duration::from_secs(5);
 const LEAST_TENDING: Duration = Duration::from_millis(500);
+/// What the guest remembers: how many bytes of a download it has passed on.
+const POURED: &str = "poured";
 
 #[derive(Debug, clap::Args)]
 pub struct Attach {
@@ -171,6 +173,8 @@ async fn download(
             return print(&contents).await;
         } else if is_folder {
             to.join(save_beside_others(&contents, &place, &file.name).await?)
+        } else if Spool::is_stream(&place) {
+            pour(&contents, to).await.map(|()| to.into())?
         } else {
             contents.save(&place, true).await.map(|()| to.into())?
         };
@@ -188,6 +192,23 @@ async fn print(contents: &Spool) -> Result<()> {
     let mut blocks = pin!(contents.blocks());
     while let Some(block) = blocks.try_next().await? {
         caller::print_bytes(&block)?;
+    }
+    Ok(())
+}
+
+/// What has gone into a pipe cannot be taken back, so this goes on from where an earlier run stopped.
+async fn pour(contents: &Spool, to: &Path) -> Result<()> {
+    // The reader of a named pipe waits until it is opened, even for an empty file.
+    caller::write(to, &[])?;
+    let poured: usize = caller::recall(POURED).unwrap_or(0);
+    let (mut blocks, mut end) = (pin!(contents.blocks()), 0);
+    while let Some(block) = blocks.try_next().await? {
+        let known = poured.saturating_sub(end);
+        end += block.len();
+        if end > poured {
+            caller::remember(POURED, end);
+            caller::write(to, &block[known..])?;
+        }
     }
     Ok(())
 }

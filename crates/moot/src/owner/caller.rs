@@ -98,6 +98,12 @@ pub fn print_bytes(bytes: &[u8]) -> io::Result<()> {
     }
 }
 
+/// Has the guest write to a pipe or device of its own.
+pub fn write(to: &Path, bytes: &[u8]) -> io::Result<()> {
+    let caller = current().ok_or(io::ErrorKind::NotConnected)?;
+    caller.ask(Ask::Write(to.into(), BASE64.encode_to_string(bytes))).map(drop)
+}
+
 /// Writes to standard error, from any thread.
 pub fn notes() -> impl Fn(String) + Send + Sync + use<> {
     let outgoing = current().map(|caller| caller.outgoing.clone());

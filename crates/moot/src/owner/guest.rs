@@ -2,7 +2,7 @@
 //! deciding what to do when the owner goes.
 
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
@@ -292,6 +292,17 @@ impl<'a> Guest<'a> {
         }
     }
 
+    /// A failure settles the command, since its memory already counts these bytes as written.
+    fn write(&mut self, to: &Path, text: &str) -> Result<String, String> {
+        let bytes = BASE64.decode_to_vec(text).map_err(std::io::Error::other);
+        let written = bytes.and_then(|bytes| self.pipes.write(to, &bytes));
+        written.map(|()| String::new()).map_err(|error| {
+            let reason = format!("cannot write to {}: {error}", to.display());
+            self.stage = Stage::Settled(self.cut_off(reason.clone()));
+            reason
+        })
+    }
+
     /// `read` counts this run's inputs. It fails with an exit code.
     fn answer(&mut self, ask: Ask, read: &mut usize) -> Result<Result<String, String>, u8> {
         let is_printing = matches!(ask, Ask::Print(_) | Ask::PrintBytes(_));
@@ -322,6 +333,7 @@ impl<'a> Guest<'a> {
                 let bytes = self.pipes.read(number, path.as_ref(), at, length);
                 return Ok(bytes.map(|bytes| BASE64.encode_to_string(bytes)));
             }
+            Ask::Write(path, text) => return Ok(self.write(path.as_ref(), &text)),
             Ask::Reach(stage) => self.stage = stage,
             Ask::Remember => {}
         }

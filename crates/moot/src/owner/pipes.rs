@@ -1,6 +1,8 @@
 //! The pipes and devices that a command names. Their bytes pass only once, so the guest has them, and outlasts any owner.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::Path;
 
 use folkmoot_runtime::Error;
@@ -10,6 +12,8 @@ use folkmoot_runtime::files::{NewFile, Spool};
 pub struct Pipes {
     /// All that came from each, by its place among the command's files.
     read: BTreeMap<usize, Result<Spool, String>>,
+    /// A command writes to one at most. It stays open between runs, or its reader would take that for the end.
+    written: Option<File>,
 }
 
 /// The command names the file.
@@ -33,5 +37,13 @@ impl Pipes {
         let contents = self.read.entry(number).or_insert_with(drain).clone()?;
         let end = contents.size().min(at + length as u64);
         contents.read(at.min(end)..end).map_err(cause)
+    }
+
+    pub fn write(&mut self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let pipe = match self.written.take() {
+            Some(pipe) => pipe,
+            None => File::options().append(true).open(path)?,
+        };
+        self.written.insert(pipe).write_all(bytes)
     }
 }

@@ -113,6 +113,8 @@ pub enum Ask {
         at: u64,
         length: usize,
     },
+    /// Bytes in base64, for the pipe or device at this path.
+    Write(OsString, String),
     Reach(Stage),
     Remember,
 }

@@ -1,7 +1,7 @@
 //! A command that is run again, because the home has changed hands, does nothing twice and loses nothing.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
@@ -126,4 +126,23 @@ fn a_file_that_the_owner_itself_pipes_in_is_sent_whole() {
     shell.env("ID", post_long_file(olive)).env("MOOT_HOME", &olive.home);
     olive.start_with(shell, ["send", "general", "--file", "/dev/stdin"]).exits(0);
     assert!(last_file(olive) == long_file()[4..]);
+}
+
+/// All that comes from a named pipe whose reader pauses after the first byte.
+fn read_slowly(path: &str, meanwhile: impl FnOnce()) -> Vec<u8> {
+    let (mut pipe, mut read) = (File::open(path).unwrap(), vec![0]);
+    pipe.read_exact(&mut read).unwrap();
+    meanwhile();
+    pipe.read_to_end(&mut read).unwrap();
+    read
+}
+
+#[test]
+fn a_download_into_a_pipe_gives_each_byte_once_though_the_owner_is_killed() {
+    let world = World::on(Kind::Ours, 1);
+    let olive = &world.owner;
+    let (id, path, steward) = (post_long_file(olive), named_pipe(olive), olive.steward());
+    let downloading = olive.start(["download", &id, "--to", &path]);
+    assert!(read_slowly(&path, || drop(steward)) == long_file());
+    downloading.exits(0);
 }

@@ -81,16 +81,21 @@ impl Spool {
         })
     }
 
+    /// Whether `path` is a pipe, a device or an open descriptor such as `/dev/fd/3`.
+    pub fn is_stream(path: &Path) -> bool {
+        let is_descriptor =
+            path.is_symlink() && ["/dev", "/proc"].iter().any(|it| path.starts_with(it));
+        is_descriptor || path.metadata().is_ok_and(|there| !there.is_file())
+    }
+
     /// Writes all of it to `path` or nothing. Without `replace`, fails if there is a file there.
     ///
-    /// With it, a pipe, a device or an open descriptor such as `/dev/fd/3` is written to, and not replaced.
+    /// With it, a [stream](Self::is_stream) is written to, and not replaced.
     pub async fn save(&self, path: impl AsRef<Path>, replace: bool) -> Result<()> {
         let (spool, path) = (self.clone(), path.as_ref().to_owned());
         let save = move |path: &Path| {
             let mut bytes = BufReader::with_capacity(BLOCK_BYTES, picture::Cursor::new(&spool));
-            let is_descriptor =
-                path.is_symlink() && ["/dev", "/proc"].iter().any(|it| path.starts_with(it));
-            if replace && (is_descriptor || path.metadata().is_ok_and(|there| !there.is_file())) {
+            if replace && Self::is_stream(path) {
                 return io::copy(&mut bytes, &mut File::options().append(true).open(path)?)
                     .map(drop);
             }
