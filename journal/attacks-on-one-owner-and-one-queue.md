@@ -70,6 +70,9 @@ A command whose output is being read slowly fails when the home changes hands, w
 
 Cause: `Caller::print` in `owner/caller.rs` waits for the guest to have written, and `Guest::answer` settles on failure at the first print. A download could remember its offset, and a read could hand its text over with its ending.
 
+Fixed: a download to standard output is resumed like one into any other pipe. The guest holds any other output back for as long as the command could be run again, and prints it once it knows the ending.
+So no owner stays for a reader, and the rule that nothing is sent after a refused print has gone. Skipping what an earlier run had printed would not do for text, since a second read may give other posts.
+
 ## `owner-reads-a-dead-guests-terminal`
 
 Beside a steward, give `moot send general --file /dev/stdin` at a terminal, and end it with a signal. The steward goes on reading that terminal: of three lines that were typed next, the shell's side got none. On a0c9632e it gets all three.

@@ -170,11 +170,11 @@ async fn download(
         let contents = session.community.download(file, progress("downloading", &file.name)).await;
         let contents = contents.with_context(|| format!("cannot download {}", file.name))?;
         let path = if is_output {
-            return print(&contents).await;
+            return pour(&contents, None).await;
         } else if is_folder {
             to.join(save_beside_others(&contents, &place, &file.name).await?)
         } else if Spool::is_stream(&place) {
-            pour(&contents, to).await.map(|()| to.into())?
+            pour(&contents, Some(to)).await.map(|()| to.into())?
         } else {
             contents.save(&place, true).await.map(|()| to.into())?
         };
@@ -188,16 +188,8 @@ async fn download(
     Ok(())
 }
 
-async fn print(contents: &Spool) -> Result<()> {
-    let mut blocks = pin!(contents.blocks());
-    while let Some(block) = blocks.try_next().await? {
-        caller::print_bytes(&block)?;
-    }
-    Ok(())
-}
-
 /// What has gone into a pipe cannot be taken back, so this goes on from where an earlier run stopped.
-async fn pour(contents: &Spool, to: &Path) -> Result<()> {
+async fn pour(contents: &Spool, to: Option<&Path>) -> Result<()> {
     // The reader of a named pipe waits until it is opened, even for an empty file.
     caller::write(to, &[])?;
     let poured: usize = caller::recall(POURED).unwrap_or(0);

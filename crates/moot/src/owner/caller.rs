@@ -38,8 +38,6 @@ pub(super) struct Caller {
     pub is_interrupted: watch::Receiver<bool>,
     pub unsent: Mutex<Memory>,
     pub has_settled: AtomicBool,
-    /// Something could not be printed, so the guest must be told nothing more, and least of all that the command is done.
-    pub is_cut_off: AtomicBool,
 }
 
 thread_local! {
@@ -70,38 +68,24 @@ impl Caller {
         answer.recv().map_err(|_| io::ErrorKind::ConnectionAborted)?.map_err(io::Error::other)
     }
 
-    fn print(&self, ask: Ask) -> io::Result<()> {
-        // What has begun to print cannot be run again.
-        if is_short() && !self.visit.keep_owner() {
-            self.is_cut_off.store(true, Relaxed);
-        }
-        self.ask(ask).map(drop)
-    }
-
     pub fn is_gone(&self) -> bool {
-        self.outgoing.is_closed() || self.is_cut_off.load(Relaxed)
+        self.outgoing.is_closed()
     }
 }
 
-/// If it cannot be printed, the command ends at its next wait.
+/// If it cannot be printed, the command ends at its next wait. While a short command could still be run again, its guest holds
+/// the text back: until the command acts, settles or ends.
 pub fn print(text: String) {
     match current() {
-        Some(caller) => _ = caller.print(Ask::Print(text)),
+        Some(caller) => _ = caller.ask(Ask::Print(text)),
         None => terminal::print(&text).unwrap_or_else(|code| std::process::exit(code.into())),
     }
 }
 
-pub fn print_bytes(bytes: &[u8]) -> io::Result<()> {
-    match current() {
-        Some(caller) => caller.print(Ask::PrintBytes(BASE64.encode_to_string(bytes))),
-        None => terminal::write(bytes),
-    }
-}
-
-/// Has the guest write to a pipe or device of its own.
-pub fn write(to: &Path, bytes: &[u8]) -> io::Result<()> {
+/// Has the guest write to a pipe or device of its own, or else to standard output.
+pub fn write(to: Option<&Path>, bytes: &[u8]) -> io::Result<()> {
     let caller = current().ok_or(io::ErrorKind::NotConnected)?;
-    caller.ask(Ask::Write(to.into(), BASE64.encode_to_string(bytes))).map(drop)
+    caller.ask(Ask::Write(to.map(OsString::from), BASE64.encode_to_string(bytes))).map(drop)
 }
 
 /// Writes to standard error, from any thread.

@@ -42,7 +42,14 @@ pub struct Guest<'a> {
     pipes: Pipes,
     /// What a short command has written to standard error, and how much of that its earlier runs did.
     notes: (Vec<String>, usize),
+    /// What this run has printed while it could still be run again, and its notes since then.
+    held: Vec<Said>,
     is_interrupted: watch::Receiver<bool>,
+}
+
+enum Said {
+    Output(String),
+    Note(String),
 }
 
 struct Owner {
@@ -61,6 +68,13 @@ enum Parting {
     Ended(Ending),
     Gone,
     Frozen,
+}
+
+impl Parting {
+    /// The command's output could not be printed.
+    fn unheard(code: u8) -> Self {
+        Self::Ended(Ending { code, ..Ending::default() })
+    }
 }
 
 fn frozen(owner: impl std::fmt::Display) -> String {
@@ -84,6 +98,7 @@ impl<'a> Guest<'a> {
             inputs: Vec::new(),
             pipes: Pipes::default(),
             notes: (Vec::new(), 0),
+            held: Vec::new(),
             is_interrupted,
         }
     }
@@ -236,6 +251,7 @@ impl<'a> Guest<'a> {
 
     async fn visit(&mut self, Owner { line, greeting }: &mut Owner) -> Parting {
         (self.has_begun, self.notes.1) = (true, self.notes.0.len());
+        self.held.clear();
         let is_own = greeting.process == self.own.process;
         if !is_own {
             crate::app::give_up_port().await;
@@ -271,13 +287,16 @@ impl<'a> Guest<'a> {
             match said {
                 None => return Parting::Gone,
                 Some(FromOwner::Beat) => {}
-                Some(FromOwner::Note(text)) => self.note(text),
-                Some(FromOwner::End(ending)) => return Parting::Ended(ending),
+                Some(FromOwner::Note(text)) if self.held.is_empty() => self.note(text),
+                Some(FromOwner::Note(text)) => self.held.push(Said::Note(text)),
+                Some(FromOwner::End(ending)) => {
+                    return self.release().err().map_or(Parting::Ended(ending), Parting::unheard);
+                }
                 Some(FromOwner::Ask(ask, memory)) => {
                     self.request.memory.extend(memory);
                     match self.answer(ask, &mut read) {
                         Ok(answer) => next = Some(FromGuest::Answer(answer)),
-                        Err(code) => return Parting::Ended(Ending { code, ..Ending::default() }),
+                        Err(code) => return Parting::unheard(code),
                     }
                 }
             }
@@ -292,12 +311,27 @@ impl<'a> Guest<'a> {
         }
     }
 
+    /// Prints what was held back. It fails with an exit code.
+    fn release(&mut self) -> Result<(), u8> {
+        for said in std::mem::take(&mut self.held) {
+            match said {
+                Said::Output(text) => terminal::print(&text)?,
+                Said::Note(text) => self.note(text),
+            }
+        }
+        Ok(())
+    }
+
     /// A failure settles the command, since its memory already counts these bytes as written.
-    fn write(&mut self, to: &Path, text: &str) -> Result<String, String> {
+    fn write(&mut self, to: Option<&Path>, text: &str) -> Result<String, String> {
         let bytes = BASE64.decode_to_vec(text).map_err(std::io::Error::other);
-        let written = bytes.and_then(|bytes| self.pipes.write(to, &bytes));
+        let written = bytes.and_then(|bytes| match to {
+            Some(path) => self.pipes.write(path, &bytes),
+            None => terminal::write(&bytes),
+        });
         written.map(|()| String::new()).map_err(|error| {
-            let reason = format!("cannot write to {}: {error}", to.display());
+            let name = to.unwrap_or(Path::new("standard output")).display();
+            let reason = format!("cannot write to {name}: {error}");
             self.stage = Stage::Settled(self.cut_off(reason.clone()));
             reason
         })
@@ -305,23 +339,12 @@ impl<'a> Guest<'a> {
 
     /// `read` counts this run's inputs. It fails with an exit code.
     fn answer(&mut self, ask: Ask, read: &mut usize) -> Result<Result<String, String>, u8> {
-        let is_printing = matches!(ask, Ask::Print(_) | Ask::PrintBytes(_));
-        if is_printing && self.own.life == Life::Short {
-            self.stage = match std::mem::replace(&mut self.stage, Stage::Reading) {
-                Stage::Reading => Stage::Settled(self.cut_off(
-                    "the process that had this home open stopped before all was printed".into(),
-                )),
-                Stage::Repeatable => Stage::Acting,
-                later => later,
-            };
-        }
+        let may_run_again = matches!(self.stage, Stage::Reading | Stage::Repeatable);
         match ask {
-            Ask::Print(text) => terminal::print(&text)?,
-            Ask::PrintBytes(text) => {
-                let bytes = BASE64.decode_to_vec(text).map_err(std::io::Error::other);
-                let written = bytes.and_then(|bytes| terminal::write(&bytes));
-                return Ok(written.map(|()| String::new()).map_err(|error| error.to_string()));
+            Ask::Print(text) if may_run_again && self.own.life == Life::Short => {
+                self.held.push(Said::Output(text))
             }
+            Ask::Print(text) => terminal::print(&text)?,
             Ask::Read(input) => {
                 if *read == self.inputs.len() {
                     self.inputs.push(terminal::read(&input).map_err(|error| error.to_string()));
@@ -333,8 +356,11 @@ impl<'a> Guest<'a> {
                 let bytes = self.pipes.read(number, path.as_ref(), at, length);
                 return Ok(bytes.map(|bytes| BASE64.encode_to_string(bytes)));
             }
-            Ask::Write(path, text) => return Ok(self.write(path.as_ref(), &text)),
-            Ask::Reach(stage) => self.stage = stage,
+            Ask::Write(to, text) => return Ok(self.write(to.as_deref().map(Path::new), &text)),
+            Ask::Reach(stage) => {
+                self.stage = stage;
+                self.release()?
+            }
             Ask::Remember => {}
         }
         Ok(Ok(String::new()))

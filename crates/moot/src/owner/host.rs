@@ -85,23 +85,14 @@ impl Visit {
         Self { house, number }
     }
 
-    fn hold_before(&self, phase: Phase) -> bool {
+    /// Has the owner stay for this command, unless it has begun to go.
+    pub fn may_act(&self) -> bool {
         self.house.state.send_if_modified(|state| {
             let is_acting = state.acting.contains(&self.number);
-            let holds = state.phase < phase || is_acting && state.phase < Phase::Closed;
+            let holds = state.phase == Phase::Open || is_acting && state.phase < Phase::Closed;
             state.acting.extend(holds.then_some(self.number));
             holds
         })
-    }
-
-    /// Has the owner stay for this command, unless it has begun to go.
-    pub fn may_act(&self) -> bool {
-        self.hold_before(Phase::Leaving)
-    }
-
-    /// The same, unless it is too late.
-    pub fn keep_owner(&self) -> bool {
-        self.hold_before(Phase::Closed)
     }
 
     pub fn release_owner(&self) {
@@ -287,7 +278,6 @@ fn start(
         is_interrupted,
         unsent: Mutex::default(),
         has_settled: false.into(),
-        is_cut_off: false.into(),
     });
     let thread = thread::Builder::new().name("command".into()).stack_size(COMMAND_STACK_BYTES);
     thread.spawn(move || {

@@ -103,8 +103,6 @@ pub enum FromOwner {
 pub enum Ask {
     /// For standard output.
     Print(String),
-    /// The same, in base64.
-    PrintBytes(String),
     Read(Input),
     /// At most `length` bytes, in base64, of the command's file of this `number`, which is not a regular one. None at its end.
     ReadPipe {
@@ -113,8 +111,8 @@ pub enum Ask {
         at: u64,
         length: usize,
     },
-    /// Bytes in base64, for the pipe or device at this path.
-    Write(OsString, String),
+    /// Bytes in base64, for the pipe or device at this path, or else for standard output.
+    Write(Option<OsString>, String),
     Reach(Stage),
     Remember,
 }

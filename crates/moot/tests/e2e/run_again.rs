@@ -146,3 +146,38 @@ fn a_download_into_a_pipe_gives_each_byte_once_though_the_owner_is_killed() {
     assert!(read_slowly(&path, || drop(steward)) == long_file());
     downloading.exits(0);
 }
+
+/// Starts `moot` with its standard output on a named pipe.
+fn start_into(member: &Member, path: &str, arguments: &[&str]) -> Running {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"exec "$@" >"$0""#, path, MOOT]).process_group(0);
+    member.start_with(shell, arguments.iter().copied())
+}
+
+#[test]
+fn a_slow_reader_gets_everything_once_however_the_home_changes_hands() {
+    let world = World::on(Kind::Ours, 1);
+    let olive = &world.owner;
+    let (id, path) = (post_long_file(olive), named_pipe(olive));
+    for digit in 0..10 {
+        olive.say(&digit.to_string().repeat(8_000));
+    }
+    let (download, read) = (["download", &id, "--to", "-"], ["read", "general"]);
+    let cases = [(&download[..], long_file()), (&read[..], olive.ok(read).into_bytes())];
+    for (arguments, all) in cases {
+        for signal in [Signal::TERM, Signal::KILL] {
+            let mut steward = olive.steward();
+            let command = start_into(olive, &path, arguments);
+            let got = read_slowly(&path, || {
+                steward.signal(signal);
+                steward.wait();
+            });
+            command.exits(0);
+            assert!(got == all, "{arguments:?} after {signal:?}");
+        }
+        let alone = start_into(olive, &path, arguments);
+        let got = read_slowly(&path, || while_suspended(&alone, || ()));
+        alone.exits(0);
+        assert!(got == all, "{arguments:?} after Ctrl-Z");
+    }
+}
