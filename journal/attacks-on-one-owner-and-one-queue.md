@@ -78,6 +78,8 @@ So no owner stays for a reader, and the rule that nothing is sent after a refuse
 Beside a steward, give `moot send general --file /dev/stdin` at a terminal, and end it with a signal. The steward goes on reading that terminal: of three lines that were typed next, the shell's side got none. On a0c9632e it gets all three.
 Nothing is posted. It was played on a pseudo-terminal that was not the steward's own. The cause and the cure are those of `piped-file-is-cut`.
 
+Fixed with `piped-file-is-cut`: the owner opens only regular files. Its test has a pipe in the terminal's place, which takes the same path.
+
 ## `queued-ban-lets-a-later-post-through`
 
 Offline, give `ban WHO` for an ordinary member, and then `send general SECRET`. Reconnect. The banned member reads SECRET, with or without a steward on that home. **a0c9632e does the same,** and the reference promises otherwise only for `--now` and former staff.

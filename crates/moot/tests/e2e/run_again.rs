@@ -1,7 +1,7 @@
 //! A command that is run again, because the home has changed hands, does nothing twice and loses nothing.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
@@ -180,4 +180,19 @@ fn a_slow_reader_gets_everything_once_however_the_home_changes_hands() {
         alone.exits(0);
         assert!(got == all, "{arguments:?} after Ctrl-Z");
     }
+}
+
+#[test]
+fn nobody_goes_on_reading_the_input_of_a_guest_that_has_died() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, mut shell) = (&world.owner, Command::new("sh"));
+    let (_steward, path) = (olive.steward(), named_pipe(olive));
+    shell.args(["-c", r#"exec "$@" <"$0""#, &path, MOOT]);
+    let sending = olive.start_with(shell, ["send", "general", "--file", "/dev/stdin"]);
+    let mut input = File::options().write(true).open(&path).unwrap();
+    input.write_all(&long_file()).unwrap();
+    drop(sending);
+    assert_eq!(input.write_all(b"for the shell\n").unwrap_err().kind(), ErrorKind::BrokenPipe);
+    drop(input);
+    assert!(olive.read().is_empty());
 }
