@@ -19,7 +19,7 @@ Cause: in `crates/moot/src/cli/communities.rs`, `Command::run` marks a join as r
 A second run should remember that it has asked and chosen, and only wait.
 
 Fixed: asking and choosing are now a change that is made once, and a later run only waits. A refusal no longer undoes a later choice either. The tests are in `crates/moot/tests/e2e/run_again.rs`.
-A role's pick, `relays set` and `servers set` are still run again from the top, and were not tried against a later, opposite command.
+A role's pick has the same cure. `relays set` and `servers set` are still run again from the top, and were not tried against a later, opposite command.
 
 ## `piped-file-is-cut`
 

@@ -1,7 +1,7 @@
 //! Making roles of both kinds, and giving, taking and picking member roles.
 
 use anyhow::{Context, Result, ensure};
-use folkmoot_client::{MemberRole, Role, StaffCommand, View};
+use folkmoot_client::{Command as Order, MemberRole, Role, StaffCommand, View};
 use folkmoot_protocol::control::{Permissions, Rank};
 use folkmoot_session::staff::{MemberRoleFields, RoleFields};
 use folkmoot_session::{Error, channel_keys, names, staff};
@@ -10,6 +10,10 @@ use serde_json::json;
 use super::output::{count, remarks, table};
 use super::settings::Switch;
 use super::{Queued, Session, moderation};
+use crate::owner::caller;
+
+/// What the guest remembers once a pick has been asked for.
+const ASKED: &str = "asked";
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -219,8 +223,15 @@ pub async fn give(session: &Session<'_>, role: &str, who: &[String]) -> Result<(
 }
 
 async fn pick(session: &Session<'_>, role: MemberRole, on: bool) -> Result<()> {
-    crate::owner::caller::begin().await;
-    let answer = session.wait(session.patience(), session.community.pick_role(role.id, on)).await?;
+    // If it is run again it only waits, since the member may have asked for the opposite meanwhile.
+    if caller::recall(ASKED) != Some(true) {
+        caller::act().await;
+        session.community.command(Order::PickRole { role: role.id, on }).await?;
+        caller::remember(ASKED, true);
+        caller::begin().await;
+    }
+    let answer = session.community.await_pick(role.id, on);
+    let answer = session.wait(session.patience(), answer).await?;
     if answer.transpose()?.is_none() {
         let mut reason =
             format!("no steward who may do that for the role {} has answered yet", role.name);

@@ -196,3 +196,20 @@ fn nobody_goes_on_reading_the_input_of_a_guest_that_has_died() {
     drop(input);
     assert!(olive.read().is_empty());
 }
+
+#[test]
+fn a_pick_of_a_role_does_not_undo_a_later_drop() {
+    let world = World::on(Kind::Ours, 1);
+    let ([ana], olive, mut job) = (world.admit(["ana"]), &world.owner, Command::new(MOOT));
+    olive.ok(["role", "create", "Birders", "--open"]);
+    job.process_group(0);
+    let picking = ana.start_with(job, ["role", "pick", "Birders", "--timeout", "100s"]);
+    until("it has asked", || ana.list(["outbox"], "text") == ["pick the role Birders"]);
+    while_suspended(&picking, || {
+        let dropped = ana.start(["role", "drop", "Birders", "--timeout", "3s"]).wait();
+        assert!(matches!(dropped.code(), Some(0 | 3)));
+    });
+    let _steward = olive.steward();
+    picking.exits(1);
+    assert!(!olive.ok(["members", "--role", "Birders"]).contains("ana"));
+}

@@ -11,6 +11,11 @@ impl Community {
     /// manages the role. If the caller stops waiting, the request stands.
     pub async fn pick_role(&self, role: RoleId, on: bool) -> Result<()> {
         self.command(Command::PickRole { role, on }).await?;
+        self.await_pick(role, on).await
+    }
+
+    /// The same for a request that has been made already.
+    pub async fn await_pick(&self, role: RoleId, on: bool) -> Result<()> {
         self.until(|status| !status.picks.contains(&(role, on))).await?;
         let item = self.queue().await?.into_iter().find(|it| it.work == Work::Pick { role, on });
         if let Some(reason) = item.and_then(|item| item.held) {
