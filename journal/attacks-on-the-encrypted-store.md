@@ -25,6 +25,9 @@ The journal chose this, but the README, the threat model and `docs/reference/sto
 **Cause.** `Reader::tidy` in `runtime/src/store/erasure.rs` blanks whatever `is_hidden`, within seconds, whether or not a relay still has it.
 It could spare what staff have hidden while that is older than the relays' kept history, or for some days in which an undo is likely. An author's own deletion needs no such delay.
 
+**Narrowed.** `store/spared.rs` keeps hidden text for 30 days, unless most relays have said that they keep the post for that long yet. Sparing only what has already expired would lose a post that expires between the deletion and the undo. Sparing it for good would leave removed text on every disk.
+A relay that has not been reached, or whose document did not come, counts as keeping nothing. The relays' word is all that it goes by, so what they expired under an earlier setting is not spared.
+
 ### `old-release-calls-encrypted-state-damaged`
 
 **New.** With a0c9632e, set a passphrase and queue a post offline. Run the new program once, and then a0c9632e again.

@@ -50,8 +50,14 @@ struct Owner {
 
 impl Owner {
     async fn new(passphrase: Option<&str>) -> Result<Self> {
+        Self::with_retention(passphrase, None).await
+    }
+
+    async fn with_retention(passphrase: Option<&str>, retention: Option<Duration>) -> Result<Self> {
         let folder = tempfile::tempdir().unwrap();
-        let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
+        let mut config = Config::new(folder.path().join("relay"));
+        config.limits.retention = retention;
+        let relay = Relay::start(config).unwrap();
         let home =
             Home::create(folder.path().join("home"), "olive", Identity::generate(), passphrase)?;
         let community = home.found("Commons", vec![relay.url()], Duty::Steward).await?;
@@ -237,6 +243,29 @@ async fn what_staff_hide_leaves_the_disk_and_an_undo_brings_it_back() -> Result<
     olive.community.staff(ban).await?;
     olive.close().await?;
     assert_eq!(holders(&olive.home, WORD), [""; 0]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_undo_needs_no_relay_for_what_the_relays_expire() -> Result<()> {
+    let mut olive = Owner::with_retention(None, Some(Duration::from_secs(2 * 86_400))).await?;
+    let of = olive.post_among_others(WORD).await?;
+    let removal = Field::MessageRemoved(olive.community.me(), of);
+    for field in [removal, Field::ChannelDeleted(olive.general)] {
+        olive.set(field, true).await?;
+        assert_eq!(olive.found(WORD).await?, [""; 0]);
+        // Closing erases all that is due.
+        olive.close().await?;
+        assert!(!holders(&olive.home, WORD).is_empty());
+        olive.reopen(None).await?;
+        olive.set(field, false).await?;
+        let stored = olive.community.page(olive.general, Page::Newest, 99).await?;
+        assert!(stored.iter().any(|post| post.text == WORD));
+    }
+    olive.community.follow(olive.general).await?;
+    olive.set(removal, true).await?;
+    olive.send(Body::Delete { of }).await?;
+    until_gone(&olive.home, WORD).await;
     Ok(())
 }
 

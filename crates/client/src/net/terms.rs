@@ -21,6 +21,15 @@ impl Net {
         now_s.checked_sub(*kept.get(self.majority() - 1)?)
     }
 
+    /// The seconds for which most of the listed relays are known to keep chat. It is 0 until so many have said.
+    pub fn chat_kept_s(&self) -> u64 {
+        let told = self.listed.iter().filter_map(|id| self.relays.get(&id));
+        let told = told.filter(|relay| relay.has_told_terms);
+        let mut kept = Vec::from_iter(told.map(|relay| relay.retention_s.unwrap_or(u64::MAX)));
+        kept.sort_unstable();
+        kept.into_iter().nth_back(self.majority() - 1).unwrap_or(0)
+    }
+
     /// With the former relays, which are given the move and its past.
     pub fn taking_passes(&self) -> RelaySet {
         self.takes_passes

@@ -2,6 +2,7 @@
 //!
 //! Staff can undo what they have hidden, and a ban or a block can change which edit counts. So a row whose text is erased
 //! stays. A reading that needs the text again notes the row as [`Lacking`], which opens a gap, and the relays' copy restores it.
+//! What the relays may not have by then is [spared](super::spared).
 
 use std::collections::BTreeMap;
 
@@ -185,6 +186,10 @@ impl Reader {
     /// Erases each text of a post that is not shown. The post itself need not have come.
     pub(super) fn tidy(&self, of: Subject, view: Option<&View>) -> Result<()> {
         let (archive, post) = (&self.archive, self.archive.stored(of)?);
+        let at_ms = post.as_ref().map(|post| post.at_ms);
+        if archive.spare(of, at_ms.filter(|&at_ms| self.is_hidden(of, at_ms, view)), view)? {
+            return Ok(());
+        }
         let kept = self.kept_edit(of, post.as_ref(), view)?;
         let sql = "SELECT -serial, text FROM amendments
             WHERE (target, channel, author, kind) = (?, ?, ?, 'edit') AND (NOT erased OR wanted)";

@@ -91,10 +91,12 @@ impl Sweeper {
             params![is_last, OLD_TEXT_KEPT_S, ERASURES_PER_STEP],
             Subject::read,
         )?;
+        let released = reader.no_longer_spared(Some(view))?;
         let (placed, newest) = (log.events().len(), log.events().next_back().map(|it| it.id().0));
         let may_begin = is_last || now >= self.next_scan;
         let has_scan = scan_from.is_some() || is_scan_due && may_begin;
-        if (events, last_event) == (placed, newest) && untidy.is_empty() && !has_scan {
+        let mut due = [&untidy[..], &released].concat();
+        if (events, last_event) == (placed, newest) && due.is_empty() && !has_scan {
             return Ok(Swept::All);
         }
 
@@ -107,7 +109,6 @@ impl Sweeper {
         let goes_on = events <= placed && from_newest.next().map(|it| it.id().0) == last_event;
         is_scan_due |= reach.is_anything || !goes_on;
 
-        let mut due = untidy.clone();
         let sql = "SELECT id, channel, author FROM posts WHERE substr(id, 17) = substr(?1, 17) AND id = ?1
             UNION SELECT target, channel, author FROM amendments WHERE target = ?1 AND kind = 'edit'";
         for post in reach.posts {
@@ -131,7 +132,8 @@ impl Sweeper {
         archive.run(sql, params![placed, newest, is_scan_due, scan_from])?;
         transaction.commit()?;
 
-        if scan_from.is_some() || untidy.len() == ERASURES_PER_STEP || is_last && is_scan_due {
+        let has_more = untidy.len().max(released.len()) == ERASURES_PER_STEP;
+        if scan_from.is_some() || has_more || is_last && is_scan_due {
             self.next_look = now;
             return Ok(Swept::Part);
         }
@@ -140,6 +142,8 @@ impl Sweeper {
 }
 
 /// Adds some of the hidden posts that still have text to `due`, from this version down. Gives the next, unless it is through.
+///
+/// It also adds those that were spared and are shown again, so that their wait begins anew if they are hidden once more.
 fn scan(reader: &Reader, view: &View, from: i64, due: &mut Vec<Subject>) -> Result<Option<i64>> {
     let sql = match from >= 0 {
         true => "SELECT id, channel, author, serial, NOT deleted AND (wanted OR erased < 1 + (files NOT NULL)), at_ms
@@ -155,7 +159,9 @@ fn scan(reader: &Reader, view: &View, from: i64, due: &mut Vec<Subject>) -> Resu
         }
         read += 1;
         let of = Subject::read(row)?;
-        if row.get(4)? && reader.is_hidden(of, row.get(5)?, Some(view)) {
+        if row.get(4)?
+            && reader.is_hidden(of, row.get(5)?, Some(view)) != reader.archive.is_spared(of)?
+        {
             due.push(of);
         }
     }
