@@ -58,6 +58,9 @@ Expected: a word about damage. Came: `moot outbox` exits with 0 and lists none o
 
 These names are unlikely by accident.
 
+**Fixed.** Each is now named in a refusal, and a file in `unlogged` without a name of 16 hex digits is left alone. `discarding` counts only if it is empty, and lies beside events that were set aside or a sound `joining`.
+Two tests had made up shorter names in `unlogged`, and now use such names as a relay writes.
+
 ## Leaks
 
 ### `deleted-text-stays-in-unopened-channels`

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::disk::{self, entries_named, unless_missing};
 use crate::error::Error;
 use crate::event::Id;
-use crate::store::Store;
+use crate::store::{Store, strays};
 use crate::transfer::import_into;
 
 /// What a process of a cluster keeps beside its store. The first file names the history of the log that the store follows.
@@ -23,7 +23,7 @@ pub const DIVERGED: &str = "diverged";
 pub const JOINING: &str = "joining";
 /// It says that the store's events have been set aside, and that it is being deleted.
 pub const DISCARDING: &str = "discarding";
-/// Has a file of events for each store that has been discarded.
+/// Has a file of events for each store that has been discarded, named by a random `u64` in 16 hex digits.
 pub const UNLOGGED: &str = "unlogged";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,6 +37,7 @@ pub enum Purpose {
 }
 
 pub fn open(data: &Path, purpose: Purpose) -> Result<Store, Error> {
+    strays::check_cluster_files(data, purpose)?;
     let has = |name| data.join(name).try_exists();
     match purpose {
         Purpose::Export if has(JOINING)? || has(DISCARDING)? || !unlogged(data)?.is_empty() => {
@@ -85,7 +86,10 @@ pub fn mark(data: &Path, name: &str) -> io::Result<()> {
 }
 
 pub fn unlogged(data: &Path) -> io::Result<Vec<PathBuf>> {
-    let is_ours = |name: &str| name.ends_with(".jsonl") && !name.starts_with('.');
+    let is_ours = |name: &str| {
+        let stem = name.strip_suffix(".jsonl").unwrap_or_default();
+        u64::from_str_radix(stem, 16).is_ok_and(|number| format!("{number:016x}") == stem)
+    };
     entries_named(&data.join(UNLOGGED), is_ours)
 }
 

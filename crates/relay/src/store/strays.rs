@@ -1,37 +1,105 @@
 //! Tells a relay's own files from others in its folder, before anything is deleted or called a loss.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use super::manifest::{MANIFEST, ORIGIN, STOPPED};
 use super::{KEYSPACES, VERSION_FILE, journal};
 use crate::disk::{entries, is_intact, unless_missing};
 use crate::error::Error;
-use crate::folder::{DISCARDING, DIVERGED, FOLLOWED, IDENTITY, JOINING};
+use crate::folder::{self, DISCARDING, DIVERGED, FOLLOWED, IDENTITY, JOINING, Purpose};
 use crate::quota;
 
 /// The files that a relay overwrites or deletes. Each of its own is empty, or has a checksum.
 const OWN_FILES: [&str; 8] =
     [MANIFEST, ORIGIN, STOPPED, IDENTITY, FOLLOWED, DIVERGED, JOINING, DISCARDING];
 
-/// Refuses a folder with something that the engine would take for its own, and then fail or panic on.
+/// So much of a journal's start is looked at to tell it from another file.
+const JOURNAL_HEAD_BYTES: u64 = 4_096;
+
+/// Refuses a folder with files that would be obeyed or deleted as a cluster's, and that no cluster has left.
+pub fn check_cluster_files(data: &Path, purpose: Purpose) -> Result<(), Error> {
+    let (mut intact, mut empty, mut others) = (vec![], vec![], vec![]);
+    for name in [IDENTITY, FOLLOWED, DIVERGED, JOINING, DISCARDING] {
+        let path = data.join(name);
+        if path.is_dir() {
+            others.push(name);
+        } else if path.is_file() {
+            match fs::read(path)? {
+                bytes if bytes.is_empty() => empty.push(name),
+                bytes if name != DISCARDING && is_intact(&bytes) => intact.push(name),
+                _ => others.push(name),
+            }
+        }
+    }
+    let has_set_aside = !folder::unlogged(data)?.is_empty();
+    // Beside a cluster's own files they are damaged ones, and joining names those or does without them.
+    if purpose == Purpose::Join || has_set_aside || !intact.is_empty() {
+        others.retain(|&name| name == DISCARDING);
+    }
+    // A store is discarded only while joining, and once its events have been set aside.
+    if empty.contains(&DISCARDING) && !has_set_aside && !intact.contains(&JOINING) {
+        others.push(DISCARDING);
+    }
+    refuse(others.into_iter().map(|name| data.join(name)).collect())
+}
+
+/// Refuses a folder with something that the engine would take for its own, and then delete, or fail or panic on.
 pub fn check_names(data: &Path) -> Result<(), Error> {
     let is_journal =
         |path: &Path| path.extension().is_some_and(|it| it.eq_ignore_ascii_case("jnl"));
-    let journals = Vec::from_iter(journal::files(data)?.into_iter().map(|(_, path)| path));
+    let journals = own_journals(data)?;
     let mut strays = entries(data)?;
-    strays.retain(|path| is_journal(path) && (path.is_dir() || !journals.contains(path)));
+    strays.retain(|path| is_journal(path) && !journals.contains(path));
     for table in entries(&data.join(KEYSPACES))?.into_iter().filter(|path| path.is_dir()) {
-        let files = table_files(&table)?.into_iter();
+        if !is_numbered(&table) {
+            strays.push(table);
+            continue;
+        }
+        let files = table_files(&table)?.into_iter().chain(listed(&table.join("blobs"))?);
         strays.extend(files.filter(|file| file.is_dir() || !is_numbered(file)));
-        strays.extend((!is_numbered(&table)).then_some(table));
+        // The engine clears a folder without this file, and takes any name that begins with `v` for an old list of files.
+        let is_cleared = !table.join("current").try_exists()?;
+        let is_at_risk = |path: &Path| is_cleared || name(path).starts_with('v') && !path.is_dir();
+        strays.extend(listed(&table)?.into_iter().filter(|it| is_at_risk(it) && !is_engines(it)));
     }
     refuse(strays)
 }
 
-/// The files of entries in a table's folder. Like the engine, it passes over those that macOS leaves.
+/// One that does not begin like a journal is still ours, and damaged, if it is the only one, or has a neighbour and is no text.
+fn own_journals(data: &Path) -> Result<Vec<PathBuf>, Error> {
+    let (all, mut own) = (journal::files(data)?, vec![]);
+    for (number, path) in all.iter().filter(|(_, path)| !path.is_dir()) {
+        let mut head = vec![];
+        File::open(path)?.take(JOURNAL_HEAD_BYTES).read_to_end(&mut head)?;
+        let has_neighbour = all.iter().any(|(other, _)| other.abs_diff(*number) == 1);
+        if matches!(head.first(), None | Some(&(0 | journal::START)))
+            || all.len() == 1
+            || has_neighbour && head.contains(&0)
+        {
+            own.push(path.clone());
+        }
+    }
+    Ok(own)
+}
+
+/// Whether the engine gives this name to something in a table's folder.
+fn is_engines(path: &Path) -> bool {
+    let name = name(path);
+    matches!(name, "tables" | "blobs" | "current")
+        || name.starts_with(".tmp")
+        || name.strip_prefix('v').is_some_and(|number| number.parse::<u64>().is_ok())
+}
+
+/// The files of entries in a table's folder.
 pub fn table_files(table: &Path) -> Result<Vec<PathBuf>, Error> {
-    let mut files = entries(&table.join("tables"))?;
+    listed(&table.join("tables"))
+}
+
+/// Like the engine, it passes over the files that macOS leaves.
+fn listed(folder: &Path) -> Result<Vec<PathBuf>, Error> {
+    let mut files = entries(folder)?;
     files.retain(|file| name(file) != ".DS_Store" && !name(file).starts_with("._"));
     Ok(files)
 }
@@ -81,7 +149,6 @@ fn refuse(mut strays: Vec<PathBuf>) -> Result<(), Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::folder::{self, Purpose};
     use crate::store::Store;
 
     fn put(data: &Path, name: &str, bytes: &[u8]) -> PathBuf {
@@ -144,5 +211,35 @@ mod tests {
         folder::open(data.path(), Purpose::Export).unwrap();
         folder::open(data.path(), Purpose::Serve).unwrap();
         assert!(data.path().join("unlogged/._a.jsonl").exists());
+    }
+
+    #[test]
+    fn a_used_folder_obeys_and_deletes_no_stray() {
+        let in_the_engines = [
+            "keyspaces/2024/a.txt",
+            "keyspaces/1/video.mp4",
+            "keyspaces/1/blobs/a.txt",
+            "1.jnl",
+            "2024.jnl",
+        ];
+        let data = tempfile::tempdir().unwrap();
+        let data = data.path();
+        drop(Store::open(data).unwrap());
+        // It goes if the store is deleted.
+        let witness = put(data, "keyspaces/1/notes.txt", b"mine");
+        for name in
+            [DISCARDING, JOINING, DIVERGED, FOLLOWED, IDENTITY].iter().chain(&in_the_engines)
+        {
+            let stray = put(data, name, b"mine");
+            assert_blamed(data, Purpose::Serve, &stray);
+            fs::remove_file(stray).unwrap();
+        }
+        let empty = put(data, DISCARDING, b"");
+        assert!(matches!(folder::open(data, Purpose::Serve), Err(Error::Strays(_))));
+        fs::remove_file(empty).unwrap();
+
+        let events = put(data, "unlogged/a.jsonl", b"mine");
+        folder::open(data, Purpose::Serve).unwrap();
+        assert!(events.exists() && witness.exists());
     }
 }

@@ -205,7 +205,7 @@ fn an_interrupted_conversion_does_not_empty_the_folder() {
     let (before, data, mut lines) = (store(&fixture), fixture.stop(), vec![]);
     folkmoot_relay::export(data.path(), &mut lines).unwrap();
     std::fs::create_dir(data.path().join("unlogged")).unwrap();
-    std::fs::write(data.path().join("unlogged/1.jsonl"), lines).unwrap();
+    std::fs::write(data.path().join("unlogged/0000000000000001.jsonl"), lines).unwrap();
     std::fs::write(data.path().join("discarding"), []).unwrap();
 
     assert!(matches!(folkmoot_relay::export(data.path(), vec![]), Err(Error::Joining(_))));

@@ -304,7 +304,7 @@ fn catching_up_does_not_undo_a_deletion(machines: &mut Machines) {
 
 fn a_damaged_file_beside_the_store_is_named_and_not_believed(machines: &mut Machines) {
     let ([url, ..], data) = (begin_anew(machines, "--kafka-topic=damaged"), machines.relay_data(0));
-    let (aside, identity) = (data.join("unlogged/0.jsonl"), data.join("cluster"));
+    let (aside, identity) = (data.join("unlogged/0000000000000000.jsonl"), data.join("cluster"));
     let spoiled = lines(&notes(1)).replace(r#""content":"""#, r#""content":"x""#);
     fs::create_dir_all(data.join("unlogged")).and_then(|()| fs::write(&aside, spoiled)).unwrap();
     assert!(machines.refusal_to_join(0).contains("0.jsonl is damaged"));
