@@ -77,6 +77,8 @@ Either ask now and then for the amendments of every channel with stored posts, o
 The promise is new. Move `messages.db` to another folder, leave a symbolic link, and run `moot passphrase`. It succeeds, the link is replaced by an encrypted file, and the plain one stays where it was.
 A link to the community's whole folder is fine. **Cause:** `Location::rewrite` in `store/database.rs` renames over the link.
 
+**Fixed.** The copy is made beside the link's target, and replaces that. Syncing the log had looked beside the link too.
+
 ### `sidecar-keeps-its-position`
 
 **Also at a0c9632e.** The `.xmp` file that lies beside a raw photo is sent unchanged with its `GPSLatitude`, since `Cleaned::new` in `files/metadata/mod.rs` passes all text first. So is a raw file that is a zip archive, as `.eip` is, and one of no known format whose Exif lies past 4 MB. All were made-up files.

@@ -164,6 +164,27 @@ async fn a_passphrase_is_set_changed_and_removed_under_a_running_community() -> 
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_passphrase_encrypts_a_linked_database_where_it_lies() -> Result<()> {
+    let mut olive = Owner::new(None).await?;
+    olive.post_among_others(WORD).await?;
+    olive.close().await?;
+    let (links, elsewhere) =
+        (["messages.db", "state.db"].map(|name| olive.file(name)), olive.home.dir().join("disk"));
+    fs::create_dir(&elsewhere).unwrap();
+    for link in &links {
+        let target = elsewhere.join(link.file_name().unwrap()).with_extension("moved");
+        fs::rename(link, &target).and_then(|()| std::os::unix::fs::symlink(target, link)).unwrap();
+    }
+    olive.home.clone().protect(Some("tide".into())).await?;
+    olive.assert_encrypted();
+    assert!(links.iter().all(|link| link.is_symlink()));
+    olive.reopen(Some("tide")).await?;
+    olive.send(Body::text("one more")).await?;
+    assert_eq!(olive.read().await?.len(), 62);
+    Ok(())
+}
+
 /// As an earlier version, or a crash in the middle of a rewrite, leaves a home.
 #[tokio::test(flavor = "multi_thread")]
 async fn plain_databases_under_a_passphrase_are_encrypted_at_the_next_opening() -> Result<()> {

@@ -199,7 +199,8 @@ impl Location {
         if files::shared_pages(&self.path).is_some() {
             return Err(Error::Busy);
         }
-        let ((old, pattern), draft) = (self.seize()?, draft_of(&self.path));
+        let ((old, pattern), file) = (self.seize()?, files::resolved(&self.path)?);
+        let draft = draft_of(&file);
         // The log must go before the copy takes the name, and a crash may come in between.
         if let Err(error) = format::empty_log(&old.connection)
             && !(error.is_corruption() && self.layout.may_lose_rows)
@@ -215,7 +216,7 @@ impl Location {
         }
         drop(old);
         written?;
-        files::replace_database(&draft, &self.path).map_err(Error::at(&self.path))?;
+        files::replace_database(&draft, &file).map_err(Error::at(&file))?;
         let mark = self.mark();
         _ = remove_file(&mark);
         Ok(())
