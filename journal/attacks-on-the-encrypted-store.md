@@ -90,6 +90,9 @@ A link to the community's whole folder is fine. **Cause:** `Location::rewrite` i
 **New.** With a member called ana, `@ana'ya` and `@ana'nın` (Turkish, which joins every ending to a name that way), `@ana.Look here` and `@ana-look` mention nobody, and the sender is not told. At a0c9632e each mentioned her.
 **Cause:** `goes_on` in `session/src/words.rs` joins at an apostrophe or a full stop, and `ENDINGS` has only English ones after an apostrophe. `@ana+maria` and `@ana&bob` still mention ana.
 
+**Narrowed.** A Turkish ending after an apostrophe leaves a name of two letters or more whole, and so does a full stop between a word without capitals and a capital. A member with the longer name still wins.
+Nothing tells `@ana-look` from the `@ana-maria` of someone who has left, so it mentions nobody.
+
 ## Refusals
 
 - **`damage-blocks-a-first-passphrase`, new.** Zero the first 4,096 bytes of one community's `state.db` or `messages.db`. `moot passphrase` exits with 1 and names the file, and the identity's key stays in the clear. At a0c9632e it succeeded. A full disk does the same, until there is room for a copy of the archive.

@@ -13,8 +13,11 @@ const JOINERS: [char; 7] = ['-', '\u{2010}', '.', '\'', '’', '·', '@'];
 /// What may be joined to a person's name and leave it theirs: honorifics, and English's short words.
 const ENDINGS: [(&[char], &[&str]); 2] = [
     (&['-'], &["san", "sama", "kun", "chan", "senpai", "sensei", "nim", "ssi", "ji"]),
-    (&['\'', '’'], &["s", "d", "ll", "re", "ve"]),
+    (&APOSTROPHES, &["s", "d", "ll", "re", "ve"]),
 ];
+const APOSTROPHES: [char; 2] = ['\'', '’'];
+/// Turkish joins its endings to a name with an apostrophe, any number in a row. The first begins with one of these.
+const TURKISH_INITIALS: &str = "aeıiuüyndtlscçmk";
 
 /// Whether a word can end at this character with no space after it: Chinese, Japanese, Thai, Lao, Myanmar and Khmer,
 /// and Korean, which joins particles to its words.
@@ -41,14 +44,31 @@ pub(crate) fn goes_on(rest: &str) -> bool {
     rest.strip_prefix(JOINERS).unwrap_or(rest.trim_start_matches('_')).starts_with(in_word)
 }
 
-/// What follows a person's name, without the ending of `ann-san` or `ann's`.
-pub(crate) fn without_ending(rest: &str) -> &str {
+/// What follows a person's name, without the ending of `ann-san`, `ann's` or `ana'ya`.
+pub(crate) fn without_ending<'a>(name: &str, rest: &'a str) -> &'a str {
+    // One letter before an apostrophe only begins a name, as in `o'neill`.
+    if name.chars().nth_back(1).is_some_and(in_word)
+        && let Some(joined) = rest.strip_prefix(APOSTROPHES)
+        && joined.starts_with(|c| TURKISH_INITIALS.contains(c))
+    {
+        return joined.trim_start_matches(in_word);
+    }
     let after = ENDINGS.iter().find_map(|(marks, endings)| {
         let joined = rest.strip_prefix(*marks)?;
         let (word, after) = joined.split_at(joined.find(|c| !in_word(c)).unwrap_or(joined.len()));
         endings.contains(&word).then_some(after)
     });
     after.unwrap_or(rest)
+}
+
+/// For each full stop, whether it ends a sentence that lacks its space: `ana.Look`, but not `ana.maria` or `Ana.Maria`.
+pub(crate) fn sentence_ends(text: &str) -> Vec<bool> {
+    let text = String::from_iter(text.nfkc());
+    let ends = |(at, _): (usize, &str)| {
+        let word = text[..at].rsplit(|c| !in_word(c)).next().unwrap_or_default();
+        !word.contains(char::is_uppercase) && text[at + 1..].starts_with(char::is_uppercase)
+    };
+    text.match_indices('.').map(ends).collect()
 }
 
 /// Signs that mean something by themselves, unlike punctuation and Markdown's marks.
