@@ -83,6 +83,8 @@ A link to the community's whole folder is fine. **Cause:** `Location::rewrite` i
 
 **Also at a0c9632e.** The `.xmp` file that lies beside a raw photo is sent unchanged with its `GPSLatitude`, since `Cleaned::new` in `files/metadata/mod.rs` passes all text first. So is a raw file that is a zip archive, as `.eip` is, and one of no known format whose Exif lies past 4 MB. All were made-up files.
 
+**Fixed.** A file that is XMP alone is refused, as is a zip archive that lists `manifest.xml` and `CaptureOne`, and a file of no known format is searched to its end. No real `.eip` was at hand to check those two names against.
+
 ## Wrong answers
 
 ### `suffixed-name-mentions-nobody`

@@ -202,6 +202,7 @@ impl Cleaned {
         let (window, edits, needed) = Default::default();
         let mut scan = Scan { spool: &spool, window, edits, needed, work: 0, failure: None };
         let understood = match &scan.array::<12>(0).unwrap_or_default() {
+            _ if scan.from(0, spool.size().min(WINDOW_BYTES)).is_some_and(raw::is_sidecar) => None,
             _ if scan.from(0, spool.size().min(WINDOW_BYTES)).is_some_and(is_text) => Some(()),
             [0xff, 0xd8, 0xff, ..] => pictures::jpeg(&mut scan),
             [0x89, b'P', b'N', b'G', ..] => pictures::png(&mut scan),

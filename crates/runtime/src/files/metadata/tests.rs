@@ -333,6 +333,28 @@ fn a_raw_photo_is_refused_whatever_its_first_bytes() {
 }
 
 #[test]
+fn what_carries_a_raw_photos_position_is_refused_too() {
+    let rdf = "<rdf:RDF xmlns:exif='http://ns.adobe.com/exif/1.0/' exif:GPSLatitude='51,30N'/>";
+    let xmp = format!("<x:xmpmeta xmlns:x='adobe:ns:meta/'>{rdf}</x:xmpmeta>");
+    let wrapped = format!("\u{feff}<?xml version='1.0'?>\n<?xpacket begin='\u{feff}'?>\n{xmp}");
+    let zip = |names: &[u8]| [&b"PK\x03\x04\x14\0"[..], &[7; 100_000], names].concat();
+    for file in [
+        rdf.into(),
+        xmp.clone().into_bytes(),
+        wrapped.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        wrapped.into_bytes(),
+        zip(b"0.IIQ manifest.xml CaptureOne/Settings/0.IIQ.cos"),
+        [&b"\x07NEWCAM"[..], &[1, 2, 3].repeat(2 << 20), &exif()].concat(),
+    ] {
+        assert!(is_refused(&file), "{}", file[..20].escape_ascii());
+    }
+    let quoting = [format!("It has {xmp}"), format!("<svg><metadata>{xmp}</metadata></svg>")];
+    for file in quoting.map(String::into_bytes).into_iter().chain([zip(b"manifest.xml")]) {
+        assert!(cleaned(&file).unwrap() == file);
+    }
+}
+
+#[test]
 fn a_bare_motion_jpeg_is_not_cut_to_its_first_frame() {
     let frame = encoded(ImageFormat::Jpeg);
     let padded = [&frame[..], &[0; 5]].concat();
