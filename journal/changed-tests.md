@@ -565,6 +565,9 @@ In each case a0c9632e did better.
 | A device on 0fc936e misses conversations | Begin one on an upgraded device, before the switch | Listed on both | The old device's `dms` is empty, with exit code 0 | Send the short opening until the switch, or list it |
 | A newcomer misses posts | A greeter on an earlier release admits her without history, and someone posts before the rotation | Senders waited 15 s | She never gets the post | Keep the wait until the switch, or list it |
 
+The banned member's post now goes. `Reader::judge` passes it on again as hidden, and `Archive::silence` takes it out of every reading, as it does after a timeout or a lockdown.
+If the program restarts while the ban waits, no verdict comes, and the post is judged by its date alone.
+
 ### The rows that left the README
 
 Of the 46 rows that went, 41 have a test that asserts the whole fix. These do not:

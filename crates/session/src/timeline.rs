@@ -269,7 +269,7 @@ pub enum Update {
     Gap { channel: Option<ChannelId>, until: u64 },
     /// What this home may lack of a channel has changed, as it does with each page that is fetched.
     GapsChanged(ChannelId),
-    /// Some posts that an undo shows again have been fetched. Their text had been erased.
+    /// Some posts that an undo shows again have been fetched. Their text had been erased. Or a marked post has been taken back.
     Restored,
     /// An edit has named the member in a post that this home lacks. Once fetched, that comes with [`Post::adds_mention`].
     MentionToFetch(AbsentMention),

@@ -87,7 +87,7 @@ pub struct Arrival {
     pub hidden: Option<Hidden>,
     /// If it is hidden by a purge or a removal, what `hidden` would be without that.
     pub if_undone: Option<Hidden>,
-    /// Only a post or an edit has one. If the doubt ends, the message comes again without it.
+    /// Only a post or an edit has one. If the doubt ends, the message comes again without it, hidden if it must go.
     pub mark: Option<PostMark>,
     /// It mentions everyone, or a role that the member had by then, and its author may do that.
     pub mentions_our_crowd: bool,

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Hold, PostMark, StaffCommand};
+use folkmoot_client::{Event, Hidden, Hold, PostMark, StaffCommand};
 use folkmoot_protocol::control::{
     Action, ControlEvent, Draft, Edit, Field, Permissions, Rank, Value,
 };
 use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::message::Body;
 
 use crate::moot::*;
 use crate::obstruction::rotation_without_keys;
@@ -111,6 +112,11 @@ fn shown_despite_a_waiting_ban(has_a_past: bool) -> Vec<String> {
     moot.wait(120);
     assert_eq!(moot.fold(YUL).is_banned(moot.key(XAN)), has_a_past);
     assert_eq!(moot.marked(YUL), [("spam", PostMark::RemovalPending)]);
+    let last_verdict = moot.members[YUL].events.iter().rev().find_map(|event| match event {
+        Event::Message(it) if it.message.content.body == Body::text("spam") => Some(it.hidden),
+        _ => None,
+    });
+    assert_eq!(last_verdict, Some(has_a_past.then_some(Hidden::AuthorRemoved)));
     moot.shown(YUL).into_iter().map(String::from).collect()
 }
 

@@ -1,6 +1,6 @@
-//! Marked posts. One keeps its mark until a copy comes without any, and is then stored anew.
+//! Marked posts. One keeps its mark until a copy comes without any, and is then stored anew. If that copy is hidden, so is the post.
 
-use folkmoot_client::Arrival;
+use folkmoot_client::{Arrival, Hidden};
 use folkmoot_session::api::PostMark;
 use rusqlite::{OptionalExtension, params};
 
@@ -27,6 +27,10 @@ pub(super) const UPGRADE: &str = "
 const STORED: [PostMark; 3] =
     [PostMark::OverSlowMode, PostMark::RemovalPending, PostMark::Unsynced];
 
+/// In the column, for a marked post whose author has turned out to be silenced. No reading has it. The row stays, so that
+/// its serial is not given again.
+pub(super) const SILENCED: usize = 255;
+
 pub(super) fn encode(arrival: &Arrival) -> Option<usize> {
     let mark = PostMark::from(arrival.mark?);
     STORED.iter().position(|&each| each == mark)
@@ -37,12 +41,27 @@ pub(super) fn decode(column: Option<usize>) -> Option<PostMark> {
 }
 
 impl Archive {
+    /// Hides a stored post that was in doubt, if this copy says that its author could not post. Says whether it did.
+    pub(super) fn silence(&self, arrival: &Arrival) -> Result<bool> {
+        let (Some(Hidden::AuthorRemoved | Hidden::TimedOut | Hidden::StaffOnly), true) =
+            (arrival.hidden, arrival.message.content.body.is_post())
+        else {
+            return Ok(false);
+        };
+        let sql = "UPDATE posts SET mark = ?2 WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND mark NOT IN (?2, ?3)";
+        // Slow mode's mark casts no doubt on whether its author could post at the time.
+        let slow = STORED.iter().position(|&each| each == PostMark::OverSlowMode);
+        self.run(sql, params![arrival.message.id.0, SILENCED, slow])
+    }
+
     /// Lifts a stored post's mark if this copy has none, and says whether it did.
     ///
     /// The post takes the next serial, since it is news to whoever is given only unmarked ones.
     pub(super) fn lift_mark(&self, arrival: &Arrival) -> Result<bool> {
-        if arrival.mark.is_some() {
-            return Ok(false);
+        if let Some(mark) = encode(arrival) {
+            // What silenced it has turned out void, and another doubt is left.
+            let sql = "UPDATE posts SET mark = ?2 WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND mark = ?3";
+            return self.run(sql, params![arrival.message.id.0, mark, SILENCED]).map(|_| false);
         }
         let sql = "SELECT serial, deleted FROM posts WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND mark NOT NULL";
         let mut find = self.database.prepare_cached(sql)?;

@@ -7,6 +7,7 @@ use folkmoot_session::timeline::{Part, Replies};
 use rusqlite::params;
 
 use super::archive::time;
+use super::marked::SILENCED;
 use super::{Archive, Reader};
 use crate::Result;
 use crate::limits::MAX_UNREAD_COUNTED;
@@ -51,10 +52,10 @@ impl Reader {
     /// Of those that are stored and shown. Nothing if there are none.
     pub(super) fn replies(&self, channel: ChannelId, root: MessageId) -> Result<Option<Replies>> {
         let sql = "SELECT author, id, at_ms, NOT unverified AND mark IS NULL AND at_ms > ifnull((SELECT read_ms FROM thread_marks WHERE root = ?2), 0)
-            FROM posts WHERE (channel, thread) = (?1, ?2) AND NOT deleted ORDER BY at_ms DESC";
+            FROM posts WHERE (channel, thread) = (?1, ?2) AND NOT deleted AND mark IS NOT ?3 ORDER BY at_ms DESC";
         let mut statement = self.archive.database.prepare_cached(sql)?;
         let (mut rows, mut replies) =
-            (statement.query(params![channel.0, root.0])?, None::<Replies>);
+            (statement.query(params![channel.0, root.0, SILENCED])?, None::<Replies>);
         let mut has_answered = false;
         while replies.is_none_or(|replies| replies.count < MAX_UNREAD_COUNTED)
             && let Some(row) = rows.next()?

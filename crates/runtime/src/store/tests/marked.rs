@@ -46,6 +46,21 @@ async fn a_marked_post_is_listed_but_is_news_only_once_its_mark_is_lifted() {
 }
 
 #[tokio::test]
+async fn a_marked_post_goes_once_its_author_is_silenced_and_returns_if_that_is_void() {
+    for hidden in [Hidden::AuthorRemoved, Hidden::TimedOut, Hidden::StaffOnly] {
+        let (folder, [plain, spam]) = (tempdir().unwrap(), [post(1, "plain"), post(2, "spam")]);
+        let mut process = Process::open(folder.path());
+        let pending = Arrival { mark: Some(PostMark::RemovalPending), ..spam.clone() };
+        process.keep([plain.clone(), pending]).await;
+        process.keep([plain, spam.clone()].map(|it| Arrival { hidden: Some(hidden), ..it })).await;
+        let page = process.reader.page(HALL, Page::Newest, 9).unwrap();
+        assert_eq!(Vec::from_iter(page.iter().map(|post| &*post.text)), ["plain"]);
+        assert_eq!(process.found("spam"), [""; 0]);
+        assert_eq!(process.keep([spam]).await, ["spam"]);
+    }
+}
+
+#[tokio::test]
 async fn lifting_a_mark_keeps_edits_and_deletions() {
     let (folder, posts) = (tempdir().unwrap(), [post(1, "one"), mention(2, "two")]);
     let mut process = Process::open(folder.path());
