@@ -115,7 +115,6 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 Each series names the commit that it applies to with `git am`.
 
-- [Twelve fixes for what the attacks on the redesigns found](trials/after-the-attacks.mbox), on e9e9450c: commands that are run again, pipes, erased posts that relays have expired, strays, and more. Their Rust passes `clippy` but for one warning. **None of their tests has been run,** though their pages say "fixed", and they leave the README's rows to be removed
 - [Pulling chat by its dates](trials/pulling-by-dates.mbox) in a burst, and [excusing the primary for removed authors](trials/removed-authors-and-the-primary.mbox). Neither helped
 - [Holding chat while the log is stale](trials/holding-chat-while-stale.patch), so that [it overtakes no ban](bugs/chat-overtakes-a-ban.md)
 - [Skimming large events](trials/skimming-large-events.mbox) on a thin line, with other changes that have since landed. It cut 30 s to 21, and cost every other join 25 requests

@@ -32,7 +32,6 @@ pub enum Purpose {
     Serve,
     Import,
     Export,
-    #[cfg_attr(not(feature = "kafka"), expect(dead_code))]
     Join,
 }
 
