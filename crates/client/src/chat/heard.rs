@@ -140,7 +140,7 @@ impl Heard {
             if from > lost_s || self.losses.get(&channel) >= Some(&lost_s) {
                 continue;
             }
-            let mut evidence = custody::of_channel(core, fold, channel, core.net.reachable());
+            let mut evidence = custody::of_channel(core, fold, channel, &[], core.net.reachable());
             let read =
                 unread_from.iter().map(|(url, from)| (url.clone(), 0..=from.saturating_sub(1)));
             let (signer, read) = (core.key(), read.collect());

@@ -385,15 +385,13 @@ fn evidence(
     channel: ChannelId,
     answered: RelaySet,
 ) -> Evidence {
-    let mut evidence = custody::of_channel(core, fold, channel, answered);
-    if fold.conversations.contains(channel) {
-        return evidence;
-    }
     // What came before the first address that we know was never ours to read.
-    let addresses = keys.keyring.addresses(&fold.authority, channel.scope()).into_iter();
-    let first = addresses.filter_map(|(epoch, _)| Some(fold.authority.event(epoch)?.at())).min();
-    evidence.since = evidence.since.max(first.unwrap_or(0).saturating_sub(RESUME_SLACK_S));
-    evidence
+    let addresses = match fold.conversations.contains(channel) {
+        true => Vec::new(),
+        false => keys.keyring.addresses(&fold.authority, channel.scope()),
+    };
+    let first_epochs = Vec::from_iter(addresses.into_iter().map(|(epoch, _)| epoch));
+    custody::of_channel(core, fold, channel, &first_epochs, answered)
 }
 
 /// Whether the verdict turns on relays that are about to show whether they have their data.

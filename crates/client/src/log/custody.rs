@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Field};
-use folkmoot_protocol::ids::{ChannelId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 
 use super::fold::Fold;
 use super::{format, rules};
@@ -21,11 +21,24 @@ use crate::{ConversationState, RelayList};
 /// The owner's lists that count, in order.
 type Lists<'a> = [(&'a ControlEvent, RelayList)];
 
+/// Whether every sender of what is read had seen an event. That goes by the log's order, since dates are known only to some seconds.
+type WasSeen<'a> = &'a dyn Fn(EventId) -> bool;
+
 /// For a read of a scope that these relays, listed or former, have `answered` in full. It has no tallies.
 pub fn evidence(core: &Core, fold: &Fold, scope: Scope, answered: RelaySet) -> Evidence {
+    evidence_after(core, fold, scope, answered, &|_| false)
+}
+
+fn evidence_after(
+    core: &Core,
+    fold: &Fold,
+    scope: Scope,
+    answered: RelaySet,
+    was_seen: WasSeen<'_>,
+) -> Evidence {
     let authority = &*fold.authority;
     let all = Vec::from_iter(RelayList::history(authority));
-    let mut lists = listings(authority, &all, scope);
+    let mut lists = listings(authority, &all, scope, was_seen);
     // Until the log has a sound list, there are only the relays in use.
     if lists.is_empty() {
         let relays = core.net.urls().map(|(_, url)| (url, None)).collect();
@@ -37,6 +50,10 @@ pub fn evidence(core: &Core, fold: &Fold, scope: Scope, answered: RelaySet) -> E
         let id = in_use.get(url).copied();
         let state = state(core, &all, url, id, answered);
         let mut relay = Relay { state, ..store(core, authority, &all, url, id) };
+        let reset = format::resets(authority, url).next();
+        if reset.is_some_and(|(second, edit)| relay.began <= second && was_seen(edit)) {
+            relay.began = 0;
+        }
         if let Some(id) = id.filter(|_| state == State::Emptied) {
             let seen = core.net.lost_before(id).unwrap_or(core.io.unix_s());
             (relay.began, relay.restored_before) = (relay.began.max(seen), 0);
@@ -61,10 +78,27 @@ pub fn evidence(core: &Core, fold: &Fold, scope: Scope, answered: RelaySet) -> E
     }
 }
 
-/// The same for one channel or conversation.
-pub fn of_channel(core: &Core, fold: &Fold, channel: ChannelId, answered: RelaySet) -> Evidence {
-    let mut evidence = evidence(core, fold, fold.scope_of(channel), answered);
-    evidence.since = evidence.since.max(rules::first_second(&fold.authority, channel));
+/// The same for one channel or conversation. `first_epochs` has the first of each address that the reader knows, or none for all.
+pub fn of_channel(
+    core: &Core,
+    fold: &Fold,
+    channel: ChannelId,
+    first_epochs: &[EventId],
+    answered: RelaySet,
+) -> Evidence {
+    let authority = &*fold.authority;
+    let namings =
+        Vec::from_iter(authority.all_edits(Field::ChannelName(channel)).map(|it| it.id()));
+    let was_seen = |event| {
+        let precedes = |all: &[EventId]| {
+            !all.is_empty() && all.iter().all(|&later| authority.in_past(event, later))
+        };
+        precedes(&namings) || precedes(first_epochs)
+    };
+    let mut evidence = evidence_after(core, fold, fold.scope_of(channel), answered, &was_seen);
+    let first_key = first_epochs.iter().filter_map(|&it| Some(authority.event(it)?.at())).min();
+    evidence.since = (evidence.since.max(rules::first_second(authority, channel)))
+        .max(first_key.unwrap_or(0).saturating_sub(RESUME_SLACK_S));
     if let Some(entry) = fold.conversations.get(channel) {
         // No move copies a conversation, and no refill but that of a device which keeps it.
         let relays = evidence.lists.iter_mut().flat_map(|list| &mut list.relays);
@@ -226,9 +260,14 @@ fn store(
 }
 
 /// Each run of the owner's lists that name the same relays, after any that a thief made.
-fn listings(authority: &Authority, all: &Lists<'_>, scope: Scope) -> Vec<Listing> {
+fn listings(
+    authority: &Authority,
+    all: &Lists<'_>,
+    scope: Scope,
+    was_seen: WasSeen<'_>,
+) -> Vec<Listing> {
     let runs = Vec::from_iter(all.chunk_by(|a, b| a.1.listed == b.1.listed));
-    let stolen = stolen_lists(authority, all);
+    let stolen = stolen_lists(authority, all, was_seen);
     let places =
         Vec::from_iter((stolen.len()..).zip(&runs).flat_map(|(at, run)| vec![at; run.len()]));
     // The first list after the one at `from` that has retired a relay after a copy.
@@ -260,9 +299,13 @@ fn listings(authority: &Authority, all: &Lists<'_>, scope: Scope) -> Vec<Listing
         let (event, list) = &run[0];
         let from = if first == 0 { 0 } else { event.at().saturating_sub(RESUME_SLACK_S) };
         // The next list may have arrived long after its date. Only a retirement shows that it has.
-        let next = all.get(first + run.len()).filter(|_| !list.listed.iter().any(leaving));
-        let until = next
-            .map_or(u64::MAX, |(next, _)| next.at().max(event.at()).saturating_add(MARK_SLACK_S));
+        let until = match all.get(first + run.len()) {
+            Some((next, _)) if was_seen(next.id()) => 0,
+            Some((next, _)) if !list.listed.iter().any(leaving) => {
+                next.at().max(event.at()).saturating_add(MARK_SLACK_S)
+            }
+            _ => u64::MAX,
+        };
         let relays = list.listed.iter().map(|url| (url.clone(), handover(url, first))).collect();
         listings.push(Listing { seconds: from..=until, relays });
         first += run.len();
@@ -274,13 +317,18 @@ fn listings(authority: &Authority, all: &Lists<'_>, scope: Scope) -> Vec<Listing
 fn stolen_lists(
     authority: &Authority,
     all: &Lists<'_>,
+    was_seen: WasSeen<'_>,
 ) -> Vec<(std::ops::RangeInclusive<u64>, Vec<String>)> {
+    let until = |end: &ControlEvent| match was_seen(end.id()) {
+        true => 0,
+        false => end.at().saturating_add(MARK_SLACK_S),
+    };
     let void = authority.all_edits(Field::Relays).filter(|edit| {
         authority.event_rank(edit.id()).is_none() && authority.was_authorised(edit.id())
     });
     // A thief can date his list as he likes.
     let mut stolen = Vec::from_iter(void.filter_map(|edit| {
-        let until = rules::ended_term(authority, edit)?.1.at().saturating_add(MARK_SLACK_S);
+        let until = until(rules::ended_term(authority, edit)?.1);
         Some((0..=until, RelayList::set_by(edit.action())?.listed))
     }));
     // If we hold no list with one of his relays, it may have saved messages alone.
@@ -289,7 +337,7 @@ fn stolen_lists(
             let is_known = all.iter().any(|(_, list)| list.listed.contains(url))
                 || stolen.iter().any(|(_, urls)| urls.contains(url));
             if !is_known {
-                stolen.push((0..=event.at().saturating_add(MARK_SLACK_S), vec![url.clone()]));
+                stolen.push((0..=until(event), vec![url.clone()]));
             }
         }
     }

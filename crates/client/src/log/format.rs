@@ -73,7 +73,7 @@ pub fn reset(
 }
 
 /// The seconds of a relay's resets that have not been undone, the newest first.
-fn resets(authority: &Authority, url: &str) -> impl Iterator<Item = (u64, EventId)> {
+pub(super) fn resets(authority: &Authority, url: &str) -> impl Iterator<Item = (u64, EventId)> {
     let all = authority.editions_in(reset_field(url, u64::MAX)..=reset_field(url, 0));
     all.filter_map(|edition| match edition {
         (Field::Extension(_, subject), Value::Flag(true), edit) => {

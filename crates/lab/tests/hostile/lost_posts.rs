@@ -573,3 +573,25 @@ fn a_newcomer_without_history_is_not_told_that_tallied_posts_from_before_her_are
     let gaps = stored_gaps(&moot, newcomer);
     assert!(gaps.iter().all(|gap| gap.cause == Cause::Unfetched), "{gaps:?}");
 }
+
+#[test]
+fn a_channel_that_is_made_just_after_a_loss_has_lost_nothing() {
+    const LATER: ChannelId = ChannelId([3; 16]);
+    for is_rescued in [true, false] {
+        let mut moot = with_a_quiet_channel(3);
+        if is_rescued {
+            stop(&mut moot, 1..3);
+            Move::new(&mut moot).finish(Command::Rescue(urls(0..1)));
+            moot.address.relays = urls(0..1);
+        } else {
+            wipe(&mut moot, 0..3);
+            while moot.members[OWNER].client.view().reset_at("ws://0") == 0 {
+                moot.tick();
+            }
+        }
+        moot.set(OWNER, Field::ChannelName(LATER), Setting::Text("later".into()));
+        let general = moot.general();
+        assert!(loss(&mut moot, general).is_some(), "{is_rescued}");
+        assert_eq!(loss(&mut moot, LATER), None, "{is_rescued}");
+    }
+}
