@@ -21,3 +21,6 @@ The tests are `it_does_so_too_if_the_owner_lacks` and `and_in_a_large_private_ch
 **Ordinary members' refills** were at first left out, or one made-up rotation would have every member download that junk. They copy these envelopes too, until 4 MiB that they cannot open has come (`and_an_ordinary_members`). Beyond that it takes a steward, and the test's second case is expected to fail.
 
 **Since then** a refill copies by id whatever a tally names, with no key and past any junk (`hostile::tallying::a_refill_copies_what_a_tally_names`). What is left is a message that only purged accounts could have tallied, as in that second case.
+
+**How it ended.** A total bounded the junk, and so does a pace. After 4 MiB a member's refill notes its page, copies all else by the write keys that it knows, and then comes back to that page at 48 KiB a second. It earns no mark before it has ended, or a steward who came later would take the relay for whole.
+Slowing the whole refill was smaller, but junk would then hold up the posts that she can open. The test's 9.6 MB now pass. A flood can still delay the copy until the last holder has gone.

@@ -3,7 +3,7 @@
 use folkmoot_feeds::ShortId;
 use folkmoot_protocol::wire::Received;
 
-use super::{Context, Pass, Share, Stage, expired, is_coming};
+use super::{Context, Pass, Share, Stage, Unattested, expired, is_coming};
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
@@ -29,7 +29,8 @@ impl Pass {
             return Some(Stage::Trimming(search));
         }
         let Share { sources, targets, .. } = self.share;
-        let count = if context.job.terms.is_thrifty { THRIFTY_BATCH } else { COMPARISON_PAGE };
+        let is_sparing = context.job.terms.is_thrifty || self.share.unattested == Unattested::Paced;
+        let count = if is_sparing { THRIFTY_BATCH } else { COMPARISON_PAGE };
         let targets = targets - expired(context.core, context.job, self.share.until);
         let (Job { draft, addresses, .. }, net) = (&mut *context.job, &context.core.net);
         let followed = context.followed;

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 
-use super::{Context, Pass, Share, Stage, expired};
+use super::{Context, Pass, Share, Stage, Unattested, expired};
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
@@ -108,6 +108,17 @@ impl Pass {
             ..self.share
         }));
         (self.share.sources, self.share.targets) = (sources - pacing, targets - pacing);
+    }
+
+    /// Goes back to what it has put off, or else finishes. So no mark says that a target has everything before it has that too.
+    pub(super) fn resume_unattested(&mut self, core: &mut Core, fold: &Fold) -> Stage {
+        let Unattested::PutOff(until) = self.share.unattested else {
+            return self.finish(core, fold);
+        };
+        (self.share.unattested, self.share.until) = (Unattested::Paced, until);
+        self.beyond.clear();
+        self.chat.finish(core, fold);
+        Stage::Addresses(core.io.now)
     }
 
     pub(super) fn finish(&mut self, core: &mut Core, fold: &Fold) -> Stage {

@@ -48,7 +48,18 @@ pub struct Share {
     pub until: Option<u64>,
     /// Set once it keeps to the members' keys.
     pub round: Option<Round>,
+    pub unattested: Unattested,
     pub is_patient: bool,
+}
+
+/// How a pass copies what names a void epoch that we cannot open, if its job does that at all.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Unattested {
+    InStep,
+    /// There is too much junk among it, so all else goes first. It has been copied down to this page.
+    PutOff(Option<u64>),
+    /// The pass has come back to that page, and goes on slowly.
+    Paced,
 }
 
 #[derive(Debug)]
@@ -220,7 +231,10 @@ impl Pass {
             authors.note_junk(&event, &self.keys);
         }
         if !self.chat.unattested.is_empty() && !job.is_fit(core, fold, keys, &event) {
-            job.terms.unattested_bytes = job.terms.unattested_bytes.saturating_sub(bytes);
+            match (self.share.unattested, &mut job.terms.unattested_bytes) {
+                (Unattested::InStep, Some(left)) => *left = left.saturating_sub(bytes),
+                _ => job.unattested.charge(bytes, MEMBERS_UNATTESTED_PACE, core.io.now),
+            }
         }
         match self.stage {
             Stage::Listing(_) if self.page.envelopes.contains_key(&id) => {
@@ -243,11 +257,15 @@ impl Pass {
     /// Goes as far as it can. It has ended once it has no targets.
     pub fn drive(&mut self, context: &mut Context<'_>) {
         while !self.share.targets.is_empty() {
-            let is_spent = context.job.terms.unattested_bytes == 0
-                && !std::mem::take(&mut self.chat.unattested).is_empty();
+            let is_spent = context.job.terms.unattested_bytes == Some(0)
+                && self.share.unattested == Unattested::InStep;
             if (is_spent || self.keys_left_out != context.job.keys_left_out())
                 && !matches!(self.stage, Stage::FetchingTallied(_) | Stage::Draining)
             {
+                if is_spent {
+                    self.share.unattested = Unattested::PutOff(self.share.until);
+                    self.chat.unattested.clear();
+                }
                 // The page begins again, with fewer authors.
                 self.stop(context.core);
                 (self.keys_left_out, self.stage) =
@@ -285,7 +303,9 @@ impl Pass {
             }
             job.begin(core, fold, keys);
         }
-        if job.terms.unattested_bytes > 0 {
+        if job.terms.unattested_bytes.is_some()
+            && !matches!(self.share.unattested, Unattested::PutOff(_))
+        {
             self.chat.unattested = subject.unattested(fold, keys);
         }
         let mut places = subject.places(core, fold);
@@ -335,6 +355,9 @@ impl Pass {
             self.chat.finish(core, fold);
             self.split_off.push(Share { targets: behind, ..self.share });
             self.share.targets = self.share.targets - behind;
+        }
+        if self.share.unattested == Unattested::Paced {
+            return core.io.due(job.unattested.available_at(MEMBERS_UNATTESTED_PACE));
         }
         let is_limited = job.terms.is_thrifty && job.authors.is_none();
         if !is_limited || core.io.due(junk.available_at(MEMBERS_COMPARISON_JUNK)) {

@@ -68,7 +68,7 @@ impl Pass {
     ) -> Stage {
         let givers = self.share.sources & core.net.with_feeds();
         if givers.is_empty() || self.tallied.owed.is_empty() || job.terms.reach != Reach::Whole {
-            return self.finish(core, fold);
+            return self.resume_unattested(core, fold);
         }
         let next = Vec::from_iter(
             std::iter::from_fn(|| self.tallied.owed.pop_first()).take(COMPARISON_PAGE),

@@ -193,9 +193,9 @@ impl Watch {
             reach,
             is_requested: false,
             unattested_bytes: match self.role {
-                _ if !has_lost => 0,
-                Role::Member => MEMBERS_UNATTESTED_BYTES,
-                _ => usize::MAX,
+                _ if !has_lost => None,
+                Role::Member => Some(MEMBERS_UNATTESTED_BYTES),
+                _ => Some(usize::MAX),
             },
             is_thrifty,
             audit,
