@@ -19,6 +19,12 @@ A thief can make up such rotations for ever, so his word ends when he is purged,
 
 **Cost.** No traffic. If none of the staff holds such a key, the move needs `--anyway`, even if nothing was said under it, and [reads stay marked](thiefs-unused-key-marks-reads.md).
 
-## Still open
+## A purge is no acceptance
 
-`purged-thiefs-key-passes-for-unused`: after a purge of the earlier owner, a move off other relays than his takes his unopened rotations for unused. The end of the second test is expected to fail.
+`purged-thiefs-key-passes-for-unused`: after a purge of the earlier owner, a move off other relays than his takes his unopened rotations for unused. So it was until the owner could accept a loss.
+
+A purge now changes nothing. The doubt ends when an acceptance covers the time from the rotation's date to the end of its signer's term, and reads then warn. He cannot date a rotation outside that term, so one acceptance from its start covers all that he makes up later.
+The special case for a thief's own relays went with it. A member's explicit attestation still counts after an acceptance, since that key can yet come.
+
+The span ends with the term, and not with the rotation that replaced the key. An acceptance covers no later time than its own, and that rotation may not have been made yet.
+The price is one command, and in an older community a switch of format before it. The refusal of a move names it, and so does an incomplete read of the owner's.

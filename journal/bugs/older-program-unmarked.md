@@ -20,3 +20,8 @@ A reader without the key cannot tell the bytes apart, so it must mark both or ne
 **Later.** An [independent review](../bugs-said-to-have-no-fix.md) found no fix either, so this is a limit in the threat model.
 
 [The switch of format](../one-switch-of-format.md) does not reach these programs' past messages, which stay as they are. It ends new cases only where such a program stops at an action that it cannot read, which was not tried.
+
+**How it ended.** The owner can now [accept a loss](heirs-retire-drops-posts.md#a-purge-is-no-acceptance), so a doubt can outlast a purge and still be ended. In a community that is older than attestations such a page stays marked until she does (`an_older_programs_message_still_marks`).
+
+The other half was a community founded with attestations that such a program had joined. No release could make one: 8d005a7 has no attestations, and 0.1.0 has both those and the links that 8d005a7 cannot read. Its test, which posted with no attestation in a new community, is gone.
+It was proposed to imply an attestation for every rotation before the switch of format. That would let former staff mark pages in every community of 0.1.0 to a0c9632e, for the sake of none.

@@ -78,6 +78,10 @@ pub const RESCUE_RISK: &str = "The relays in reach may lack a recent ban, demoti
 pub const COPY_UNFINISHED: &str = "the community has moved, but not all of its history could be copied. \
     The former relays are still read, and retiring them copies from them again";
 
+/// The owner's way out of the doubt about a key that only former staff or an earlier owner may have.
+pub const KEY_MAY_BE_GONE: &str = "If a key from a term that is over can no longer come, as when only a thief had it, the owner can give up \
+    whatever was said under it with `moot format accept --from WHEN`. Reads then only warn.";
+
 /// Why the former relays cannot be retired yet, and who can do something about it.
 pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
     let mut lines = vec![
@@ -128,6 +132,9 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
             Vec::from_iter(named).join(", ")
         ));
     }
+    if owed.iter().any(|each| each.lacks_keys) {
+        lines.push(format!("- {KEY_MAY_BE_GONE}"));
+    }
     lines.push(
         "Until then they are still read, and one that has lost its data stays owed. The owner retires them on the Trust page or with `moot relays retire`, where --anyway gives this up."
             .to_owned(),
@@ -147,6 +154,9 @@ pub fn files_owed(view: &View, owed: &[Scope]) -> String {
         lines.push(format!(
             "- {name} needs a member who has all its keys to open the app or run `moot servers copy`: {who}."
         ));
+    }
+    if view.authority().succession().is_some() {
+        lines.push(format!("- {KEY_MAY_BE_GONE}"));
     }
     lines.push("Until then the old servers are still read. Give the change again when that is done, or with --anyway to give those files up.".into());
     lines.join("\n")

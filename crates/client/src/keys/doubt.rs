@@ -7,14 +7,13 @@ use std::ops::RangeInclusive;
 
 use folkmoot_protocol::ids::{EventId, Scope};
 
-use super::attestations::{may_be_unattested, was_owners};
+use super::attestations::may_be_unattested;
 use super::missing_keys;
 use super::unplaced::Unplaced;
 use super::void_search::VoidSearch;
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::EPOCH_DATE_MARGIN;
-use crate::log::abandoned::was_a_thiefs;
 use crate::log::fold::Fold;
 use crate::log::rules::sponsor;
 
@@ -124,9 +123,6 @@ pub fn of_a_move(
     doubt.is_firm |= newest.any(|epoch| !authority.in_past(list, epoch));
     // Whoever sends under these knows that the former relays save nothing.
     doubt.epochs.retain(|&epoch| !authority.in_past(list, epoch));
-    // A thief can hold up a copy from his own relays anyway, so there not even a purge makes his rotations pass for unused.
-    doubt.is_firm |= doubt.epochs.iter().any(|&epoch| was_owners(authority, epoch))
-        && core.net.former_urls().iter().any(|url| was_a_thiefs(authority, url));
     doubt
 }
 

@@ -14,7 +14,7 @@ use folkmoot_protocol::keys::SignedHeader;
 use crate::keys::Keys;
 use crate::limits::EPOCH_DATE_MARGIN;
 use crate::log::fold::Fold;
-use crate::log::rules::ended_term;
+use crate::log::rules::{ended_term, is_staff};
 
 /// The void rotations whose addresses we do not know, and at which a message from these Unix seconds may be.
 pub fn unlocated(
@@ -66,6 +66,21 @@ pub fn may_have_rotated(
             .map_or(u64::MAX, |next| next.at().saturating_add(margin));
         first <= *seconds.end() && *seconds.start() <= last
     })
+}
+
+/// The Unix seconds from the first in which a rotation can have been current to the end of its signer's term, if that is over.
+pub fn rest_of_term(authority: &Authority, rotation: &ControlEvent) -> Option<RangeInclusive<u64>> {
+    let signer = rotation.signer();
+    let date = |id| authority.event(id).map(|event| event.at());
+    let ended = ended_term(authority, rotation).map(|(_, ending)| ending.at()).or_else(|| {
+        let succession = || authority.succession().filter(|_| authority.has_owned(signer));
+        let ended = authority.term_endings(signer).flatten().filter_map(date).max();
+        let ended = ended.or_else(|| succession().map(|it| it.at()));
+        let ended = ended.or_else(|| authority.last_put_out(Scope::Community, signer));
+        ended.filter(|_| !is_staff(authority, signer))
+    })?;
+    let appointed = authority.grant_of(rotation).and_then(date).unwrap_or(0);
+    Some(rotation.at().max(appointed).min(ended)..=ended)
 }
 
 /// The holders of grants that the end of someone else's term made void. Messages may have been saved under their keys, or in their channels.

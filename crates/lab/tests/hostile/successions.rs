@@ -375,7 +375,39 @@ fn a_later_move_waits_for_a_thiefs_key() {
     moot.wait(60);
     assert!(is_owed_for_a_key(&mut moot));
     purge_the_thief(&mut moot);
-    known_bug("purged-thiefs-key-passes-for-unused", is_owed_for_a_key(&mut moot));
+    assert!(is_owed_for_a_key(&mut moot));
+
+    // Neither of these covers all the time in which his key can have been in use.
+    let (taken, now) = (moot.fold(XAN).succession().unwrap().at(), moot.unix_s());
+    moot.order(XAN, StaffCommand::accept(taken + 1, now, now));
+    moot.order(XAN, StaffCommand::accept(0, taken - 1, now));
+    assert!(is_owed_for_a_key(&mut moot));
+    accept_all(&mut moot, XAN);
+    assert!(!is_owed_for_a_key(&mut moot));
+}
+
+pub fn accept_all(moot: &mut Moot, owner: usize) {
+    moot.order(owner, StaffCommand::accept(0, u64::MAX, moot.unix_s()));
+    moot.wait(10);
+}
+
+#[test]
+fn an_acceptance_lets_the_heir_retire_a_thiefs_relays_without_his_key() {
+    let mut moot = taken_without_the_thiefs_key(true);
+    assert!(is_owed_for_a_key(&mut moot));
+    accept_all(&mut moot, XAN);
+    assert!(!is_owed_for_a_key(&mut moot));
+}
+
+#[test]
+fn a_read_of_a_purged_thiefs_term_is_incomplete_until_the_heir_accepts_that_and_then_warns() {
+    let mut moot = taken_without_the_thiefs_key(false);
+    purge_the_thief(&mut moot);
+    let general = moot.general();
+    assert!(!reads_whole(&mut moot, XAN, general));
+    accept_all(&mut moot, XAN);
+    assert!(reads_whole(&mut moot, XAN, general));
+    assert_eq!(crate::filled_gaps::stored_causes(&moot, XAN), [folkmoot_client::Cause::Accepted]);
 }
 
 #[test]
@@ -397,7 +429,10 @@ fn a_channel_key_that_only_a_thief_had_marks_no_reads() {
         crate::old_decisions::set_steward(&mut moot, XAN, true);
         take_over(&mut moot, XAN, last_good);
         assert!(moot.fold(ANN).is_member(VAULT.scope(), moot.key(ANN)));
-        reads_whole(&mut moot, ANN, VAULT)
+        let is_whole = reads_whole(&mut moot, ANN, VAULT);
+        accept_all(&mut moot, XAN);
+        assert!(reads_whole(&mut moot, ANN, VAULT));
+        is_whole
     };
     assert!(reads_whole_after(false));
     known_bug("thiefs-unused-key-marks-reads", reads_whole_after(true));

@@ -1,7 +1,7 @@
 //! A real message under an epoch that the reader cannot open is not taken for made up, and a move does not leave it behind.
 
 use folkmoot_client::{Arrival, Command, Event, Hidden, StaffCommand};
-use folkmoot_protocol::control::{Action, Field};
+use folkmoot_protocol::control::{Action, Draft, Field};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::{Prefix, SignedHeader};
 use folkmoot_protocol::message::Body;
@@ -11,23 +11,15 @@ use crate::attestations::{
     attestations_by_xan, flood, grow, purge, talk_with_no_other_staff_online,
 };
 use crate::flooder::Flooder;
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, VAULT, stop, with_a_private_channel};
 use crate::refills::wipe;
+use crate::successions::accept_all;
 use crate::traces::wipe_each_relay;
 use crate::traffic::*;
 use crate::whole_pages::{drop_envelopes_at, made_up_rotation, read_afresh, whole};
 
 const MARKED: (Vec<String>, bool) = (Vec::new(), true);
-
-/// A limit in the threat model: the read lacks an older program's message, and does not say so.
-#[track_caller]
-fn expect_an_unmarked_page(moot: &mut Moot) {
-    let (shown, is_marked) = read_afresh(moot);
-    assert!(shown.is_empty(), "{shown:?}");
-    known_bug("older-program-unmarked", is_marked);
-}
 
 /// The relays give the keys of this epoch to nobody but Xan, who has them.
 fn withhold_keys(moot: &mut Moot, epoch: EventId) -> Lies {
@@ -149,7 +141,7 @@ fn so_does_a_stewards_refill() {
 #[test]
 fn and_an_ordinary_members() {
     assert!(does_a_members_refill_copy_it(0));
-    known_bug("large-move-drops-unattested", does_a_members_refill_copy_it(1_200));
+    assert!(does_a_members_refill_copy_it(1_200));
 }
 
 /// A stranger has buried it under so many envelopes of 8 KB.
@@ -342,40 +334,33 @@ fn what_was_said_before_there_were_attestations_marks_its_page() {
 }
 
 #[test]
-fn in_a_community_older_than_attestations_a_purge_ends_the_doubt_about_a_made_up_rotation() {
+fn in_a_community_older_than_attestations_an_acceptance_ends_the_doubt_about_a_made_up_rotation() {
     let mut moot = Moot::older_than_attestations(3, true);
     moot.post(XAN, "said", moot.now().unix_ms);
-    let made_up = made_up_rotation(&moot);
+    let (made_up, again) = (made_up_rotation(&moot), made_up_rotation(&moot));
     moot.ban(OWNER, moot.key(MEG));
     moot.forge(MEG, made_up);
     assert_eq!(read_afresh(&mut moot), (vec!["said".into()], true));
     purge(&mut moot, MEG);
+    assert_eq!(read_afresh(&mut moot), (vec!["said".into()], true));
+    moot.order(OWNER, StaffCommand::switch_format());
+    accept_all(&mut moot, OWNER);
+    assert_eq!(read_afresh(&mut moot), whole("said"));
+
+    // So it does about any that she makes up later.
+    let made_up = Draft { at: moot.unix_s(), ..again };
+    moot.forge(MEG, made_up);
     assert_eq!(read_afresh(&mut moot), whole("said"));
 }
 
 #[test]
-fn an_older_programs_message_marks_no_page_in_an_older_community_once_its_rotator_is_purged() {
+fn an_older_programs_message_still_marks_its_page_once_its_rotator_is_purged() {
     let mut moot = Moot::older_than_attestations(3, true);
     post_with_older_programs_alone(&mut moot);
     moot.restart_with_records(OWNER);
     moot.wait(10);
     purge(&mut moot, MEG);
-    expect_an_unmarked_page(&mut moot);
-}
-
-/// A reader sees the same when Meg has made her rotation up. It takes a link of the earlier form to let such programs in.
-#[test]
-fn an_older_programs_message_marks_no_page_if_its_rotator_is_purged_or_older_too() {
-    let mut moot = Moot::on(3, true);
-    post_bare(&mut moot, XAN);
-    moot.restart_with_records(OWNER);
-    moot.wait(10);
-    purge(&mut moot, MEG);
-    expect_an_unmarked_page(&mut moot);
-
-    let mut moot = Moot::on(3, true);
-    post_with_older_programs_alone(&mut moot);
-    expect_an_unmarked_page(&mut moot);
+    assert_is_marked_and_holds_a_move(&mut moot);
 }
 
 #[test]
