@@ -1,4 +1,4 @@
-# A steward without the early keys refills none of their files (partly fixed)
+# A steward without the early keys refills none of their files
 
 Found by a model that tested the owner's tools from outside.
 
@@ -15,4 +15,6 @@ Found by a model that tested the owner's tools from outside.
 - Relays could list a community's files. Blossom lists only by uploader, and ours are unlinkable on purpose. The copier could not tell a file from a liar's junk, and its author could not delete her copy, since they would share no key.
 - Staff with keys could publish the hashes and authors. That tells those who may not read a post who sent a file and when, and the copier would still not see deletions.
 
-**Test.** `e2e::moved_files::keyless_steward_refills_no_files`. Its first half is expected to fail.
+**Test.** `e2e::moved_files::keyless_steward_refills_no_files`. 
+
+**How it ended.** [File notes](../file-notes.md) name no author, and carry deletions. A steward without the keys refills by them, and the author can delete her copies. What is left is files from earlier releases, which have no note.

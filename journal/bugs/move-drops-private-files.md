@@ -14,3 +14,5 @@
 
 **Why no check can tell.** Take a channel with no files whose one online member is honest, and one with a file whose one online member lies. The owner cannot open the posts, and servers do not list files by channel, so she sees the same in both.
 Whatever lets the first change finish lets the second. Waiting for every member would refuse nearly every honest change, and asking for the hashes proves only that those were copied. Each author's own device copies her files whatever receipts there are, for as long as the old servers run.
+
+**How it ended.** That argument missed that the author can name her files when she posts. [File notes](../file-notes.md) let the owner check each hash herself, and the test is a plain assertion. Files from earlier releases still rest on a member's word.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use folkmoot_relay::{Config, Relay};
 use folkmoot_runtime::client::{Command, InviteTerms, Outcome, Setting, StaffCommand};
-use folkmoot_runtime::files::{Fault, FileError, NewFile, Spool, Transferred};
+use folkmoot_runtime::files::{Copied, Fault, FileError, NewFile, Spool, Transferred};
 use folkmoot_runtime::protocol::control::Field;
 use folkmoot_runtime::protocol::file::{Attachment, Blob, Picture};
 use folkmoot_runtime::protocol::ids::{ChannelId, MessageId};
@@ -847,38 +847,101 @@ async fn a_proxys_page_is_no_lost_file() {
     assert!(new[0].has(&files[0].blob));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_false_receipt_retires_no_server() {
-    let (mut world, new) = (World::new(1).await, [Server::start().await]);
-    let (_home, member) = world.admit().await;
-    let (owner, den) = (std::mem::replace(&mut world.owner, member.clone()), ChannelId([0x80; 16]));
-    let name = (Field::ChannelName(den), Setting::Text(String::new()));
-    let members = vec![owner.me(), member.me()];
-    owner.staff(StaffCommand::Edit(vec![name])).await.unwrap();
-    owner.staff(StaffCommand::AddToChannel { channel: den, members }).await.unwrap();
-    owner.staff(StaffCommand::Rotate(den.scope())).await.unwrap();
-    while !member.latest_view().await.unwrap().is_in(den, member.me()) {
-        sleep(Duration::from_millis(50)).await;
-    }
-    let files = [world.upload(b"x").await.unwrap()];
-    member.send_tracked(den, captioned(&files)).await.unwrap().saved().await.unwrap();
-    let (scope, targets, reason) = (den.scope(), vec![owner.me()], String::new());
-    owner.staff(StaffCommand::Kick { scope, targets, reason }).await.unwrap();
+/// A private channel without the owner, whose one member is the world's `owner` from then on.
+struct Den {
+    world: World,
+    owner: Community,
+    channel: ChannelId,
+    _home: Home,
+}
 
-    // So that her client cannot make her word true.
-    world.servers[0].be(Mood::Down);
-    let lie = async {
-        loop {
-            if let Some(change) = member.latest_view().await.unwrap().file_move() {
-                let (stores, copied) = (Default::default(), vec![scope]);
-                break member.command(Command::FileReceipts { change, stores, copied }).await;
-            }
+impl Den {
+    async fn new() -> Self {
+        let mut world = World::new(1).await;
+        let (_home, member) = world.admit().await;
+        let (owner, channel) =
+            (std::mem::replace(&mut world.owner, member.clone()), ChannelId([0x80; 16]));
+        let name = (Field::ChannelName(channel), Setting::Text(String::new()));
+        let members = vec![owner.me(), member.me()];
+        owner.staff(StaffCommand::Edit(vec![name])).await.unwrap();
+        owner.staff(StaffCommand::AddToChannel { channel, members }).await.unwrap();
+        owner.staff(StaffCommand::Rotate(channel.scope())).await.unwrap();
+        while !member.latest_view().await.unwrap().is_in(channel, member.me()) {
             sleep(Duration::from_millis(50)).await;
         }
-    };
-    let (moved, lied) = tokio::join!(owner.set_file_servers(urls(&new), false), lie);
-    lied.unwrap();
-    known_bug::known_bug("move-drops-private-files", moved.is_err() || new[0].has(&files[0].blob));
+        Self { world, owner, channel, _home }
+    }
+
+    async fn send(&self, body: Body) -> MessageId {
+        let mut sent = self.world.owner.send_tracked(self.channel, body).await.unwrap();
+        sent.saved().await.unwrap();
+        sent.id
+    }
+
+    async fn post(&self, bytes: &[u8]) -> (MessageId, Blob) {
+        let files = [self.world.upload(bytes).await.unwrap()];
+        (self.send(captioned(&files)).await, files[0].blob.clone())
+    }
+
+    async fn put_the_owner_out(&self) {
+        let (scope, targets, reason) = (self.channel.scope(), vec![self.owner.me()], String::new());
+        self.owner.staff(StaffCommand::Kick { scope, targets, reason }).await.unwrap();
+    }
+
+    /// The member says at once that the files are copied.
+    async fn move_on_a_false_receipt(&self, to: &[Server]) -> Result<Copied, Error> {
+        let member = &self.world.owner;
+        let lie = async {
+            loop {
+                if let Some(change) = member.latest_view().await.unwrap().file_move() {
+                    let (stores, copied) = (Default::default(), vec![self.channel.scope()]);
+                    break member.command(Command::FileReceipts { change, stores, copied }).await;
+                }
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let (moved, lied) = tokio::join!(self.owner.set_file_servers(urls(to), false), lie);
+        lied.unwrap();
+        moved
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_false_receipt_retires_no_server() {
+    let (den, new) = (Den::new().await, [Server::start().await]);
+    den.post(b"x").await;
+    den.put_the_owner_out().await;
+    // So that her client cannot make her word true.
+    den.world.servers[0].be(Mood::Down);
+    let moved = den.move_on_a_false_receipt(&new).await;
+    assert!(matches!(moved, Err(Error::Files(FileError::NotCopied(_)))), "{moved:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_owner_copies_what_a_false_receipt_leaves_and_its_author_can_delete_that() {
+    let (den, new) = (Den::new().await, [Server::start().await]);
+    let ((post, kept), (deleted, gone)) = (den.post(&[7; 200_000]).await, den.post(b"x").await);
+    den.send(Body::Delete { of: deleted }).await;
+    assert!(den.world.owner.discard_deleted_files().await.unwrap());
+    den.put_the_owner_out().await;
+    let Copied { checked, lost, .. } = den.move_on_a_false_receipt(&new).await.unwrap();
+    assert_eq!((checked, lost), (1, 0));
+    assert!(new[0].has(&kept) && !new[0].has(&gone));
+    den.send(Body::Delete { of: post }).await;
+    until("the owner's copy is deleted", || !new[0].has(&kept)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_owner_takes_no_damaged_copy_of_a_file_that_she_cannot_open() {
+    let (den, new) = (Den::new().await, [Server::start().await]);
+    let (_, blob) = den.post(&[7; 200_000]).await;
+    den.put_the_owner_out().await;
+    let copy = new[0].folder(&blob);
+    std::fs::create_dir_all(&copy).unwrap();
+    let length = folkmoot_runtime::protocol::file::sealed_size(blob.size) as usize;
+    std::fs::write(copy.join("ab".repeat(32)), vec![0; length]).unwrap();
+    den.move_on_a_false_receipt(&new).await.unwrap();
+    assert!(copy.read_dir().unwrap().count() > 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -195,7 +195,9 @@ pub enum Outcome {
     /// What may still be on the former relays alone. If there is nothing, they can be retired.
     Owed(Vec<Owed>),
     /// The private scopes whose files nobody has said are copied: for the owner all, and for another member their own.
+    /// For her it takes a loan of their keys too.
     FilesOwed(Vec<Scope>),
+    NotedFiles(Box<super::NotedFiles>),
     /// What the relays in reach had came before this, as [`Event::Message`].
     Amendments {
         /// The Unix seconds of which none is missing, but for what is `left`. Nothing if too few relays answered in time.

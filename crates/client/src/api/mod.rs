@@ -6,6 +6,7 @@ mod file_stores;
 mod gap;
 mod gaps;
 mod io;
+mod noted_files;
 mod status;
 mod work;
 
@@ -15,5 +16,6 @@ pub use file_stores::FileStores;
 pub use gap::*;
 pub use gaps::Gaps;
 pub use io::*;
+pub use noted_files::NotedFiles;
 pub use status::*;
 pub use work::*;

@@ -63,6 +63,12 @@ impl Borrowed {
         self.epochs.get(&epoch).map(|epoch| &epoch.text_key)
     }
 
+    pub fn text_key_starting_with(&self, start: &[u8]) -> Option<&TextKey> {
+        let least = EventId(std::array::from_fn(|i| start.get(i).copied().unwrap_or(0)));
+        let (id, epoch) = self.epochs.range(least..).next()?;
+        id.0.starts_with(start).then_some(&epoch.text_key)
+    }
+
     pub fn address(&self, epoch: EventId) -> Option<&Secret> {
         self.epochs.get(&epoch).map(|epoch| &epoch.address)
     }

@@ -8,7 +8,8 @@ use folkmoot_protocol::control::{Action, ControlEvent, Edit, Extension, Field, V
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
 use super::rules::{ended_term, former_members, former_staff};
-use super::urls;
+use super::{custody, urls};
+use crate::limits::CARRYING_AWAITED_S;
 use crate::{RelayList, Setting, StaffCommand, View};
 
 const FILES_MOVING: Field = Extension::FILES_MOVING.field();
@@ -56,6 +57,28 @@ impl View {
         relays.flat_map(|list| list.listed).chain(listed).collect()
     }
 
+    /// The retired servers that may still have files of direct conversations, each with the Unix second until which it is wanted.
+    /// Only their two members' devices can find those.
+    pub fn grace_servers(&self, now: u64) -> Vec<(String, u64)> {
+        let (authority, all) = (self.authority(), Vec::from_iter(lists(self.authority())));
+        let mut named = [self.file_servers(), self.former_file_servers()].concat();
+        let mut wanted = Vec::new();
+        for change in all.windows(2).rev() {
+            let ((_, before), (edit, _)) = (change[0], change[1]);
+            let until = edit.at().saturating_add(CARRYING_AWAITED_S);
+            for url in servers(before) {
+                if !named.contains(&url)
+                    && now < until
+                    && custody::had_company(authority, edit.at())
+                {
+                    named.push(url.clone());
+                    wanted.push((url, until));
+                }
+            }
+        }
+        wanted
+    }
+
     /// Those who once had to copy others' files in `scope`, and no longer do.
     pub fn former_copiers(&self, scope: Scope) -> Vec<MemberKey> {
         match scope {
@@ -79,6 +102,11 @@ impl View {
         let at = |field| Some(authority.event(authority.edition(field)?.1)?.at());
         at(Field::Relays).max(at(Field::FileServers)).unwrap_or(0)
     }
+}
+
+/// The newest list that has had former servers.
+pub fn last_open_list(authority: &Authority) -> Option<EventId> {
+    lists(authority).filter(|(edit, _)| is_open(edit)).last().map(|(edit, _)| edit.id())
 }
 
 fn open_edit(authority: &Authority) -> Option<EventId> {

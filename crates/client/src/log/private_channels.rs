@@ -246,10 +246,18 @@ pub fn is_open_to_the_removed(authority: &Authority, scope: Scope) -> bool {
     pending.iter().any(|removal| should_be_out(removal) && !never_had_key(removal.target))
 }
 
-/// The owner's newest list that has had former relays. Members [lend](crate::moving) her the addresses from before it.
+/// The owner's newest list that has had former relays or servers. Members [lend](crate::moving) her the addresses from before it.
 pub fn last_move(authority: &Authority) -> Option<EventId> {
     let moves = RelayList::history(authority).filter(|(_, list)| !list.former.is_empty());
-    moves.last().map(|(edit, _)| edit.id())
+    let relays = moves.last().map(|(edit, _)| edit.id());
+    let is_later = |&servers: &EventId| relays.is_none_or(|it| !authority.in_past(servers, it));
+    super::file_servers::last_open_list(authority).filter(is_later).or(relays)
+}
+
+/// Whether [`last_move`] can change with it.
+pub fn may_begin_a_move(action: &Action) -> bool {
+    matches!(action, Action::Edit { edits }
+        if edits.iter().any(|edit| matches!(edit.field, Field::Relays | Field::FileServers)))
 }
 
 /// Whether a private channel without the owner is still at an address that it had before the list `moved`.

@@ -1,6 +1,7 @@
 //! A member's word that the files of a private channel are on the listed servers.
 //!
-//! The owner cannot read the posts that name those files, so she has to take it. If she lacks early keys of the public channels, she takes the staff's for those.
+//! The owner cannot read the posts that name those files. The member also lends her the keys of their [notes](super::file_notes), so she has
+//! to take that word only for files that have none. If she lacks early keys of the public channels, she takes the staff's for those.
 //! The copying itself is the driver's work.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -9,8 +10,9 @@ use std::time::Duration;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
-use folkmoot_protocol::wire::{NostrId, Payload, Place, Received};
+use folkmoot_protocol::wire::{NostrId, Payload, Place, Received, Tag};
 
+use super::loans::Loans;
 use super::receipts::{self, Receipts};
 use super::{copyable, has_history};
 use crate::core::Core;
@@ -64,6 +66,8 @@ struct Request {
 struct Exchange {
     unsaved: Vec<(NostrId, Scope)>,
     searches: Vec<SearchId>,
+    /// The addresses of the loans that it reads.
+    loans: BTreeSet<Tag>,
     until: Duration,
 }
 
@@ -77,6 +81,8 @@ pub struct FileReceipts {
     stores: FileStores,
     signers: Receipts,
     copied: BTreeSet<Scope>,
+    loans: Loans,
+    lenders: Receipts,
 }
 
 /// What stands for the edit in a receipt's key, or with a scope in its address. So these pass for no receipt of messages.
@@ -90,7 +96,18 @@ impl FileReceipts {
     }
 
     /// Returns whether it was one of these.
-    pub fn receive(&mut self, core: &Core, fold: &Fold, event: &Received) -> bool {
+    pub fn receive(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &mut Keys,
+        event: &Received,
+    ) -> bool {
+        let is_at = |it: &Exchange| event.addresses.iter().any(|tag| it.loans.contains(tag));
+        if self.exchange.as_ref().is_some_and(is_at) {
+            self.lenders.receive(core, fold, keys, event);
+            return true;
+        }
         let Some(member) = self.signers.signer(event.pubkey) else { return false };
         if let Ok(Payload::Receipt { scope, from }) = core.address.control.open(&event.content)
             && !FileStores::from_lines(&from).are_lost_by(&self.stores)
@@ -103,10 +120,12 @@ impl FileReceipts {
         true
     }
 
-    pub fn drive(&mut self, core: &mut Core, fold: &Fold) {
+    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
         let Some(&Request { task, change, .. }) = self.asked.front() else { return };
-        let mut exchange = self.exchange.take().unwrap_or_else(|| self.begin(core, fold, change));
-        let Exchange { unsaved, searches, until } = &mut exchange;
+        let mut exchange =
+            self.exchange.take().unwrap_or_else(|| self.begin(core, fold, keys, change));
+        self.loans.drive(core, fold, keys, change);
+        let Exchange { unsaved, searches, until, .. } = &mut exchange;
         searches.retain(|&each| !core.net.was_dropped(each) && core.net.finished(each).is_none());
         unsaved.retain(|&(envelope, scope)| {
             let is_saved = core.net.acks(&envelope) >= core.net.majority();
@@ -119,18 +138,22 @@ impl FileReceipts {
             }
             !is_over
         });
-        if !unsaved.is_empty() || !searches.is_empty() {
+        let is_lending = !self.loans.are_saved() && !core.io.due(*until);
+        if !unsaved.is_empty() || !searches.is_empty() || is_lending {
             return self.exchange = Some(exchange);
         }
-        let result = Ok(Outcome::FilesOwed(self.owed(core, fold, change)));
+        std::mem::take(&mut self.loans).abandon(core);
+        let owed =
+            self.owed(core, fold, change).into_iter().chain(unlent(core, fold, keys, change));
+        let result = Ok(Outcome::FilesOwed(BTreeSet::from_iter(owed).into_iter().collect()));
         self.asked.pop_front();
         core.io.emit(Event::Finished { task, result });
         core.io.raise(Change::Progress(Part::Moving));
     }
 
-    fn begin(&mut self, core: &mut Core, fold: &Fold, change: EventId) -> Exchange {
+    fn begin(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, change: EventId) -> Exchange {
         if self.change.replace(change) != Some(change) {
-            (self.signers, self.copied) = Default::default();
+            (self.signers, self.copied, self.lenders) = Default::default();
         }
         if self.stores != self.asked[0].stores {
             self.stores.clone_from(&self.asked[0].stores);
@@ -153,8 +176,20 @@ impl FileReceipts {
             _ => fold.authority.members(scope).chain([core.owner(fold)]).collect(),
         });
         let (members, addresses) = (members.collect(), searches.iter().map(|it| it.0).collect());
-        let searches = self.signers.search_at(core, name(change, None), addresses, members);
-        Exchange { unsaved, searches, until: core.io.now + CONTROL_LIFETIME }
+        let mut searches = self.signers.search_at(core, name(change, None), addresses, members);
+        // For a change of relays the keys are lent along with the copy of the chat.
+        if !core.is_owner(fold) && core.net.list_edit() != Some(change) {
+            let is_wanted =
+                |&scope: &Scope| scope != Scope::Community && has_history(fold, change, scope);
+            let scopes = Vec::from_iter(copied.into_iter().filter(is_wanted));
+            self.loans.offer(core, fold, keys, change, &scopes);
+        }
+        let unlent = unlent(core, fold, keys, change);
+        if !unlent.is_empty() {
+            searches.extend(self.lenders.search(core, fold, change, &unlent));
+        }
+        let loans = unlent.into_iter().map(|scope| core.at(Place::Loans(change, scope))).collect();
+        Exchange { unsaved, searches, loans, until: core.io.now + CONTROL_LIFETIME }
     }
 
     fn owed(&self, core: &Core, fold: &Fold, change: EventId) -> Vec<Scope> {
@@ -166,4 +201,17 @@ impl FileReceipts {
         });
         scopes
     }
+}
+
+/// For the owner, the private scopes in which there can be notes from before `change` that she cannot read.
+fn unlent(core: &Core, fold: &Fold, keys: &Keys, change: EventId) -> Vec<Scope> {
+    let is_lacked = |epoch| !keys.borrowed.has(epoch) && !fold.authority.in_past(change, epoch);
+    let mut scopes = copyable(core, fold);
+    scopes.retain(|&scope| {
+        core.is_owner(fold)
+            && scope != Scope::Community
+            && has_history(fold, change, scope)
+            && keys.keyring.unlinked(&fold.authority, scope).into_iter().any(is_lacked)
+    });
+    scopes
 }

@@ -8,6 +8,7 @@ use folkmoot_feeds::Priority;
 use folkmoot_feeds::limits::CLOSES_AFTER;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::Field;
+use folkmoot_protocol::file::{Attachment, FileNote};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::SignedHeader;
 use folkmoot_protocol::message::{EpochRef, Message, epoch_ref};
@@ -22,6 +23,7 @@ use crate::core::Core;
 use crate::io::Notice;
 use crate::keys::Keys;
 use crate::keys::epochs::Epochs;
+use crate::keys::file_notes;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::relay_list;
@@ -39,6 +41,8 @@ pub struct Flight {
     pub attested: Vec<EventId>,
     pub call: Option<Box<Call>>,
     pub direct: Option<DirectFlight>,
+    /// The note of its files, for those who copy them without reading it. It is no better saved than that is either.
+    pub file_note: Option<NostrId>,
     /// It is the envelope of an earlier sealing, which has been out already. Neither its age nor a rotation stops it.
     pub is_repeat: bool,
     pub sealed: Duration,
@@ -57,13 +61,14 @@ pub struct SavedLately {
 
 impl Flight {
     pub fn begin(
-        core: &mut Core,
+        (core, fold, keys): (&mut Core, &Fold, &Keys),
         intent: Intent,
         message: Arc<Message>,
         envelope: Envelope,
     ) -> Self {
         core.io.wake_at(core.io.now + CHAT_LIFETIME);
         Self {
+            file_note: publish_file_note(core, fold, keys, &intent),
             // Relays that are slow because they are overloaded must not be sent ever more.
             expires: core.io.now + CHAT_LIFETIME * (1 << intent.timeouts.min(3)),
             intent,
@@ -128,6 +133,22 @@ impl Flight {
                     .iter()
                     .any(|&scope| epochs.hold(fold, keys, scope).is_some()))
     }
+}
+
+/// Nobody else copies the files of a conversation, or may know of them.
+fn publish_file_note(
+    core: &mut Core,
+    fold: &Fold,
+    keys: &Keys,
+    intent: &Intent,
+) -> Option<NostrId> {
+    let (channel, files) = (intent.content.channel, intent.content.body.files());
+    if files.is_empty() || fold.conversations.contains(channel) {
+        return None;
+    }
+    let note = FileNote::posted(files.iter().flat_map(Attachment::blobs), &core.me);
+    let envelope = file_notes::seal(core, fold, keys, channel.scope(), &note)?;
+    Some(core.net.publish(Priority::Chat, envelope))
 }
 
 /// Whether an epoch of the community has been replaced only by those who could not open it.
@@ -212,6 +233,7 @@ impl Outbox {
         for mut flight in std::mem::take(&mut self.flights) {
             let attested = self.attester.acks(core, &flight.attested).unwrap_or(usize::MAX);
             let noted = flight.direct.as_ref().and_then(|direct| direct.note_acks(core));
+            let noted = noted.or(flight.file_note.map(|note| core.net.acks(&note)));
             let attested = attested.min(noted.unwrap_or(usize::MAX));
             flight.count_prompt_acks(core, fold);
             if core.net.confirm_acks(&flight.envelope, saving).min(attested) >= core.saved_acks() {
@@ -225,6 +247,7 @@ impl Outbox {
             let stale = flight.is_stale(fold, keys, epochs);
             if stale || core.io.due(flight.sealed + CHAT_LIFETIME) {
                 core.net.halt(&flight.envelope);
+                flight.file_note.iter().for_each(|note| core.net.halt(note));
             }
             let expired = core.io.due(flight.expires);
             let reach = flight.reach(core);
@@ -237,6 +260,13 @@ impl Outbox {
             }
             if let Some(direct) = flight.direct.take() {
                 direct.end(core, &flight.message);
+            }
+            match flight.file_note.take() {
+                Some(note) if saved && !stale => {
+                    core.net.release(note, flight.sealed + CHAT_LIFETIME)
+                }
+                Some(note) => core.net.withdraw(&note),
+                None => {}
             }
             let holders = flight.prompt_acks.min(attested);
             flight.intent.is_at_risk = saved && holders <= core.net.most_liars();

@@ -7,7 +7,7 @@ use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
 use rand::CryptoRng;
 use sha2::{Digest, Sha256};
 
-use super::{Blob, FileHash};
+use super::{Blob, Ciphertext, FileHash};
 use crate::crypto::Secret;
 
 /// The plaintext of every chunk but the last.
@@ -16,7 +16,7 @@ const TAG_BYTES: usize = 16;
 const LEAST_PADDED_BYTES: u64 = 1 << 10;
 
 /// Padmé: the size keeps only as many leading bits as its exponent has. That adds at most 6.25%.
-fn padded_size(size: u64) -> u64 {
+pub(super) fn padded_size(size: u64) -> u64 {
     let size = size.max(LEAST_PADDED_BYTES);
     let exponent = size.ilog2();
     size.checked_next_multiple_of(1 << (exponent - exponent.ilog2() - 1)).unwrap_or(u64::MAX)
@@ -29,20 +29,21 @@ pub fn sealed_size(size: u64) -> u64 {
 }
 
 /// What sealing and opening have in common.
+#[derive(Default)]
 struct Chunks {
-    stream: StreamBE32<ChaCha20Poly1305>,
     ciphertext: Sha256,
     number: u32,
     chunk: Vec<u8>,
 }
 
-impl Chunks {
-    fn new(key: &Secret) -> Self {
-        let cipher = ChaCha20Poly1305::new((&key.derive("folkmoot/1/file", &[]).0).into());
-        let stream = StreamBE32::from_aead(cipher, &Default::default());
-        Self { stream, ciphertext: Sha256::new(), number: 0, chunk: Vec::new() }
-    }
+type Stream = StreamBE32<ChaCha20Poly1305>;
 
+fn stream(key: &Secret) -> Stream {
+    let cipher = ChaCha20Poly1305::new((&key.derive("folkmoot/1/file", &[]).0).into());
+    StreamBE32::from_aead(cipher, &Default::default())
+}
+
+impl Chunks {
     /// Takes from `input` until the chunk has `length` bytes, and says whether it has.
     fn fill(&mut self, input: &mut &[u8], length: usize) -> bool {
         let (taken, rest) = input.split_at(input.len().min(length - self.chunk.len()));
@@ -61,13 +62,14 @@ impl Chunks {
 pub struct Sealer {
     key: Secret,
     size: u64,
+    stream: Stream,
     chunks: Chunks,
 }
 
 impl Sealer {
     pub fn new(rng: &mut impl CryptoRng) -> Self {
         let key = Secret::random(rng);
-        Self { chunks: Chunks::new(&key), key, size: 0 }
+        Self { stream: stream(&key), chunks: Chunks::default(), key, size: 0 }
     }
 
     /// Appends to `out` the ciphertext of any chunks that `plaintext` completes.
@@ -92,7 +94,7 @@ impl Sealer {
     }
 
     fn seal(&mut self, is_last: bool, out: &mut Vec<u8>) {
-        let Chunks { stream, ciphertext, number, chunk } = &mut self.chunks;
+        let Self { stream, chunks: Chunks { ciphertext, number, chunk }, .. } = self;
         stream.encrypt_in_place(*number, is_last, &[], chunk).expect("a Vec has room for the tag");
         ciphertext.update(&chunk);
         out.extend_from_slice(chunk);
@@ -111,36 +113,39 @@ pub enum BadFile {
 }
 
 /// Decrypts one file. Show nothing of it before [`Self::finish`] succeeds: its author has the key, and could otherwise give
-/// different readers different files.
+/// different readers different files. Without the key it only checks the length and the hash, and gives no plaintext.
 pub struct Opener {
     /// None if it has skipped some chunks.
     hash: Option<FileHash>,
     plaintext_left: u64,
     /// Counts the chunk that is being filled.
     ciphertext_left: u64,
+    stream: Option<Stream>,
     chunks: Chunks,
 }
 
 impl Opener {
-    pub fn new(blob: &Blob) -> Self {
+    pub fn new(blob: &impl Ciphertext) -> Self {
         Self {
-            hash: Some(blob.hash),
-            plaintext_left: blob.size,
-            ciphertext_left: sealed_size(blob.size),
-            chunks: Chunks::new(&blob.key),
+            hash: Some(blob.hash()),
+            plaintext_left: blob.size(),
+            ciphertext_left: sealed_size(blob.size()),
+            stream: blob.key().map(stream),
+            chunks: Chunks::default(),
         }
     }
 
     /// Begins after so many chunks, but never after the last, and gives the offset of the ciphertext that it takes.
     ///
     /// It is for finding damage, and not for showing a file, since the hash is unchecked once any is skipped.
-    pub fn skipping(blob: &Blob, chunks: u32) -> (Self, u64) {
+    pub fn skipping(blob: &impl Ciphertext, chunks: u32) -> (Self, u64) {
+        let chunks = if blob.key().is_some() { chunks } else { 0 };
         let (mut opener, length) = (Self::new(blob), (CHUNK_BYTES + TAG_BYTES) as u64);
         let chunks = u64::from(chunks).min((opener.ciphertext_left - 1) / length);
         opener.hash.take_if(|_| chunks > 0);
         opener.chunks.number = chunks as u32;
         opener.ciphertext_left -= chunks * length;
-        opener.plaintext_left = blob.size.saturating_sub(chunks * CHUNK_BYTES as u64);
+        opener.plaintext_left = blob.size().saturating_sub(chunks * CHUNK_BYTES as u64);
         (opener, chunks * length)
     }
 
@@ -159,13 +164,16 @@ impl Opener {
                 break;
             }
             self.ciphertext_left -= length;
-            let Chunks { stream, ciphertext, number, chunk } = &mut self.chunks;
+            let Chunks { ciphertext, number, chunk } = &mut self.chunks;
             ciphertext.update(&chunk);
-            let opened = stream.decrypt_in_place(*number, self.ciphertext_left == 0, &[], chunk);
-            opened.map_err(|_| BadFile::Altered)?;
-            let unpadded = self.plaintext_left.min(chunk.len() as u64);
-            out.extend_from_slice(&chunk[..unpadded as usize]);
-            self.plaintext_left -= unpadded;
+            if let Some(stream) = &self.stream {
+                let opened =
+                    stream.decrypt_in_place(*number, self.ciphertext_left == 0, &[], chunk);
+                opened.map_err(|_| BadFile::Altered)?;
+                let unpadded = self.plaintext_left.min(chunk.len() as u64);
+                out.extend_from_slice(&chunk[..unpadded as usize]);
+                self.plaintext_left -= unpadded;
+            }
             self.chunks.advance();
         }
         Ok(())

@@ -1,9 +1,11 @@
 //! Files. A post says what each is and holds its key. The ciphertext is on the community's Blossom servers.
 
 mod cipher;
+mod note;
 mod token;
 
 pub use cipher::{BadFile, CHUNK_BYTES, Opener, Sealer, sealed_size};
+pub use note::{FileNote, NotedFile};
 pub use token::{Verb, authorization};
 
 use crate::codec::Codec;
@@ -43,9 +45,49 @@ impl Blob {
         SecretKey::from_seed(&member.secret().derive("folkmoot/1/uploader", &[&self.key.0]))
     }
 
+    pub fn place_of(&self, server: &str) -> [u8; 8] {
+        self.hash.place_of(server)
+    }
+}
+
+impl FileHash {
     /// Writers and readers try servers in the order of this, so a reader's first try usually has the file.
     pub fn place_of(&self, server: &str) -> [u8; 8] {
-        crypto::hash("folkmoot/1/file-place", &[&self.hash.0, server.as_bytes()])
+        crypto::hash("folkmoot/1/file-place", &[&self.0, server.as_bytes()])
+    }
+}
+
+/// A file on the servers, as far as it takes to check and copy it. That needs no key.
+pub trait Ciphertext: Clone + Send + Sync {
+    fn hash(&self) -> FileHash;
+    /// Of the plaintext, with or without its padding.
+    fn size(&self) -> u64;
+    fn key(&self) -> Option<&Secret>;
+    /// Tells this record from any other of the same hash.
+    fn id(&self) -> [u8; 32];
+    /// The key under which `member` uploads and deletes it.
+    fn uploader(&self, member: &SecretKey) -> SecretKey;
+}
+
+impl Ciphertext for Blob {
+    fn hash(&self) -> FileHash {
+        self.hash
+    }
+
+    fn size(&self) -> u64 {
+        self.size
+    }
+
+    fn key(&self) -> Option<&Secret> {
+        Some(&self.key)
+    }
+
+    fn id(&self) -> [u8; 32] {
+        Blob::id(self)
+    }
+
+    fn uploader(&self, member: &SecretKey) -> SecretKey {
+        Blob::uploader(self, member)
     }
 }
 

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use folkmoot_client::View;
-use folkmoot_protocol::file::Blob;
+use folkmoot_protocol::file::{Blob, Ciphertext, FileHash, NotedFile};
 use folkmoot_protocol::ids::MemberKey;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
@@ -13,7 +13,7 @@ use futures_util::{StreamExt, stream};
 use super::Community;
 use crate::files::{
     COPIES, COPIES_AT_ONCE, COPIES_PER_NOTE, Copied, Fault, Faults, FileError, Keep, Proof,
-    READ_BACK_NOTE_EVERY, Server,
+    READ_BACK_NOTE_EVERY, Server, TIDYING_PATIENCE,
 };
 use crate::host::timeout;
 use crate::store::{Job, Note, PostedBlob};
@@ -26,6 +26,8 @@ enum Fate {
     Lost,
     /// Those in use have said so, and these retired ones have not.
     Stranded(Faults),
+    /// All that are to go have said so. One that stays has not.
+    Unseen,
 }
 
 /// One copying: where it takes files, where it may find them, and what has become of each.
@@ -37,7 +39,11 @@ pub(super) struct Copying<'a> {
     /// A file fails while it is not to be had and one of these is out of reach.
     in_use: Vec<Server>,
     retired: Vec<Server>,
+    /// It need only see that nothing is left on the other servers alone.
+    is_retiring: bool,
     fates: BTreeMap<[u8; 32], Fate>,
+    /// The files that are where they should be.
+    placed: BTreeSet<FileHash>,
 }
 
 impl<'a> Copying<'a> {
@@ -46,7 +52,12 @@ impl<'a> Copying<'a> {
         in_use.retain(|server| !to.contains(server));
         in_use.extend(to.clone());
         retired.retain(|server| !to.contains(server));
-        Self { community, to, proof, in_use, retired, fates: BTreeMap::new() }
+        let (fates, placed) = Default::default();
+        Self { community, to, proof, in_use, retired, is_retiring: false, fates, placed }
+    }
+
+    pub fn retiring(self, is_retiring: bool) -> Self {
+        Self { is_retiring, ..self }
     }
 
     pub fn without_retired(self) -> Self {
@@ -54,7 +65,7 @@ impl<'a> Copying<'a> {
     }
 
     /// Whether the servers in use have nothing more to give of it.
-    pub fn has_settled(&self, blob: &Blob) -> bool {
+    pub fn has_settled(&self, blob: &impl Ciphertext) -> bool {
         self.fates.contains_key(&blob.id())
     }
 
@@ -129,18 +140,44 @@ impl<'a> Copying<'a> {
         outcome
     }
 
+    /// The same for files whose posts we cannot read. Their authors can delete these copies too.
+    pub async fn copy_noted(&mut self, mut files: Vec<NotedFile>) -> Result<()> {
+        files.retain(|file| !self.placed.contains(&file.hash));
+        let me = self.community.me();
+        self.copy(files.into_iter().map(|file| (file, me)).collect()).await
+    }
+
+    /// Deletes any copies that we have made of these. Their authors may have looked for them before they were there.
+    pub async fn take_back(&self, deleted: &BTreeSet<NotedFile>) -> Result<()> {
+        let (blossom, signer) = (&self.community.0.blossom, &self.community.deleter().await?);
+        let copies = &Vec::from_iter(deleted.iter().map(|file| signer.owning(file)));
+        let from = |server| async move {
+            for some in copies.chunks(COPIES_AT_ONCE) {
+                let each = Vec::from_iter(some.iter().map(|it| blossom.delete(server, it, signer)));
+                timeout(TIDYING_PATIENCE, join_all(each)).await.ok()?;
+            }
+            Some(())
+        };
+        join_all(Vec::from_iter(self.to.iter().map(from))).await;
+        Ok(())
+    }
+
     /// Takes each with its author. One file's failure does not stop the others.
-    pub async fn copy(&mut self, mut blobs: Vec<(Blob, MemberKey)>) -> Result<()> {
+    pub async fn copy(&mut self, mut blobs: Vec<(impl Ciphertext, MemberKey)>) -> Result<()> {
         let (mut listed, this) = (BTreeSet::new(), &*self);
         blobs.retain(|(blob, _)| !this.has_settled(blob) && listed.insert(blob.id()));
-        let each = blobs
-            .into_iter()
-            .map(|(blob, by)| async move { (blob.id(), this.copy_one(blob, by).await) });
+        let each = blobs.into_iter().map(|(blob, by)| async move {
+            (blob.id(), blob.hash(), this.copy_one(blob, by).await)
+        });
         let fates = stream::iter(Vec::from_iter(each)).buffer_unordered(COPIES_AT_ONCE);
         let (fates, mut outcome) = (fates.collect::<Vec<_>>().await, Ok(()));
-        for (id, fate) in fates {
+        for (id, hash, fate) in fates {
             match fate {
-                Ok(fate) => _ = self.fates.insert(id, fate),
+                Ok(fate) => {
+                    self.placed
+                        .extend(matches!(fate, Fate::InPlace | Fate::Copied).then_some(hash));
+                    self.fates.insert(id, fate);
+                }
                 Err(Error::Files(error)) => {
                     outcome = Err(FileError::NotCopied(error.to_string()).into())
                 }
@@ -150,7 +187,7 @@ impl<'a> Copying<'a> {
         outcome
     }
 
-    async fn copy_one(&self, blob: Blob, author: MemberKey) -> Result<Fate> {
+    async fn copy_one(&self, blob: impl Ciphertext, author: MemberKey) -> Result<Fate> {
         let blossom = &self.community.0.blossom;
         let asked = self.to.iter().map(|server| blossom.holds(server, &blob, Proof::Word));
         let answers = join_all(Vec::from_iter(asked)).await;
@@ -180,16 +217,24 @@ impl<'a> Copying<'a> {
     }
 
     /// For a file that no server gave. Out of reach is not lost.
-    async fn judge(&self, blob: &Blob, faults: Faults) -> Result<Fate> {
+    async fn judge(&self, blob: &impl Ciphertext, faults: Faults) -> Result<Fate> {
         let in_use = self.unanswered(blob, &self.in_use, &faults).await;
-        if !in_use.0.is_empty() {
+        let stays = |(name, _): &(String, Fault)| self.to.iter().any(|it| it.name() == name);
+        if !in_use.0.is_empty() && self.is_retiring && in_use.0.iter().all(stays) {
+            return Ok(Fate::Unseen);
+        } else if !in_use.0.is_empty() {
             return Err(FileError::Unavailable(in_use).into());
         }
         let retired = self.unanswered(blob, &self.retired, &faults).await;
         Ok(if retired.0.is_empty() { Fate::Lost } else { Fate::Stranded(retired) })
     }
 
-    async fn unanswered(&self, blob: &Blob, servers: &[Server], faults: &Faults) -> Faults {
+    async fn unanswered(
+        &self,
+        blob: &impl Ciphertext,
+        servers: &[Server],
+        faults: &Faults,
+    ) -> Faults {
         let (blossom, mut unanswered) = (&self.community.0.blossom, Faults::default());
         for (name, fault) in faults.0.clone() {
             let Some(server) = servers.iter().find(|one| one.name() == name) else { continue };

@@ -2,23 +2,43 @@
 
 use std::collections::BTreeMap;
 
-use folkmoot_client::View;
+use folkmoot_client::{Command, View};
 use folkmoot_protocol::file::{Attachment, Blob};
-use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, Scope};
 use futures_util::future::{join, join_all};
 
 use super::Community;
 use super::file_redeletions::in_use;
-use crate::files::{COPIERS_TRIED, Deletion, SERVER_PATIENCE, Server, Signer, TIDYING_PATIENCE};
+use crate::files::{
+    COPIERS_TRIED, Deletion, Owned, SERVER_PATIENCE, Server, Signer, TIDYING_PATIENCE,
+};
 use crate::host::timeout;
 use crate::store::{DeletedPost, Job, Reader};
 use crate::{Error, Result, lock};
+
+/// How a copy that we can delete may have been uploaded.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Uploader {
+    /// Under the key that we have with this member, who may be ourselves.
+    Shared(MemberKey),
+    /// By this member, from our note of the file.
+    Noted(MemberKey),
+}
+
+impl Uploader {
+    fn copy(self, signer: &Signer, blob: &Blob) -> Owned {
+        match self {
+            Self::Shared(member) => signer.shared_with(member).owning(blob),
+            Self::Noted(member) => signer.owning_noted(blob, member),
+        }
+    }
+}
 
 impl Community {
     /// Has the servers delete what this member uploaded and will not send, unless a post has it. Says whether all did.
     pub async fn discard(&self, file: &Attachment) -> Result<bool> {
         self.0.dispatch.parcels.drop_from_hand(file);
-        Ok(self.delete(file, &[self.me()]).await? == Deletion::Gone)
+        Ok(self.delete(file, &[Uploader::Shared(self.me())]).await? == Deletion::Gone)
     }
 
     /// The same for what this member uploaded or copied for posts that are now deleted. A client that stays online does it unasked.
@@ -29,13 +49,18 @@ impl Community {
         for DeletedPost { id, channel, author, files } in
             self.read_stored(Reader::own_deleted_files).await?
         {
-            let is_own = author == self.me();
+            let (is_own, view) = (author == self.me(), self.latest_view().await?);
             let sharers = match is_own {
-                true => copiers(&self.latest_view().await?, channel),
-                false => vec![author, self.me()],
+                true => copiers(&view, channel),
+                false => [author, self.me()].map(Uploader::Shared).into(),
+            };
+            let noted = match is_own && view.conversation(channel).is_none() {
+                true => self.newly_released(&files).await?,
+                false => Vec::new(),
             };
             files.iter().for_each(|file| self.0.dispatch.parcels.drop_from_hand(file));
-            let worst = self.delete_all(&files, &sharers).await?;
+            let noting = self.note_deleted(channel.scope(), noted);
+            let worst = join(self.delete_all(&files, &sharers), noting).await.0?;
             if worst != Deletion::Unanswered {
                 self.0.dispatch.store.message_writer.store(Job::FilesDiscarded(id)).await?;
             }
@@ -43,6 +68,25 @@ impl Community {
             is_done &= worst <= if is_own { Deletion::Gone } else { Deletion::Forbidden };
         }
         Ok(is_done)
+    }
+
+    /// Those that no post has any more, and that no server has deleted yet.
+    async fn newly_released(&self, files: &[Attachment]) -> Result<Vec<Blob>> {
+        let mut blobs = Vec::new();
+        for file in files {
+            if !self.has_deleted(file.blob.hash).await? && self.release(file).await? {
+                blobs.extend(file.blobs().cloned());
+            }
+        }
+        Ok(blobs)
+    }
+
+    /// Without this a copier only looks for them in vain, so it holds nothing up for long.
+    async fn note_deleted(&self, scope: Scope, blobs: Vec<Blob>) {
+        if !blobs.is_empty() {
+            _ = timeout(TIDYING_PATIENCE, self.task(Command::NoteDeletedFiles { scope, blobs }))
+                .await;
+        }
     }
 
     /// Call it before forgetting the community. It fails while a server has yet to answer such a deletion.
@@ -91,13 +135,13 @@ impl Community {
         Ok(true)
     }
 
-    async fn delete_all(&self, files: &[Attachment], sharers: &[MemberKey]) -> Result<Deletion> {
+    async fn delete_all(&self, files: &[Attachment], sharers: &[Uploader]) -> Result<Deletion> {
         let each = join_all(Vec::from_iter(files.iter().map(|file| self.delete(file, sharers))));
         each.await.into_iter().try_fold(Deletion::Gone, |all, one| one.map(|it| it.max(all)))
     }
 
-    /// Deletes the copies that were made under the keys which we have with `sharers`.
-    async fn delete(&self, file: &Attachment, sharers: &[MemberKey]) -> Result<Deletion> {
+    /// Deletes the copies that were made by any of `sharers`.
+    async fn delete(&self, file: &Attachment, sharers: &[Uploader]) -> Result<Deletion> {
         if !self.release(file).await? {
             return Ok(Deletion::Gone);
         }
@@ -120,8 +164,7 @@ impl Community {
         // Most of the retired ones have been switched off, so they are only told, and again if they are ever listed.
         let (deletion, told) = join(from(&in_use), timeout(TIDYING_PATIENCE, from(&retired))).await;
         if told.unwrap_or(Deletion::Unanswered) == Deletion::Unanswered {
-            let ours = signer.shared_with(sharers[0]);
-            let copies = file.blobs().map(|blob| ours.owning(blob)).collect();
+            let copies = file.blobs().map(|blob| sharers[0].copy(signer, blob)).collect();
             if let Err(error) = self.owe_deletions(copies, &retired).await {
                 tracing::warn!("cannot note a deleted file: {error}");
             }
@@ -134,11 +177,11 @@ impl Community {
         server: &Server,
         blob: &Blob,
         signer: &Signer,
-        sharers: &[MemberKey],
+        sharers: &[Uploader],
     ) -> Deletion {
         let blossom = &self.0.blossom;
         for &sharer in sharers {
-            let copy = signer.shared_with(sharer).owning(blob);
+            let copy = sharer.copy(signer, blob);
             match blossom.delete(server, &copy, signer).await {
                 Deletion::Forbidden => {}
                 Deletion::Done => {
@@ -163,10 +206,27 @@ impl Community {
 }
 
 /// The member, and then those who are likeliest to have copied a file of theirs in this channel.
-fn copiers(view: &View, channel: ChannelId) -> Vec<MemberKey> {
+fn copiers(view: &View, channel: ChannelId) -> Vec<Uploader> {
     if let Some(conversation) = view.conversation(channel) {
-        return vec![view.me(), conversation.peer];
+        return [view.me(), conversation.peer].map(Uploader::Shared).into();
     }
+    let log = view.authority();
+    let staff = log.staff().into_iter().map(|(key, _)| key).filter(|&key| view.is_in(channel, key));
+    let present = log.owner().into_iter().chain(log.founder()).chain(staff).take(COPIERS_TRIED);
+    let former = view.former_copiers(Scope::Community).into_iter().take(COPIERS_TRIED);
+    let keyless = present.chain(former).map(Uploader::Noted);
+    let readers = reading_copiers(view, channel).into_iter().map(Uploader::Shared);
+    // The likeliest of both kinds come first.
+    let mut ranked = Vec::from_iter(readers.enumerate().chain(keyless.enumerate()));
+    ranked.sort_by_key(|&(rank, _)| rank);
+    let mut all = Vec::new();
+    for (_, uploader) in ranked {
+        all.extend((!all.contains(&uploader)).then_some(uploader));
+    }
+    all
+}
+
+fn reading_copiers(view: &View, channel: ChannelId) -> Vec<MemberKey> {
     let (log, mut all) = (view.authority(), vec![view.me()]);
     let staff = log.staff().into_iter().map(|(key, _)| key).filter(|&key| view.is_in(channel, key));
     let members = channel.is_private().then(|| log.members(channel.scope())).into_iter().flatten();

@@ -1,18 +1,21 @@
 //! Noticing that a server has lost files, and giving them their copies back.
 //!
 //! Servers cannot list files, so a client asks after a few. If one is short of copies, or a relay has lost its disk, it goes through
-//! all of them. Stewards do that for every file that they can read, and other members for their own.
+//! all of them. Stewards do that for every file that they can read or find a note of, and other members for their own.
 
 use std::sync::Weak;
 use std::time::Duration;
 
-use folkmoot_client::{Client, View};
+use folkmoot_client::{Client, NotedFiles, View};
+use folkmoot_protocol::file::{Blob, Ciphertext};
+use folkmoot_protocol::ids::Scope;
 use futures_util::{StreamExt, stream};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::file_copies::Copying;
-use super::file_inventory::Inventory;
+use super::file_inventory::{Extent, Inventory};
+use super::file_servers::check_noted;
 use super::{Community, Inner};
 use crate::files::{
     COPIES_AT_ONCE, FILE_REFILLERS, FILE_SAMPLE, MEMBER_SAMPLES_EVERY, Proof, REFILL_REST,
@@ -132,7 +135,7 @@ impl Watch {
             let proof = if is_whole { Proof::Whole } else { Proof::FirstChunk };
             community.0.blossom.spot_check(blob, &Server::listed(&standing.view), proof).await;
         }
-        let short = community.short_of_copies(sample, &standing.view, Silence::IsOutage);
+        let short = community.short_of_copies(dated(sample), &standing.view, Silence::IsOutage);
         Ok(!short.await?.is_empty())
     }
 }
@@ -165,21 +168,29 @@ impl Community {
         blocking(move || write_file(&path, note.as_bytes(), true).map_err(Error::at(path))).await
     }
 
-    /// Those that some server still has, and that too few have.
-    async fn short_of_copies(
+    /// Those that some server still has, and that too few have, by the servers that would keep them.
+    async fn short_of_copies<T: Send>(
         &self,
-        all: Vec<PostedBlob>,
+        all: Vec<Dated<impl Ciphertext, T>>,
         view: &View,
         silence: Silence,
-    ) -> Result<Vec<PostedBlob>> {
+    ) -> Result<Vec<(Vec<Server>, Vec<T>)>> {
         let (servers, now_s) = (&Server::listed(view), self.signer().await?.now_s);
-        let each = all.into_iter().map(|posted| async move {
-            let age_s = posted.age_s(now_s);
-            let is_short = self.0.blossom.lacks_copies((&posted.blob, age_s), servers, silence);
-            is_short.await.then_some(posted)
+        let each = all.into_iter().map(|(file, at_s, record)| async move {
+            let age_s = now_s.saturating_sub(at_s);
+            let is_short = self.0.blossom.lacks_copies((&file, age_s), servers, silence);
+            is_short.await.then_some((age_s, record))
         });
         let answers = stream::iter(Vec::from_iter(each)).buffer_unordered(COPIES_AT_ONCE);
-        Ok(answers.collect::<Vec<_>>().await.into_iter().flatten().collect())
+        let mut groups = Vec::<(Vec<Server>, Vec<T>)>::new();
+        for (age_s, record) in answers.collect::<Vec<_>>().await.into_iter().flatten() {
+            let to = self.0.blossom.keepers(servers, age_s);
+            match groups.iter_mut().find(|(servers, _)| *servers == to) {
+                Some((_, group)) => group.push(record),
+                None => groups.push((to, vec![record])),
+            }
+        }
+        Ok(groups)
     }
 
     async fn refill_files(
@@ -187,29 +198,43 @@ impl Community {
         Standing { view, place, .. }: &Standing,
         inventory: &mut Option<Inventory>,
     ) -> Result<()> {
-        let (mut outcome, all) = match place {
-            None => (Ok(()), self.read_stored(|reader| reader.blobs(true)).await?),
+        let (mut outcome, all, read) = match place {
+            None => (Ok(()), self.read_stored(|reader| reader.blobs(true)).await?, None),
             // That brings the deletions too, so that no file is put back which its author is taking away.
             Some(_) => {
                 let inventory = inventory.get_or_insert_with(|| Inventory::new(self, Vec::new()));
                 let listing = inventory.take(self, |_| true).await?;
-                (listing.check_read(), listing.blobs)
+                let read = listing.scopes.iter().filter(|(_, extent)| **extent == Extent::Whole);
+                let read = Vec::from_iter(read.map(|(&scope, _)| scope));
+                (listing.check_read(), listing.blobs, Some(read))
             }
         };
-        let (servers, now_s) = (Server::listed(view), self.signer().await?.now_s);
-        let mut groups = Vec::<(Vec<Server>, Vec<PostedBlob>)>::new();
-        for posted in self.short_of_copies(all, view, Silence::IsLoss).await? {
-            let age_s = posted.age_s(now_s);
-            let to = self.0.blossom.keepers(&servers, age_s);
-            match groups.iter_mut().find(|(servers, _)| *servers == to) {
-                Some((_, group)) => group.push(posted),
-                None => groups.push((to, vec![posted])),
-            }
-        }
-        for (to, group) in groups {
+        for (to, group) in self.short_of_copies(dated(all), view, Silence::IsLoss).await? {
             let mut copying = Copying::new(self, view, to, Proof::Word).without_retired();
             outcome = outcome.and(copying.copy_posted(&group).await);
         }
-        outcome
+        match read {
+            Some(read) => outcome.and(self.refill_noted_files(view, read).await),
+            None => outcome,
+        }
     }
+
+    /// For the scopes that we could not `read` in full.
+    async fn refill_noted_files(&self, view: &View, read: Vec<Scope>) -> Result<()> {
+        let NotedFiles { posted, deleted, is_whole } = self.noted_files(read).await?;
+        let all = Vec::from_iter(posted.into_iter().map(|(file, at_s)| (file, at_s, file)));
+        let copying = |to| Copying::new(self, view, to, Proof::Word).without_retired();
+        let mut outcome = check_noted(is_whole);
+        for (to, group) in self.short_of_copies(all, view, Silence::IsLoss).await? {
+            outcome = outcome.and(copying(to).copy_noted(group).await);
+        }
+        outcome.and(copying(Server::listed(view)).take_back(&deleted).await)
+    }
+}
+
+/// A file, the Unix second of its post, and the record that names it.
+type Dated<F, T> = (F, u64, T);
+
+fn dated(all: Vec<PostedBlob>) -> Vec<Dated<Blob, PostedBlob>> {
+    all.into_iter().map(|posted| (posted.blob.clone(), posted.at_ms / 1000, posted)).collect()
 }

@@ -1,11 +1,12 @@
 //! Changing the servers of files without leaving any behind.
 //!
-//! The owner copies all that she can read. For each other private channel she waits for a member's receipt.
+//! The owner copies all that she can read. For each other private channel she waits for a member's receipt and loan, and then
+//! checks and copies the files that its notes name.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use folkmoot_client::{Command, FileStores, Outcome, Refusal, View, parse_urls};
+use folkmoot_client::{Command, FileStores, NotedFiles, Outcome, Refusal, View, parse_urls};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_session::status::files_owed;
@@ -37,7 +38,7 @@ impl<'a> Sweep<'a> {
         Self {
             community,
             inventory: Inventory::new(community, drained.to_vec()),
-            copying: Copying::new(community, view, to.clone(), Proof::Whole),
+            copying: Copying::new(community, view, to.clone(), Proof::Whole).retiring(true),
             to,
             stores: None,
             whole: BTreeSet::new(),
@@ -60,6 +61,17 @@ impl<'a> Sweep<'a> {
             self.whole.remove(&posted.channel.scope());
         }
         copied.and(listing.check_read()).and(Ok(listing))
+    }
+
+    /// Does the same by their notes for the scopes that the last run has left, as far as we have their text keys.
+    async fn copy_noted(&mut self) -> Result<()> {
+        let NotedFiles { posted, deleted, is_whole } =
+            self.community.noted_files(self.whole.iter().copied().collect()).await?;
+        let dates = posted.values().map(|date| date.saturating_mul(1000));
+        self.oldest_ms = dates.chain(self.oldest_ms).min();
+        let copied = self.copying.copy_noted(posted.into_keys().collect()).await;
+        self.copying.take_back(&deleted).await?;
+        copied.and(check_noted(is_whole))
     }
 
     /// Fails if a server that goes keeps files as old as the oldest, and none that stays does.
@@ -91,12 +103,19 @@ impl<'a> Sweep<'a> {
         self.community.file_receipts(change, stores, self.whole.iter().copied().collect()).await
     }
 
-    /// Fails unless every scope gets a receipt. Members who are online began when we did, so they get a little time.
-    async fn await_receipts(&self, view: &View, going: &[Server], waits: bool) -> Result<()> {
-        let (mut fewest, mut since) = (usize::MAX, Instant::now());
+    /// Fails while a file that we cannot read may be on the servers that are `going` alone.
+    async fn copy_unread(&mut self, view: &View, going: &[Server], waits: bool) -> Result<()> {
         if !self.community.0.blossom.may_have_files(going).await {
             return Ok(());
         }
+        let receipts = self.await_receipts(view, waits).await;
+        receipts.and(self.copy_noted().await)?;
+        self.check_retention(&self.to, going).await
+    }
+
+    /// Fails unless every scope gets a receipt. Members who are online began when we did, so they get a little time.
+    async fn await_receipts(&self, view: &View, waits: bool) -> Result<()> {
+        let (mut fewest, mut since) = (usize::MAX, Instant::now());
         loop {
             let owed = self.report(view.file_move()).await?;
             if owed.is_empty() {
@@ -150,7 +169,7 @@ impl Community {
         let view = self.latest_view().await?;
         let mut given_up = excuse(anyway, sweep.run(|_| true).await.map(drop))?;
         if !view.former_file_servers().is_empty() {
-            let receipts = sweep.await_receipts(&view, &Server::former(&view), !anyway).await;
+            let receipts = sweep.copy_unread(&view, &Server::former(&view), !anyway).await;
             given_up = given_up.or(excuse(anyway, receipts)?);
             self.list_file_servers(&view, &urls, false).await?;
         }
@@ -181,9 +200,11 @@ impl Community {
         self.until(|status| status.caught_up).await?;
         let view = self.latest_view().await?;
         let mut sweep = Sweep::new(self, &view, Server::listed(&view), &[]);
+        sweep.copying = sweep.copying.retiring(false);
         let listing = sweep.run(|_| true).await;
         sweep.report(view.file_move()).await?;
         let (blobs, now_s) = (listing?.blobs, self.signer().await?.now_s);
+        sweep.copy_noted().await?;
         for posted in blobs.iter().filter(|posted| !anyway && posted.channel.is_private()) {
             sweep.copying.check_not_stranded(&posted.blob, posted.age_s(now_s))?;
         }
@@ -230,6 +251,14 @@ impl Community {
         }
     }
 
+    /// What the notes of all but these scopes say.
+    pub(super) async fn noted_files(&self, except: Vec<Scope>) -> Result<NotedFiles> {
+        match self.task(Command::ReadFileNotes { except }).await? {
+            Outcome::NotedFiles(files) => Ok(*files),
+            other => unreachable!("a reading of notes ended in {other:?}"),
+        }
+    }
+
     /// Whether files are being copied, or history fetched to find them. The client's status shows neither as `busy`.
     pub fn is_copying_files(&self) -> bool {
         Arc::strong_count(&self.0.copying_files) > 1
@@ -248,12 +277,18 @@ impl Community {
         }
         let mut sweep = Sweep::new(self, &view, Server::listed(&view), drained);
         sweep.run(|_| true).await?;
+        sweep.check_retention(&Server::listed(&view), &going).await?;
+        let unread = sweep.copy_unread(&view, &going, waits).await;
         if let lost @ 1.. = sweep.copying.tally().lost {
             tracing::warn!("no relay has {lost} of the files and thumbnails any more");
         }
-        sweep.check_retention(&Server::listed(&view), &going).await?;
-        sweep.await_receipts(&view, &going, waits).await
+        unread
     }
+}
+
+pub(super) fn check_noted(is_whole: bool) -> Result<()> {
+    let why = "the notes of files in channels that you cannot read were not all fetched";
+    is_whole.then_some(()).ok_or_else(|| FileError::NotCopied(why.into()).into())
 }
 
 fn check_not_servers(view: &View, mut relays: Vec<Server>) -> Result<()> {

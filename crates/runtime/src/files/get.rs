@@ -6,7 +6,7 @@ use std::mem::take;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use folkmoot_protocol::file::{BadFile, Blob, Opener, sealed_size};
+use folkmoot_protocol::file::{BadFile, Blob, Ciphertext, Opener, sealed_size};
 use futures_util::FutureExt;
 
 use super::limits::{BLOCK_BYTES, BRISK_DOWNLOAD, READ_BACK_BYTES_PER_S, SERVER_PATIENCE};
@@ -41,11 +41,11 @@ impl Blossom {
     pub(super) async fn read_back(
         &self,
         server: &Server,
-        blob: &Blob,
+        blob: &impl Ciphertext,
         proof: Proof,
     ) -> Result<(), Fault> {
         let read = self.read(server, blob, proof, Meter::default());
-        let bytes = if proof == Proof::Whole { blob.size } else { 0 };
+        let bytes = if proof == Proof::Whole { blob.size() } else { 0 };
         timeout(read_back_patience(bytes), read).await.map_err(|_| Fault::Slow)?
     }
 
@@ -54,7 +54,7 @@ impl Blossom {
     pub async fn proven<'a>(
         &self,
         servers: &[&'a Server],
-        blob: &Blob,
+        blob: &impl Ciphertext,
         proof: Proof,
     ) -> Vec<&'a Server> {
         let (mut race, began) = (Race::new(BRISK_DOWNLOAD), Instant::now());
@@ -65,7 +65,7 @@ impl Blossom {
         while !race.runners.is_empty() && allowed.is_none_or(|most| began.elapsed() < most) {
             let Some((runner, Ok(outcome))) = race.next().await else { continue };
             if self.judge_proof(runner.server, outcome).is_ok() {
-                allowed.get_or_insert(2 * began.elapsed() + read_back_patience(blob.size));
+                allowed.get_or_insert(2 * began.elapsed() + read_back_patience(blob.size()));
                 passed.push(runner.server);
             }
         }
@@ -75,7 +75,7 @@ impl Blossom {
     async fn read(
         &self,
         server: &Server,
-        blob: &Blob,
+        blob: &impl Ciphertext,
         proof: Proof,
         meter: Meter,
     ) -> Result<(), Fault> {
@@ -89,7 +89,7 @@ impl Blossom {
     async fn read_on(
         &self,
         server: &Server,
-        blob: &Blob,
+        blob: &impl Ciphertext,
         proof: Proof,
         meter: Meter,
         sound: &AtomicU32,
@@ -126,7 +126,7 @@ impl Blossom {
     /// The servers of each group are tried before those of the next.
     pub async fn get(
         &self,
-        blob: &Blob,
+        blob: &impl Ciphertext,
         groups: &[&[Server]],
         keep: Keep,
         watch: impl Watcher,
@@ -151,7 +151,7 @@ impl Blossom {
     async fn download_from(
         &self,
         server: &Server,
-        blob: &Blob,
+        blob: &impl Ciphertext,
         keep: Keep,
         meter: Meter,
     ) -> Outcome<Spool> {
@@ -159,7 +159,7 @@ impl Blossom {
             Ok(reply) => reply,
             Err(fault) => return Ok(Err(fault)),
         };
-        let expected = sealed_size(blob.size);
+        let expected = sealed_size(blob.size());
         let spool = SpoolWriter::new(&self.folder, expected).await?;
         let mut sink = Box::new(Sink { opener: Opener::new(blob), spool, keep });
         let (mut block, mut received, mut is_over) = (Vec::new(), 0, false);
@@ -190,7 +190,7 @@ impl Blossom {
 
 /// Reads from one server at a time, and from a further one while that lags.
 async fn first_to_give<'a, T, F: Future<Output = Outcome<T>> + Send + 'a>(
-    blob: &Blob,
+    blob: &impl Ciphertext,
     groups: &[&'a [Server]],
     read: impl Fn(&'a Server, Meter) -> F,
     watch: impl Watcher,
@@ -213,7 +213,7 @@ async fn first_to_give<'a, T, F: Future<Output = Outcome<T>> + Send + 'a>(
         let Some(done) = race.runners.iter().map(|runner| runner.bytes).max() else {
             return Err(FileError::Unavailable(faults).into());
         };
-        let total = sealed_size(blob.size);
+        let total = sealed_size(blob.size());
         watch(Transferred { done: done.min(total), total });
         let Some((runner, outcome)) = race.next().await else { continue };
         match outcome? {

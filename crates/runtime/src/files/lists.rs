@@ -1,7 +1,7 @@
 //! Which servers a community has, and has had.
 
 use folkmoot_client::View;
-use folkmoot_protocol::file::Blob;
+use folkmoot_protocol::file::Ciphertext;
 
 const SCHEMES: [&str; 4] = ["http", "https", "ws", "wss"];
 
@@ -92,9 +92,12 @@ impl Server {
     }
 }
 
-pub(super) fn in_order<'a>(blob: &Blob, servers: &'a [Server]) -> std::vec::IntoIter<&'a Server> {
+pub(super) fn in_order<'a>(
+    blob: &impl Ciphertext,
+    servers: &'a [Server],
+) -> std::vec::IntoIter<&'a Server> {
     let mut servers = Vec::from_iter(servers);
-    servers.sort_by_cached_key(|server| blob.place_of(&server.url));
+    servers.sort_by_cached_key(|server| blob.hash().place_of(&server.url));
     servers.into_iter()
 }
 

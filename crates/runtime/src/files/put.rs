@@ -1,6 +1,6 @@
 //! Giving a file to as many servers as it needs.
 
-use folkmoot_protocol::file::Blob;
+use folkmoot_protocol::file::{Blob, Ciphertext};
 use futures_util::TryFutureExt;
 use futures_util::future::join_all;
 
@@ -44,7 +44,7 @@ impl Blossom {
     /// If all of those let it expire, it is also offered to the servers that keep it longest.
     pub async fn put(
         &self,
-        file: &(Blob, Spool),
+        file: &(impl Ciphertext, Spool),
         signer: &Signer,
         servers: &[Server],
         holders: &[&Server],
@@ -85,7 +85,7 @@ impl Blossom {
     /// Gives all that have it then.
     async fn spread<'a>(
         &self,
-        (blob, sealed): &(Blob, Spool),
+        (blob, sealed): &(impl Ciphertext, Spool),
         signer: &Signer,
         servers: &'a [Server],
         holders: &[&'a Server],

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use foldhash::HashMap;
 use folkmoot_client::FileStores;
 use folkmoot_protocol::crypto::SecretKey;
-use folkmoot_protocol::file::{Blob, FileHash, Verb, authorization};
+use folkmoot_protocol::file::{Blob, Ciphertext, FileHash, Verb, authorization};
 use folkmoot_protocol::ids::MemberKey;
 use futures_util::future::join_all;
 use http::Method;
@@ -48,8 +48,13 @@ impl Signer {
         Self { member: key.unwrap_or_else(|| self.member.clone()), ..self.clone() }
     }
 
-    pub fn owning(&self, blob: &Blob) -> Owned {
-        Owned { hash: blob.hash, uploader: blob.uploader(&self.member) }
+    pub fn owning(&self, blob: &impl Ciphertext) -> Owned {
+        Owned { hash: blob.hash(), uploader: blob.uploader(&self.member) }
+    }
+
+    /// The copy that `copier` has made of the member's file, by its note.
+    pub fn owning_noted(&self, blob: &Blob, copier: MemberKey) -> Owned {
+        Owned { hash: blob.hash, uploader: blob.noted_copy(&self.member, copier) }
     }
 
     fn token(&self, verb: Verb, file: &Owned, server: &Server) -> (&'static str, String) {
@@ -271,7 +276,11 @@ impl Blossom {
     }
 
     /// Fails if what came in place of a file may have been a proxy's page. Unlike a server, that also has a file that nobody uploaded.
-    pub async fn confirm_altered(&self, server: &Server, blob: &Blob) -> Result<(), Fault> {
+    pub async fn confirm_altered(
+        &self,
+        server: &Server,
+        blob: &impl Ciphertext,
+    ) -> Result<(), Fault> {
         self.check_may_hold(server).await?;
         match self.ask(Method::GET, server.at(FileHash([0; 32])), &[]).await? {
             Reply { status: 200, .. } => {
@@ -301,7 +310,7 @@ impl Blossom {
     /// Whether a server may have the file, another lacks it, and too few say that they have it.
     pub async fn lacks_copies(
         &self,
-        (blob, age_s): (&Blob, u64),
+        (blob, age_s): (&impl Ciphertext, u64),
         servers: &[Server],
         silence: Silence,
     ) -> bool {
@@ -322,14 +331,19 @@ impl Blossom {
     }
 
     /// A server that has let the file expire, or taken it down, is [`Fault::NotAServer`] for it. One that has hung is left alone for a while.
-    async fn ask_after(&self, server: &Server, blob: &Blob, age_s: u64) -> Result<(), Fault> {
+    async fn ask_after(
+        &self,
+        server: &Server,
+        blob: &impl Ciphertext,
+        age_s: u64,
+    ) -> Result<(), Fault> {
         let hung = lock(&self.hung).get(&server.url).copied();
         if hung.is_some_and(|at| at.elapsed() < HUNG_SERVER_REST) {
             return Err(Fault::Slow);
         }
         let answer = async {
             self.check_offer(server).await?;
-            match self.ask(Method::HEAD, server.at(blob.hash), &[]).await? {
+            match self.ask(Method::HEAD, server.at(blob.hash()), &[]).await? {
                 Reply { status: 200, .. } => {
                     return self.prove(server, blob, self.proof_owed_by(server)).await;
                 }
@@ -350,13 +364,13 @@ impl Blossom {
     pub(super) async fn upload_to(
         &self,
         server: &Server,
-        blob: &Blob,
+        blob: &impl Ciphertext,
         sealed: &Spool,
         signer: &Signer,
         meter: Meter,
     ) -> Result<(), Fault> {
         self.check_offer(server).await?;
-        let (url, hash) = (server.at("upload"), blob.hash.to_string());
+        let (url, hash) = (server.at("upload"), blob.hash().to_string());
         let common =
             [signer.token(Verb::Upload, &signer.owning(blob), server), ("x-sha-256", hash.clone())];
         if sealed.size() > ASK_FIRST_BYTES {
@@ -387,11 +401,11 @@ impl Blossom {
     pub(super) async fn open(
         &self,
         server: &Server,
-        blob: &Blob,
+        blob: &impl Ciphertext,
         from: u64,
     ) -> Result<Reply, Fault> {
         let range = (from > 0).then(|| ("range", format!("bytes={from}-")));
-        let fault = match self.ask(Method::GET, server.at(blob.hash), range.as_slice()).await {
+        let fault = match self.ask(Method::GET, server.at(blob.hash()), range.as_slice()).await {
             Ok(reply) if reply.status == 200 || reply.status == PART && from > 0 => {
                 return Ok(reply);
             }
@@ -407,7 +421,12 @@ impl Blossom {
     }
 
     /// Nothing for a relay that takes no files.
-    pub async fn holds(&self, server: &Server, blob: &Blob, proof: Proof) -> Option<bool> {
+    pub async fn holds(
+        &self,
+        server: &Server,
+        blob: &impl Ciphertext,
+        proof: Proof,
+    ) -> Option<bool> {
         if let Err(fault) = self.check_offer(server).await {
             return (fault != Fault::NotAServer).then_some(false);
         }
@@ -416,8 +435,8 @@ impl Blossom {
     }
 
     /// Whether it says that it has a file.
-    pub async fn lists(&self, server: &Server, blob: &Blob) -> bool {
-        let reply = self.ask(Method::HEAD, server.at(blob.hash), &[]).await;
+    pub async fn lists(&self, server: &Server, blob: &impl Ciphertext) -> bool {
+        let reply = self.ask(Method::HEAD, server.at(blob.hash()), &[]).await;
         reply.is_ok_and(|reply| reply.status == 200)
     }
 
@@ -447,7 +466,12 @@ impl Blossom {
     }
 
     /// Holds a server to its word that it has a file.
-    async fn prove(&self, server: &Server, blob: &Blob, proof: Proof) -> Result<(), Fault> {
+    async fn prove(
+        &self,
+        server: &Server,
+        blob: &impl Ciphertext,
+        proof: Proof,
+    ) -> Result<(), Fault> {
         self.judge_proof(server, self.read_back(server, blob, proof).await)
     }
 

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use folkmoot_feeds::WriteKey;
 use folkmoot_protocol::crypto::Secret;
+use folkmoot_protocol::file::FileNote;
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, PublicKey, Scope};
 use folkmoot_protocol::tally::TallyKey;
 use folkmoot_protocol::wire::Tag;
@@ -73,6 +74,7 @@ pub struct Places {
     pub names_keys: bool,
     /// Anyone's, if there are none.
     pub authors: Vec<MemberKey>,
+    /// With the notes of files.
     pub has_tallies: bool,
 }
 
@@ -165,12 +167,13 @@ impl Slices {
         while let Some(span) = self.waiting.pop_if(|span| {
             count == 0
                 || count + span.key_count() <= SHARED_SLICE_KEYS
-                    && addresses.len() + channels.len() < FILTER_ADDRESSES
+                    && addresses.len() + channels.len() + 2 <= FILTER_ADDRESSES
         }) {
             let tags = channels.iter().map(|&it| (Tag::channel(&span.secret, it), Some(it)));
-            let tallies =
-                has_tallies.then(|| (TallyKey(span.secret.clone()).shared_address(), None));
-            for (tag, channel) in tags.chain(tallies) {
+            let shared = has_tallies.then(|| {
+                [TallyKey(span.secret.clone()).shared_address(), FileNote::address(&span.secret)]
+            });
+            for (tag, channel) in tags.chain(shared.into_iter().flatten().map(|it| (it, None))) {
                 addresses.push(tag);
                 new.insert(tag, channel);
             }
