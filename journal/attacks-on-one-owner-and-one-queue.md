@@ -19,7 +19,8 @@ Cause: in `crates/moot/src/cli/communities.rs`, `Command::run` marks a join as r
 A second run should remember that it has asked and chosen, and only wait.
 
 Fixed: asking and choosing are now a change that is made once, and a later run only waits. A refusal no longer undoes a later choice either. The tests are in `crates/moot/tests/e2e/run_again.rs`.
-A role's pick has the same cure. `relays set` and `servers set` are still run again from the top, and were not tried against a later, opposite command.
+A role's pick has the same cure. Changes of relays and servers had the same fault: a later run overruled a change that was made meanwhile, and a `relays remove` that had been finished meanwhile failed.
+They are long and must stay repeatable, so they remember how the log stood (`crates/moot/src/cli/begun_move.rs`). A later run goes on only if all that was signed since is a step of its own.
 
 ## `piped-file-is-cut`
 

@@ -17,3 +17,14 @@
 **A race in the fix.** On a busy machine the test once read an empty conversation as whole. By reading, a list of kept envelopes that was asked for before the salvage could be taken for the answer after it, so the device vouched without giving them. Such an answer is now dropped. With 30 runs at once on four cores, 2 of 60 failed before that, and none of 60 after.
 
 **Since the verdict.** A wipe of stock relays is now reported, by the resets of [one verdict](../one-verdict.md).
+
+**What a retirement can demand.** It was asked to take the same proof for direct messages as for channels. Three ways were weighed, and none was built:
+
+| Way | Why not |
+| --- | --- |
+| Each member publishes that she has carried her conversations, and the owner waits for all | One member who never returns holds every move. The word of one device says nothing of her others. And whoever has an invite could watch who comes online |
+| The owner copies all that is under the community's write keys | Our relay lists only by address. With such a listing, any member could count all conversations and time them |
+| The command waits for the owner's own conversations | Her device keeps those envelopes and gives them to the new relays by itself, so they do not depend on the old ones |
+
+So the command says what it has not done. Its note used to read as if the date ended the need. It now says that direct messages, their files and blocks are not copied, that nothing shows who has yet to carry them, and that members who are away for longer need the relay after that date.
+`moot servers set` said nothing of the files of conversations, and now names the retired servers in the same way.

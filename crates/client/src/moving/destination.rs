@@ -51,6 +51,23 @@ pub struct GraceRelay {
 }
 
 impl View {
+    /// How many lists of relays the owner has signed.
+    pub fn relay_lists(&self) -> usize {
+        RelayList::history(self.authority()).count()
+    }
+
+    /// Whether the lists after so many are not the steps of a move to these relays, so that going on would overrule a later change.
+    pub fn has_overtaken_a_move(&self, lists: usize, to: &[String]) -> bool {
+        let all = Vec::from_iter(RelayList::history(self.authority()).map(|(_, it)| it.listed));
+        let Some(([.., from], since)) = all.split_at_checked(lists) else { return false };
+        let is_first_step = |listed: &Vec<String>| {
+            listed.len() > to.len()
+                && listed.starts_with(to)
+                && listed.iter().all(|url| to.contains(url) || from.contains(url))
+        };
+        self.relays() != to && !since.iter().all(is_first_step)
+    }
+
     /// Those of the Unix second `now`.
     pub fn grace_relays(&self, now: u64) -> Vec<GraceRelay> {
         let authority = self.authority();

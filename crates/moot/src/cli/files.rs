@@ -224,7 +224,10 @@ async fn servers(session: &Session<'_>, change: Option<Change>) -> Result<()> {
         );
         caller::begin().await;
         let Copied { checked, copied, lost, gave_up } = match change {
-            Change::Set { urls, anyway } => community.set_file_servers(urls, anyway).await?,
+            Change::Set { urls, anyway } => {
+                super::begun_move::check_servers(&community.latest_view().await?, &urls)?;
+                community.set_file_servers(urls, anyway).await?
+            }
             Change::Copy { anyway: true } => community.copy_files_anyway().await?,
             Change::Copy { anyway: false } => match community.copy_files().await {
                 Err(error @ Error::Files(FileError::Stranded(_))) => {
@@ -242,6 +245,13 @@ async fn servers(session: &Session<'_>, change: Option<Change>) -> Result<()> {
     for url in community.former_file_servers().await? {
         note(format_args!(
             "{url} is a former server, which is read until the owner has finished the change"
+        ));
+    }
+    for (url, until) in community.latest_view().await?.grace_servers(super::time::now()) {
+        note(format_args!(
+            "Keep {url} running until {}: the files of direct conversations have not been copied from it. Only their two \
+             members' devices can do that, when they are next online",
+            super::time::written(until)
         ));
     }
     let servers = community.file_servers().await?;

@@ -1,6 +1,7 @@
 //! The commands of a member, and of staff. `docs/reference/cli.md` is the reference.
 
 mod audit;
+mod begun_move;
 mod channels;
 mod chat;
 mod communities;

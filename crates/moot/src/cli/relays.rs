@@ -9,6 +9,7 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_session::status::{COPY_UNFINISHED, RESCUE_RISK, still_owed};
 use tokio::time::timeout;
 
+use super::begun_move::BegunMove;
 use super::files::warn_if_given_up;
 use super::output::note;
 use super::{Session, time};
@@ -52,7 +53,9 @@ pub struct Urls {
 
 pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) -> Result<()> {
     let community = &session.community;
-    let before = community.latest_view().await?.relays();
+    let before = caller::recall("before").unwrap_or(community.latest_view().await?.relays());
+    caller::remember("before", &before);
+    let (change, anyway) = what_is_left(session, change, anyway).await?;
     match change {
         Some(Change::Add(Urls { mut urls })) => {
             let listed = finish(session, community.list_to_change()).await?.listed;
@@ -86,6 +89,8 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
             rescue(session, urls, yes, take).await?
         }
         Some(Change::Retire) => {
+            let listed = finish(session, community.list_to_change()).await?.listed;
+            BegunMove::remember(&community.latest_view().await?, &listed);
             warn_if_given_up(finish(session, community.retire_former_relays(anyway)).await?)
         }
         Some(Change::Copy) => copy(session).await?,
@@ -104,8 +109,9 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
     }
     for GraceRelay { url, until } in view.grace_relays(time::now()) {
         note(format_args!(
-            "{url} is a former relay until {}. Keep it running: it has the direct messages and blocks of members who \
-             have not been online since it was dropped, and only their own devices can copy those",
+            "{url} is a former relay until {}. Keep it running: direct messages and blocks have not been copied from \
+             it, nor have the files of conversations. Only each member's own devices can do that, when they are next \
+             online, and nothing shows who has yet to. Whoever is away for longer still needs it after that date",
             time::written(until)
         ));
     }
@@ -116,6 +122,23 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
         );
     }
     session.answer(view.relays(), view.relays().join("\n"))
+}
+
+/// Of a change that an earlier run may have begun, and whether that may still give anything up.
+async fn what_is_left(
+    session: &Session<'_>,
+    change: Option<Change>,
+    anyway: bool,
+) -> Result<(Option<Change>, bool)> {
+    let Some(begun) = BegunMove::recall() else { return Ok((change, anyway)) };
+    if !matches!(change, Some(Change::Rescue { .. })) {
+        finish(session, session.community.list_to_change()).await?;
+    }
+    let view = session.community.latest_view().await?;
+    begun.check(&view)?;
+    let is_done =
+        matches!(change, Some(Change::Remove(_) | Change::Retire)) && begun.has_retired_all(&view);
+    Ok((change.filter(|_| !is_done), anyway && !begun.would_give_up_others(&view)))
 }
 
 async fn key(session: &Session<'_>) -> Result<()> {
@@ -137,7 +160,8 @@ async fn set(session: &Session<'_>, relays: Vec<String>, anyway: bool) -> Result
             ));
         }
     }
-    let listed = community.latest_view().await?.relays();
+    let listed = finish(session, community.list_to_change()).await?.listed;
+    BegunMove::remember(&community.latest_view().await?, &relays);
     let new = Vec::from_iter(relays.iter().filter(|url| !listed.contains(url)).cloned());
     match anyway {
         true => warn_if_given_up(fill(session, &new, community.set_relays_anyway(relays)).await?),
@@ -183,6 +207,7 @@ async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool, take: boo
     if !yes {
         confirm()?;
     }
+    BegunMove::remember(&community.latest_view().await?, &relays);
     let is_copied = if is_owner {
         finish(session, community.rescue(relays)).await?
     } else {

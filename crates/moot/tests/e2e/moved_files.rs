@@ -460,7 +460,7 @@ fn short_commands_never_send_a_queued_file() {
 fn keyless_steward_refills_no_files() {
     let mut world = World::on(Kind::Ours, 3);
     let ([meg], ada, olive) = (world.admit(["meg"]), world.home("ada").init(), &world.owner);
-    post(olive, ["send", "general"]);
+    let early = post(olive, ["send", "general"]);
     let (link, admitting) = (olive.invite(["--no-history"]), olive.steward());
     ada.ok(["join", &link]);
     olive.ok(["grant", "ada", "admin"]);
@@ -470,15 +470,29 @@ fn keyless_steward_refills_no_files() {
 
     let _first_in_line = ada.steward();
     world.relays[0].restore(&[]);
-    until("her refill has come", || world.relays[0].files() > 0);
-    ada.ok(["servers", "copy"]);
-    let is_whole = world.relays[0].files() == 2;
-    crate::operating::known_bug::known_bug("keyless-steward-refills-no-files", is_whole);
+    until("her refill has brought both files", || world.relays[0].files() == 2);
 
     // One who has the keys does not leave it to her.
     let _second = meg.steward();
     world.relays[1].restore(&[]);
     until("both files are back", || world.relays.iter().all(|relay| relay.files() == 2));
+
+    olive.ok(["delete", &early]);
+    until("its author has deleted her copy too", || {
+        olive.start(["status"]).wait();
+        world.relays[0].files() == 1
+    });
+}
+
+#[test]
+fn a_change_of_servers_names_those_that_still_have_files_of_conversations() {
+    let (world, old, new) = on_a_server();
+    world.admit(["ana"]);
+    let wanted = format!("Keep {} running until", as_server(&old));
+    for command in [&["servers", "set", &as_server(&new)][..], &["servers"]] {
+        let notes = world.owner.start(command.iter().copied()).exits(0).errors();
+        assert!(notes.contains(&wanted), "{notes}");
+    }
 }
 
 #[test]
@@ -492,12 +506,9 @@ fn a_lost_file_and_a_server_that_is_down_keep_no_other_relay_from_retiring() {
         .filter(|it| it.data().join("files").exists())
         .for_each(Relay::lose_files);
     world.relays[3].kill();
-    let mut removal = olive.start(["relays", "remove", world.relays[0].url()]);
-    let is_retired = removal.wait().success();
-    assert!(is_retired || removal.errors().contains("file"), "{}", removal.errors());
-    world.relays[3].start();
     olive.ok(["relays", "remove", world.relays[0].url()]);
-    crate::operating::known_bug::known_bug("move-after-a-flood-is-late", is_retired);
+    // The file may yet be on the one that is down.
+    olive.fails(["servers", "copy"], "out of reach");
 }
 
 /// Flips a bit beyond the first chunk of each of a relay's files, or cuts them off there.

@@ -213,3 +213,61 @@ fn a_pick_of_a_role_does_not_undo_a_later_drop() {
     picking.exits(1);
     assert!(!olive.ok(["members", "--role", "Birders"]).contains("ana"));
 }
+
+fn start_as_a_job<'a>(member: &Member, arguments: impl IntoIterator<Item = &'a str>) -> Running {
+    let mut job = Command::new(MOOT);
+    job.process_group(0);
+    member.start_with(job, arguments)
+}
+
+/// The owner's change waits for a member of a private channel, so it cannot end before it is suspended.
+fn with_a_file_in_a_den(world: &World) -> Member {
+    let [ada] = world.admit(["ada"]);
+    world.owner.ok(["grant", "ada", "admin"]);
+    ada.ok(["channel", "create", "den", "--private"]);
+    ada.ok(["send", "den", "--file", &write(&ada, "file", b"minutes")]);
+    ada
+}
+
+#[test]
+fn a_change_of_relays_does_not_overrule_a_later_one() {
+    let world = World::on(Kind::Ours, 1);
+    let (ada, olive) = (with_a_file_in_a_den(&world), &world.owner);
+    let (old, new) = (world.relays[0].url(), world.spare_relay("new"));
+    let moving = start_as_a_job(olive, ["relays", "set", new.url()]);
+    until("the old relay is dropped", || olive.ok(["relays"]).trim() == new.url());
+    while_suspended(&moving, || {
+        let _lender = ada.follow();
+        until("she has moved back", || olive.start(["relays", "set", old]).wait().success());
+    });
+    assert!(moving.exits(1).errors().contains("has overtaken this one"));
+    assert_eq!(olive.ok(["relays"]).trim(), old);
+}
+
+#[test]
+fn a_removal_of_a_relay_that_has_been_finished_meanwhile_succeeds() {
+    let world = World::on(Kind::Ours, 2);
+    let (ada, olive) = (with_a_file_in_a_den(&world), &world.owner);
+    let (staying, going) = (world.relays[0].url(), world.relays[1].url());
+    let removing = start_as_a_job(olive, ["relays", "remove", going]);
+    until("it is dropped", || olive.ok(["relays"]).trim() == staying);
+    while_suspended(&removing, || {
+        let _lender = ada.follow();
+        until("it is retired", || olive.start(["relays", "retire"]).wait().success());
+    });
+    removing.exits(0);
+}
+
+#[test]
+fn a_change_of_servers_does_not_overrule_a_later_one() {
+    let world = World::on(Kind::Ours, 1);
+    let (ada, olive) = (with_a_file_in_a_den(&world), &world.owner);
+    let spare = ["first", "second"].map(|name| world.spare_relay(name));
+    let [first, second] = spare.each_ref().map(|it| format!("http://{}", it.address()));
+    let moving = start_as_a_job(olive, ["servers", "set", &first]);
+    until("it is listed", || olive.ok(["servers"]).trim() == first);
+    while_suspended(&moving, || _ = olive.ok(["servers", "set", &second, "--anyway"]));
+    ada.ok(["servers", "copy"]);
+    assert!(moving.exits(1).errors().contains("has overtaken this one"));
+    assert_eq!(olive.ok(["servers"]).trim(), second);
+}
