@@ -10,3 +10,6 @@ Found by a model that tried moves to [other people's relays](../other-peoples-re
 That is a new format, and was not built. The relay's operator can raise `rejectEventsOlderThanSeconds`.
 
 **Test.** `e2e::stock::old_chat_cannot_be_moved`, which is expected to fail.
+
+**Since the switch of format** older readers are no obstacle, and wrappers at an address for each month would work. But pages, searches for edits, threads and mentions, tallies, file notes and comparisons each ask by an envelope's own date and address, and each would need the second way. A reader that lacked it would call an empty page whole.
+That would trade an open refusal for seven chances of a silent loss, so it is still not built.
