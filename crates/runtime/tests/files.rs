@@ -928,7 +928,8 @@ async fn the_owner_copies_what_a_false_receipt_leaves_and_its_author_can_delete_
     assert_eq!((checked, lost), (1, 0));
     assert!(new[0].has(&kept) && !new[0].has(&gone));
     den.send(Body::Delete { of: post }).await;
-    until("the owner's copy is deleted", || !new[0].has(&kept)).await;
+    assert!(den.world.owner.discard_deleted_files().await.unwrap());
+    assert!(!new[0].has(&kept));
 }
 
 #[tokio::test(flavor = "multi_thread")]
