@@ -1,30 +1,35 @@
 //! Copies the archive's write-ahead log into the database on a thread of its own, and empties it after text has been erased.
 
+use std::sync::{Arc, Mutex};
+
 use super::Archive;
 use super::database::Location;
-use super::format::empty_log;
-use crate::Result;
+use super::format::empty_log_soon;
 use crate::host::lane::{self, Instant, Lane};
 use crate::limits::{
-    CHECKPOINT_ROUNDS, COMMITS_PER_CHECKPOINT, ERASURE_LOOK, LOCK_PATIENCE, LOG_EMPTYING_GAP,
-    LOG_EMPTYING_PATIENCE,
+    CHECKPOINT_ROUNDS, ERASURE_LOOK, LOG_EMPTYING_GAP, LOG_EMPTYING_REST, PAGES_PER_CHECKPOINT,
 };
+use crate::{Result, lock};
 
 pub(super) struct Checkpoints {
     /// Its log has had the member's own messages, while they waited to be saved.
     state: Location,
-    commits: u32,
+    has_committed: bool,
     next_look: Instant,
+    /// The logs are not emptied again before this.
+    rested: Arc<Mutex<Instant>>,
     running: Option<Lane>,
 }
 
 impl Checkpoints {
     pub fn new(state: Location) -> Self {
-        Self { state, commits: 0, next_look: Instant::now(), running: None }
+        let now = Instant::now();
+        let rested = Arc::new(Mutex::new(now));
+        Self { state, has_committed: false, next_look: now, rested, running: None }
     }
 
     pub fn count_commit(&mut self) {
-        self.commits += 1;
+        self.has_committed = true;
     }
 
     /// If this `is_last`, it returns once erased text has left the logs.
@@ -37,28 +42,43 @@ impl Checkpoints {
         let (now, mut unlogged) = (Instant::now(), 0);
         if self.running.is_some() {
             return Ok(());
-        } else if is_last || now >= self.next_look {
+        }
+        let is_rested = now >= *lock(&self.rested);
+        if is_last || is_rested && (archive.has_erased.take() || now >= self.next_look) {
             let mut count = archive.database.prepare_cached("SELECT unlogged FROM erasure")?;
             unlogged = count.query_row([], |row| row.get(0))?;
-            self.next_look = now + if unlogged > 0 { LOG_EMPTYING_GAP } else { ERASURE_LOOK };
+            self.next_look = now + ERASURE_LOOK;
         }
-        if unlogged == 0 && (is_last || self.commits < COMMITS_PER_CHECKPOINT) {
+        let may_have_grown = !is_last && std::mem::take(&mut self.has_committed);
+        if unlogged == 0 && !(may_have_grown && uncopied_pages(archive)? >= PAGES_PER_CHECKPOINT) {
             return Ok(());
         }
         let (archive, state) = (archive.database.location.clone(), self.state.clone());
-        let work = move || async move { checkpoint(archive, state, unlogged) };
+        let rested = self.rested.clone();
+        let work = move || async move { checkpoint(archive, state, unlogged, &rested) };
         if is_last {
             return work().await;
         }
-        (self.running, self.commits) = (Some(lane::spawn("checkpoint", work)), 0);
+        self.running = Some(lane::spawn("checkpoint", work));
         Ok(())
     }
+}
+
+/// One commit can write any number. If they reach SQLite's own limit, the archive's writer has to copy them all itself.
+fn uncopied_pages(archive: &Archive) -> Result<i64> {
+    let read = |row: &rusqlite::Row<'_>| Ok(row.get::<_, i64>(1)? - row.get::<_, i64>(2)?);
+    Ok(archive.database.query_row("PRAGMA wal_checkpoint(NOOP)", [], read)?)
 }
 
 /// The copying syncs, but blocks no writer.
 ///
 /// The log starts again at its beginning only once all of it has been copied. A file that grows costs more to write.
-fn checkpoint(archive: Location, state: Location, unlogged: u64) -> Result<()> {
+fn checkpoint(
+    archive: Location,
+    state: Location,
+    unlogged: u64,
+    rested: &Mutex<Instant>,
+) -> Result<()> {
     let (database, mut before) = (archive.open()?, None);
     for _ in 0..CHECKPOINT_ROUNDS {
         let copied: i64 =
@@ -71,11 +91,10 @@ fn checkpoint(archive: Location, state: Location, unlogged: u64) -> Result<()> {
         return Ok(());
     }
     let state = state.open()?;
-    for database in [&database, &state] {
-        database.busy_timeout(LOG_EMPTYING_PATIENCE)?;
-        empty_log(database)?;
-        database.busy_timeout(LOCK_PATIENCE)?;
-    }
+    let began = Instant::now();
+    let emptied = empty_log_soon(&database).and_then(|()| empty_log_soon(&state));
+    *lock(rested) = Instant::now() + LOG_EMPTYING_GAP.min(began.elapsed() * LOG_EMPTYING_REST);
+    emptied?;
     // If more has been erased meanwhile, all of it is done again.
     database.execute("UPDATE erasure SET unlogged = 0 WHERE unlogged = ?", [unlogged])?;
     Ok(())

@@ -100,6 +100,7 @@ fn without_names(files: &[u8]) -> Result<Vec<u8>> {
 impl Archive {
     /// Has the write-ahead log emptied soon.
     pub(super) fn note_erasure(&self) -> Result<()> {
+        self.has_erased.set(true);
         self.run("UPDATE erasure SET unlogged = unlogged + 1", []).map(drop)
     }
 

@@ -3,7 +3,7 @@
 use folkmoot_sqlite::Pages;
 use rusqlite::{Connection, TransactionBehavior};
 
-use crate::limits::LOCK_PATIENCE;
+use crate::limits::{LOCK_PATIENCE, LOG_EMPTYING_PATIENCE};
 use crate::{Error, Result};
 
 /// The oldest format that is read. Each upgrade of a database adds one.
@@ -43,6 +43,14 @@ impl Layout {
 pub(super) fn empty_log(database: &Connection) -> Result<()> {
     let is_busy = database.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
     if is_busy { Err(Error::Busy) } else { Ok(()) }
+}
+
+/// The same, for a caller that holds others up, and would rather try again than wait for a reader.
+pub(super) fn empty_log_soon(database: &Connection) -> Result<()> {
+    database.busy_timeout(LOG_EMPTYING_PATIENCE)?;
+    let emptied = empty_log(database);
+    database.busy_timeout(LOCK_PATIENCE)?;
+    emptied
 }
 
 /// Gives a new database its schema, and any one the upgrades that it lacks.
