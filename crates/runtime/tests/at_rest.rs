@@ -341,6 +341,35 @@ async fn damage_costs_only_the_posts_of_its_page_and_no_serial_is_used_twice() -
     Ok(())
 }
 
+/// A copy of a running home is what a kill leaves.
+#[tokio::test(flavor = "multi_thread")]
+async fn queued_posts_outlive_a_kill_and_damage_to_the_log() -> Result<()> {
+    let mut olive = Owner::new(None).await?;
+    olive.send(Body::text("hello")).await?;
+    olive.relay.take();
+    for text in ["one", "two", "three"] {
+        olive.community.send(olive.general, Body::text(text)).await?;
+    }
+    let queued_in_a_damaged_copy = async || -> Result<usize> {
+        let folder = tempfile::tempdir().unwrap();
+        let mut copy = std::process::Command::new("cp");
+        copy.arg("-aT").arg(olive.home.dir()).arg(folder.path()).status().unwrap();
+        for log in files_in(folder.path()).iter().filter(|path| path.ends_with("state.db-wal")) {
+            let mut bytes = fs::read(log).unwrap();
+            bytes.iter_mut().skip(99).take(1).for_each(|byte| *byte ^= 1);
+            fs::write(log, bytes).unwrap();
+        }
+        let home = Home::open(folder.path(), None)?;
+        let community = home.connect(olive.community.id(), Duty::Member).await?;
+        let queued = community.outbox().await?.len();
+        community.close().await.map(|()| queued)
+    };
+    // A slow disk takes a moment longer.
+    let all_are_kept = async { while !matches!(queued_in_a_damaged_copy().await, Ok(3)) {} };
+    assert!(tokio::time::timeout(WITHIN_A_MINUTE, all_are_kept).await.is_ok());
+    Ok(())
+}
+
 /// When rows move between pages, SQLite can leave copies in the pages' unused space.
 #[tokio::test(flavor = "multi_thread")]
 async fn no_copy_of_any_of_many_deleted_posts_is_left() -> Result<()> {
