@@ -341,6 +341,50 @@ async fn damage_costs_only_the_posts_of_its_page_and_no_serial_is_used_twice() -
     Ok(())
 }
 
+/// No relay is left to make up for anything.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_page_of_the_schema_or_a_cut_file_is_mended() -> Result<()> {
+    const PAGE: usize = 2_048;
+    for (passphrase, is_a_copy) in [(None, false), (None, true), (Some("tide"), false)] {
+        let mut olive = Owner::new(passphrase).await?;
+        let of = olive.post_among_others("first words").await?;
+        olive.send(Body::Edit { of, text: WORD.into() }).await?;
+        olive.close().await?;
+        olive.relay.take();
+        let path = olive.file("messages.db");
+        let texts_in = async |bytes: &[u8]| -> Result<Vec<String>> {
+            fs::write(&path, bytes).unwrap();
+            let community = olive.home.connect(olive.community.id(), Duty::Member).await?;
+            let posts = community.page(olive.general, Page::Newest, 99).await?;
+            community.close().await?;
+            community.close_archive();
+            Ok(posts.into_iter().map(|post| post.text).collect())
+        };
+        if is_a_copy {
+            fs::write(path.with_extension("db-damaged"), "").unwrap();
+        }
+        let all = texts_in(&fs::read(&path).unwrap()).await?;
+        assert!(all.len() == 61 && all.contains(&WORD.into()));
+        let (sound, mut schema_pages) = (fs::read(&path).unwrap(), 0);
+        for (number, page) in sound.chunks(PAGE).enumerate().skip(1) {
+            let is_schema = page.windows(7).any(|bytes| bytes == b"CREATE ");
+            if is_schema || passphrase.is_some() {
+                let mut damaged = sound.clone();
+                damaged[number * PAGE..][..PAGE].fill(0);
+                let texts = texts_in(&damaged).await?;
+                assert!(!is_schema || texts == all, "page {number}: {texts:?}");
+                schema_pages += usize::from(is_schema);
+            }
+        }
+        assert!(passphrase.is_some() || schema_pages > 2);
+        for tenths in [1, 5, 9] {
+            let texts = texts_in(&sound[..sound.len() * tenths / 10]).await?;
+            assert!(texts.iter().all(|text| all.contains(text)), "{texts:?}");
+        }
+    }
+    Ok(())
+}
+
 /// A copy of a running home is what a kill leaves.
 #[tokio::test(flavor = "multi_thread")]
 async fn queued_posts_outlive_a_kill_and_damage_to_the_log() -> Result<()> {

@@ -71,6 +71,25 @@ pub fn open_plain(path: &Path) -> Result<Connection> {
     Ok(open(path, &[0; _], Pages::Bare, 0)?.0)
 }
 
+/// Has this connection take the rows at page `root` for the table that `create` describes, whatever the schema says.
+/// It writes nothing. The schema must have been read, as far as it can be.
+pub fn assume_table(database: &Connection, root: c_int, create: &str) -> Result<()> {
+    let assume = |on: c_int, root: c_int| {
+        let (control, main) = (ffi::SQLITE_TESTCTRL_IMPOSTER, c"main".as_ptr());
+        // SAFETY: these are the arguments that this control reads, and the connection is open.
+        unsafe { sqlite3_test_control(control, database.handle(), main, on, root) }
+    };
+    assume(1, root);
+    let created = database.execute_batch(create);
+    assume(0, 0);
+    // Until some statement has ended well, the first that meets damage would have the schema read again.
+    created.and_then(|()| database.query_row("PRAGMA user_version", [], |_| Ok(())))
+}
+
+unsafe extern "C" {
+    fn sqlite3_test_control(control: c_int, ...) -> c_int;
+}
+
 /// Nothing if the file is empty. Only SQLite may open it, since closing any descriptor drops all of a process's locks.
 fn reserved_bytes(database: &Connection) -> Result<Option<u8>> {
     let (mut file, mut byte) = (std::ptr::null_mut::<ffi::sqlite3_file>(), 0u8);

@@ -2,6 +2,7 @@
 
 use rusqlite::{Connection, params_from_iter};
 
+use super::format::Layout;
 use crate::{Error, Result};
 
 /// The copy of a database that may lose rows has this table. It has a row for each table that has lost some, with the greatest
@@ -16,7 +17,7 @@ pub(super) fn all(
     from: &Connection,
     to: &Connection,
     pattern: Option<&Connection>,
-    may_lose: bool,
+    layout: &Layout,
 ) -> Result<()> {
     let sql = "SELECT type, name, sql, rootpage FROM sqlite_schema WHERE sql NOT NULL AND name NOT GLOB 'sqlite_*'
         ORDER BY type != 'table', type = 'table' AND rootpage > 0, rowid";
@@ -26,13 +27,19 @@ pub(super) fn all(
         .query_map([], |row| row.try_into())?
         .collect::<Result<_, _>>()?;
     to.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL; BEGIN")?;
-    let mut losses = Vec::new();
+    let (mut losses, may_lose) = (Vec::new(), layout.may_lose_rows);
+    for first in layout.first_tables {
+        let mut definitions = schema.iter().filter(|(_, name, ..)| name == first);
+        definitions.try_for_each(|(_, _, sql, _)| to.execute_batch(sql))?;
+    }
     for (kind, name, sql, root_page) in &schema {
-        // A virtual table has come first, and has made the tables that hold its rows.
-        if kind == "table" && to.table_exists(None, name.as_str())? {
-            continue;
+        if !layout.first_tables.contains(&name.as_str()) {
+            // A virtual table has come before it, and has made the tables that hold its rows.
+            if kind == "table" && to.table_exists(None, name.as_str())? {
+                continue;
+            }
+            to.execute_batch(sql)?;
         }
-        to.execute_batch(sql)?;
         if kind == "table" && *root_page > 0 {
             let table = Table::new(from, to, name)?;
             if pattern.is_some() && from.prepare(&table.select).is_err() {
@@ -63,6 +70,25 @@ pub(super) fn all(
     Ok(to.execute_batch("COMMIT; PRAGMA journal_mode = WAL")?)
 }
 
+/// Lets [`all`] read the [first tables](Layout::first_tables) of a database whose schema is damaged.
+pub(super) fn find_first_tables(
+    from: &Connection,
+    pattern: &Connection,
+    layout: &Layout,
+) -> Result<()> {
+    for (root, &name) in (2..).zip(layout.first_tables) {
+        let sql = "SELECT sql FROM sqlite_schema WHERE name = ?";
+        let create: String = pattern.query_row(sql, [name], |row| row.get(0))?;
+        folkmoot_sqlite::assume_table(from, root, &create.replacen(name, &found(name), 1))?;
+    }
+    Ok(())
+}
+
+/// The damaged schema may still have a table of the true name.
+fn found(name: &str) -> String {
+    format!("found_{name}")
+}
+
 struct Table<'a> {
     from: &'a Connection,
     to: &'a Connection,
@@ -79,7 +105,9 @@ impl<'a> Table<'a> {
         let columns = has_rowid.then_some("rowid").into_iter().chain(all.column_names());
         let columns = Vec::from_iter(columns.map(|column| format!("`{column}`")));
         let (values, columns) = (vec!["?"; columns.len()].join(", "), columns.join(", "));
-        let select = format!("SELECT {columns} FROM `{name}` NOT INDEXED");
+        let is_found = from.prepare(&format!("SELECT 1 FROM `{}`", found(name))).is_ok();
+        let source = if is_found { found(name) } else { name.into() };
+        let select = format!("SELECT {columns} FROM `{source}` NOT INDEXED");
         let insert = format!("INSERT OR IGNORE INTO `{name}` ({columns}) VALUES ({values})");
         Ok(Self { from, to, name, has_rowid, select, insert })
     }

@@ -153,27 +153,34 @@ impl Location {
 
     /// Opens the file, and keeps everyone else out of it. If its schema is damaged, it also gives a sound one.
     fn seize(&self) -> Result<(Opened, Option<Connection>)> {
-        let lock = |old: &Opened, first: &str| -> Result<()> {
+        let lock = |old: &Opened, first: &str, read: &str| -> Result<()> {
             old.connection.busy_timeout(Duration::ZERO)?;
-            let sql = "PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; SELECT count(sql) FROM sqlite_schema; COMMIT";
-            Ok(old.connection.execute_batch(&format!("{first}{sql}"))?)
+            let sql = format!(
+                "{first} PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT; SELECT {read}"
+            );
+            Ok(old.connection.execute_batch(&sql)?)
         };
         let old = self.connect(&self.path, Pages::Bare)?;
-        let damage = match lock(&old, "") {
+        let damage = match lock(&old, "", "count(sql) FROM sqlite_schema") {
             Err(error) if error.is_corruption() && self.layout.may_lose_rows => error,
             locked => return locked.map(|()| (old, None)),
         };
         drop(old);
-        // Only the damaged schema says where the tables are, so it is read unchecked, and the connection remembers it.
+        // Only the damaged schema says where most tables are. So it is read unchecked, as far as it goes, and the connection
+        // remembers that.
         let old = self.connect(&self.path, Pages::Bare)?;
         self.check_pages(&old, false)?;
-        lock(&old, "PRAGMA writable_schema = ON;")?;
+        lock(&old, "PRAGMA writable_schema = ON;", "1 FROM sqlite_schema WHERE 0")?;
         let format = format::number(&old.connection)?;
         let pattern = format::empty(self.layout, format).map_err(|_| damage)?;
         // Every transaction reads the first page. Writing it gives it a check that holds.
         files::open_file(&self.mark()).map_err(Error::at(self.mark()))?;
         old.connection.pragma_update(None, "user_version", format)?;
         self.check_pages(&old, true)?;
+        // The releases that wrote bare pages made the tables in another order.
+        if old.pages > Pages::Bare {
+            copy::find_first_tables(&old.connection, &pattern, self.layout)?;
+        }
         Ok((old, Some(pattern)))
     }
 
@@ -209,7 +216,7 @@ impl Location {
         }
         _ = remove_file(&draft);
         let written = self.connect(&draft, old.pages.max(self.wanted_pages())).and_then(|new| {
-            copy::all(&old.connection, &new.connection, pattern.as_ref(), self.layout.may_lose_rows)
+            copy::all(&old.connection, &new.connection, pattern.as_ref(), self.layout)
         });
         if written.is_err() {
             _ = remove_file(&draft);

@@ -20,6 +20,9 @@ pub(super) struct Layout {
     /// Whether the rows of a damaged page can be fetched again. If not, each row must have a check of its own. Those of the
     /// pages are then left unread, since a flipped bit would cost a whole page.
     pub may_lose_rows: bool,
+    /// The tables that `schema` and each copy begin with. They are at the second page and those after it, so they can be found
+    /// without a schema. Only the last may have an index in its definition.
+    pub first_tables: &'static [&'static str],
     /// Runs on each new connection.
     pub set_up: fn(&Connection) -> Result<()>,
 }
@@ -34,6 +37,7 @@ impl Layout {
             synchronous,
             least_pages,
             may_lose_rows: false,
+            first_tables: &[],
             set_up: |_| Ok(()),
         }
     }

@@ -29,6 +29,12 @@ impl Archive {
             return Ok(());
         }
         transaction.execute_batch(RESET)?;
+        // Or the text that those edits have replaced would stay.
+        let sql = format!(
+            "INSERT OR IGNORE INTO untidy SELECT target, channel, author, 0 FROM amendments
+            WHERE kind = 'edit' AND EXISTS (SELECT 1 FROM {LOSSES} WHERE name = 'untidy')"
+        );
+        self.run(&sql, [])?;
         // A caller may hold the last serial, and would miss whatever was given it again.
         for table in ["posts", "amendments"] {
             let last = format!("(SELECT max(last) FROM {LOSSES} WHERE name = '{table}')");
