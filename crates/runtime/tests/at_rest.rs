@@ -123,9 +123,17 @@ impl Owner {
     }
 
     fn assert_encrypted(&self) {
-        for plain in [WORD, "chat chat", "SQLite format", "CREATE TABLE", "ws://", "olive"] {
+        for plain in [WORD, "chat chat", "CREATE TABLE", "ws://", "olive"] {
             assert_eq!(holders(&self.home, plain), [""; 0], "{plain}");
         }
+        // All that any SQLite can read is a format, which earlier releases refuse as another version's.
+        let signpost = fs::canonicalize(self.file("state.db")).unwrap();
+        let readable = holders(&self.home, "SQLite format").into_iter().flat_map(fs::canonicalize);
+        assert_eq!(Vec::from_iter(readable), std::slice::from_ref(&signpost));
+        let sql = "SELECT *, (SELECT count(*) FROM sqlite_schema) FROM pragma_user_version";
+        let read =
+            rusqlite::Connection::open(signpost).unwrap().query_row(sql, [], |row| row.try_into());
+        assert_eq!(read.ok(), Some((1_000_000_u32, 0_u32)));
     }
 }
 
@@ -204,6 +212,23 @@ async fn plain_databases_under_a_passphrase_are_encrypted_at_the_next_opening() 
     assert_eq!(olive.home.name(), "olive");
     assert_eq!(olive.community.page(olive.general, Page::Newest, 99).await?.len(), 61);
     assert_eq!(olive.community.outbox().await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plain_state_that_a_crash_left_beside_its_encrypted_copy_is_replaced() -> Result<()> {
+    let mut olive = Owner::new(None).await?;
+    olive.send(Body::text(WORD)).await?;
+    olive.close().await?;
+    let plain = fs::read(olive.file("state.db")).unwrap();
+    olive.home.set_passphrase(Some("tide"))?;
+    fs::write(olive.file("state.db"), plain).unwrap();
+    olive.reopen(Some("tide")).await?;
+    assert_eq!(olive.read().await?, [WORD]);
+    olive.close().await?;
+    olive.assert_encrypted();
+    fs::remove_file(olive.file("state.db-encrypted")).unwrap();
+    assert!(matches!(olive.reopen(Some("tide")).await, Err(Error::Damaged(_))));
     Ok(())
 }
 
@@ -480,9 +505,9 @@ async fn a_flipped_bit_in_the_tags_of_an_encrypted_state_costs_nothing() -> Resu
     let mut olive = Owner::new(Some("tide")).await?;
     olive.send(Body::text("hello")).await?;
     olive.close().await?;
-    let mut bytes = fs::read(olive.file("state.db")).unwrap();
+    let mut bytes = fs::read(olive.file("state.db-encrypted")).unwrap();
     bytes.chunks_mut(2_048).for_each(|page| page[2_047] ^= 1);
-    fs::write(olive.file("state.db"), bytes).unwrap();
+    fs::write(olive.file("state.db-encrypted"), bytes).unwrap();
     olive.reopen(Some("tide")).await?;
     assert_eq!(olive.read().await?, ["hello"]);
     Ok(())

@@ -12,12 +12,12 @@ use folkmoot_protocol::crypto::Secret;
 use folkmoot_sqlite::Pages;
 use rusqlite::Connection;
 
-use super::files::{self, Shared, read_file, remove_file, take_turn};
-use super::format::{self, Layout};
+use super::files::{self, Shared, exists, read_file, remove_file, take_turn};
+use super::format::{self, Layout, SIGNPOST};
 use super::{copy, encryption};
 use crate::host::lane::{self, Instant};
 use crate::limits::{REWRITE_AGAIN, REWRITE_LOOK, REWRITE_PATIENCE, REWRITE_POLL};
-use crate::{Error, Result};
+use crate::{Damage, Error, Result};
 
 #[derive(Debug)]
 pub(super) struct Opened {
@@ -122,6 +122,35 @@ impl Location {
         if is_encrypted { Pages::Encrypted } else { self.layout.least_pages }
     }
 
+    /// The file that has the rows.
+    fn file(&self) -> PathBuf {
+        let is_new = || !exists(&self.path) && self.wanted_pages() == Pages::Encrypted;
+        let moved = self.behind_signpost().filter(|moved| exists(moved) || is_new());
+        moved.unwrap_or_else(|| self.path.clone())
+    }
+
+    /// Where they are once they are encrypted, if it [leaves a signpost](Layout::leaves_a_signpost).
+    fn behind_signpost(&self) -> Option<PathBuf> {
+        let real = || files::resolved(&self.path).unwrap_or_else(|_| self.path.clone());
+        self.layout.leaves_a_signpost.then(|| beside(&real(), "encrypted"))
+    }
+
+    /// If the rows have moved, puts the signpost in place of whatever else has their old name. A crash can leave them there.
+    fn put_up_signpost(&self) -> Result<()> {
+        let connect = |path| files::connect(path, self.key(), Pages::Bare).map(|it| it.connection);
+        let stands =
+            || connect(&self.path).and_then(|it| format::number(&it)).ok() == Some(SIGNPOST);
+        if self.file() == self.path || stands() {
+            return Ok(());
+        }
+        let file = files::resolved(&self.path)?;
+        let draft = draft_of(&file);
+        _ = remove_file(&draft);
+        let sql = format!("PRAGMA journal_mode = OFF; PRAGMA user_version = {SIGNPOST}");
+        connect(&draft)?.execute_batch(&sql)?;
+        files::replace_database(&draft, &file).map_err(Error::at(&file))
+    }
+
     fn mark(&self) -> PathBuf {
         beside(&self.path, "damaged")
     }
@@ -160,7 +189,7 @@ impl Location {
             );
             Ok(old.connection.execute_batch(&sql)?)
         };
-        let old = self.connect(&self.path, Pages::Bare)?;
+        let old = self.connect(&self.file(), Pages::Bare)?;
         let damage = match lock(&old, "", "count(sql) FROM sqlite_schema") {
             Err(error) if error.is_corruption() && self.layout.may_lose_rows => error,
             locked => return locked.map(|()| (old, None)),
@@ -168,7 +197,7 @@ impl Location {
         drop(old);
         // Only the damaged schema says where most tables are. So it is read unchecked, as far as it goes, and the connection
         // remembers that.
-        let old = self.connect(&self.path, Pages::Bare)?;
+        let old = self.connect(&self.file(), Pages::Bare)?;
         self.check_pages(&old, false)?;
         lock(&old, "PRAGMA writable_schema = ON;", "1 FROM sqlite_schema WHERE 0")?;
         let format = format::number(&old.connection)?;
@@ -185,28 +214,42 @@ impl Location {
     }
 
     fn prepared(&self) -> Result<Shared> {
-        files::share(&self.path, || {
-            let mut opened = self.connect(&self.path, self.wanted_pages())?;
-            format::prepare(&mut opened.connection, self.layout)?;
+        let file = self.file();
+        files::share(&file, || {
+            let mut opened = self.connect(&file, self.wanted_pages())?;
+            match format::prepare(&mut opened.connection, self.layout) {
+                // What it pointed to has gone.
+                Err(Error::OtherFormat) if format::number(&opened.connection)? == SIGNPOST => {
+                    return Err(Error::Damaged(Damage::Record));
+                }
+                prepared => prepared?,
+            }
+            if let Err(error) = self.put_up_signpost() {
+                tracing::warn!("cannot replace {}: {error}", self.path.display());
+            }
             Ok(opened)
         })
     }
 
     fn rewrite_if_unfit(&self) -> Result<()> {
-        let _turn = self.take_turn()?;
-        let pages = match files::shared_pages(&self.path) {
+        let (_turn, file) = (self.take_turn()?, self.file());
+        let pages = match files::shared_pages(&file) {
             Some(pages) => pages,
-            None => self.connect(&self.path, self.wanted_pages())?.pages,
+            None => self.connect(&file, self.wanted_pages())?.pages,
         };
-        if self.is_unfit(pages) { self.rewrite() } else { Ok(()) }
+        if self.is_unfit(pages) { self.rewrite() } else { self.put_up_signpost() }
     }
 
     /// Fails with [`Error::Busy`] while anyone has the file open.
     fn rewrite(&self) -> Result<()> {
-        if files::shared_pages(&self.path).is_some() {
+        if files::shared_pages(&self.file()).is_some() {
             return Err(Error::Busy);
         }
-        let ((old, pattern), file) = (self.seize()?, files::resolved(&self.path)?);
+        let ((old, pattern), file) = (self.seize()?, files::resolved(&self.file())?);
+        if format::number(&old.connection)? == SIGNPOST {
+            return Err(Error::Damaged(Damage::Record));
+        }
+        let pages = old.pages.max(self.wanted_pages());
         let draft = draft_of(&file);
         // The log must go before the copy takes the name, and a crash may come in between.
         if let Err(error) = format::empty_log(&old.connection)
@@ -215,7 +258,7 @@ impl Location {
             return Err(error);
         }
         _ = remove_file(&draft);
-        let written = self.connect(&draft, old.pages.max(self.wanted_pages())).and_then(|new| {
+        let written = self.connect(&draft, pages).and_then(|new| {
             copy::all(&old.connection, &new.connection, pattern.as_ref(), self.layout)
         });
         if written.is_err() {
@@ -223,10 +266,11 @@ impl Location {
         }
         drop(old);
         written?;
+        let file = self.behind_signpost().filter(|_| pages == Pages::Encrypted).unwrap_or(file);
         files::replace_database(&draft, &file).map_err(Error::at(&file))?;
         let mark = self.mark();
         _ = remove_file(&mark);
-        Ok(())
+        self.put_up_signpost()
     }
 }
 

@@ -9,6 +9,9 @@ use crate::{Error, Result};
 /// The oldest format that is read. Each upgrade of a database adds one.
 const FIRST_FORMAT: usize = 4;
 
+/// Later than any release reads.
+pub(super) const SIGNPOST: usize = 1_000_000;
+
 /// One kind of database.
 #[derive(Debug)]
 pub(super) struct Layout {
@@ -23,6 +26,9 @@ pub(super) struct Layout {
     /// The tables that `schema` and each copy begin with. They are at the second page and those after it, so they can be found
     /// without a schema. Only the last may have an index in its definition.
     pub first_tables: &'static [&'static str],
+    /// Whether it is the one by which earlier releases tell a folder's format. They would call it damaged once it is encrypted.
+    /// So it then takes another name, and leaves its own to an empty database of the format [`SIGNPOST`].
+    pub leaves_a_signpost: bool,
     /// Runs on each new connection.
     pub set_up: fn(&Connection) -> Result<()>,
 }
@@ -38,6 +44,7 @@ impl Layout {
             least_pages,
             may_lose_rows: false,
             first_tables: &[],
+            leaves_a_signpost: false,
             set_up: |_| Ok(()),
         }
     }
