@@ -499,6 +499,67 @@ async fn fetching_a_damaged_community_again_keeps_its_unsaved_recovery_key() -> 
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_passphrase_seals_what_is_damaged_and_its_removal_gives_that_back() -> Result<()> {
+    for (name, is_set_aside) in [("messages.db", false), ("state.db", false), ("state.db", true)] {
+        let mut olive = Owner::new(None).await?;
+        olive.send(Body::text(WORD)).await?;
+        olive.community.until(|status| status.unsaved == 0 && !status.busy).await?;
+        let address = olive.community.address().await?;
+        olive.close().await?;
+        let mut damaged = fs::read(olive.file(name)).unwrap();
+        damaged[..4_096].fill(0);
+        damaged[8_192..][..WORD.len()].copy_from_slice(WORD.as_bytes());
+        fs::write(olive.file(name), &damaged).unwrap();
+        let fetch_again = async |olive: &mut Owner, passphrase| -> Result<()> {
+            let Err(Error::Damaged(damage)) = olive.reopen(passphrase).await else { panic!() };
+            olive.home.set_aside(address.community, &damage).await?;
+            olive.community = olive.home.recover(address.clone(), Duty::Steward).await?;
+            olive.read().await?;
+            olive.close().await
+        };
+        if is_set_aside {
+            fetch_again(&mut olive, None).await?;
+        }
+
+        olive.home.clone().protect(Some("tide".into())).await?;
+        assert_eq!(holders(&olive.home, WORD), [""; 0], "{name}");
+        if name == "state.db" && !is_set_aside {
+            fetch_again(&mut olive, Some("tide")).await?;
+        }
+        olive.reopen(Some("tide")).await?;
+        assert_eq!(olive.read().await?, [WORD]);
+        olive.close().await?;
+        olive.assert_encrypted();
+        olive.home.set_passphrase(None)?;
+        let aside = files_in(&olive.home.dir().join("damaged"));
+        assert!(aside.iter().any(|file| fs::read(file).unwrap() == damaged), "{name}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_passphrase_keeps_the_recovery_key_of_a_damaged_state() -> Result<()> {
+    let mut olive = Owner::new(None).await?;
+    olive.send(Body::text(WORD)).await?;
+    olive.community.until(|status| status.unsaved == 0 && !status.busy).await?;
+    let (address, paper) =
+        (olive.community.address().await?, olive.community.recovery_key().await?);
+    olive.close().await?;
+    let mut bytes = fs::read(olive.file("state.db")).unwrap();
+    // The root of the control log.
+    bytes[2_048..4_096].fill(0);
+    fs::write(olive.file("state.db"), bytes).unwrap();
+    olive.home.set_passphrase(Some("tide"))?;
+    olive.assert_encrypted();
+    let Err(Error::Damaged(damage)) = olive.reopen(Some("tide")).await else { panic!("it opens") };
+    olive.home.set_aside(address.community, &damage).await?;
+    olive.community = olive.home.recover(address, Duty::Steward).await?;
+    assert_eq!(olive.read().await?, [WORD]);
+    assert!(paper.is_some() && olive.community.recovery_key().await? == paper);
+    Ok(())
+}
+
 /// Each row has a check of its own, so a page need not be lost whole.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_flipped_bit_in_the_tags_of_an_encrypted_state_costs_nothing() -> Result<()> {

@@ -28,11 +28,14 @@ pub(crate) fn is_wanted_in(folder: &Path) -> bool {
 }
 
 /// Encrypts the databases and notes in the `folders`, also under programs that have them open, and all that are made from now on.
-/// One that fails keeps no other plain. For a lane to wait for.
+/// One that fails keeps no other plain. One that is too damaged to be copied is given to `vacate`, and `seal_rest` comes last.
+/// For a lane to wait for.
 pub(crate) async fn encrypt_home(
     home: &Path,
     identity: &SecretKey,
     folders: impl FnOnce() -> Result<Vec<(CommunityId, PathBuf)>>,
+    vacate: impl Fn(CommunityId, &Damage) -> Result<()>,
+    seal_rest: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let mark = home.join(MARK);
     if read_file(&mark).is_ok_and(|note| note == DONE) {
@@ -52,11 +55,15 @@ pub(crate) async fn encrypt_home(
         for (location, damage) in [state, (Archive::location(&folder, &key), Damage::Archive)] {
             if exists(&location.path) {
                 let made = location.make_fit().await;
-                outcome = outcome.and(made.map_err(Error::or_damaged(|| damage(location.path))));
+                outcome =
+                    outcome.and(match made.map_err(Error::or_damaged(|| damage(location.path))) {
+                        Err(Error::Damaged(damage)) => vacate(id, &damage),
+                        made => made,
+                    });
             }
         }
     }
-    outcome.and_then(|()| write_file(&mark, DONE, true).map_err(Error::at(&mark)))
+    outcome.and(seal_rest()).and_then(|()| write_file(&mark, DONE, true).map_err(Error::at(&mark)))
 }
 
 /// Databases that are made from now on are plain. The others stay as they are.
