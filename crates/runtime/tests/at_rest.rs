@@ -88,6 +88,18 @@ impl Owner {
         Ok(id)
     }
 
+    /// Staff can remove only a junior's post.
+    async fn post_of_a_member(&self, text: &str) -> Result<(Community, MessageId)> {
+        let invite = self.community.invite(InviteTerms::default(), pending::<()>()).await?.invite;
+        let home = Home::create(self.folder.path().join("ana"), "ana", Identity::generate(), None)?;
+        let ana = home.join(*invite, Duty::Member).await?;
+        ana.until(|status| status.hold.is_none()).await?;
+        let mut sent = ana.send_tracked(self.general, Body::text(text)).await?;
+        sent.saved().await?;
+        assert!(self.read().await?.contains(&text.into()));
+        Ok((ana, sent.id))
+    }
+
     async fn set(&self, field: Field, on: bool) -> Result<()> {
         self.community.staff(StaffCommand::Edit(vec![(field, Setting::Flag(on))])).await.map(drop)
     }
@@ -295,8 +307,8 @@ async fn what_staff_hide_leaves_the_disk_and_an_undo_brings_it_back() -> Result<
 #[tokio::test(flavor = "multi_thread")]
 async fn an_undo_needs_no_relay_for_what_the_relays_expire() -> Result<()> {
     let mut olive = Owner::with_retention(None, Some(Duration::from_secs(2 * 86_400))).await?;
-    let of = olive.post_among_others(WORD).await?;
-    let removal = Field::MessageRemoved(olive.community.me(), of);
+    let (ana, of) = olive.post_of_a_member(WORD).await?;
+    let removal = Field::MessageRemoved(ana.me(), of);
     for field in [removal, Field::ChannelDeleted(olive.general)] {
         olive.set(field, true).await?;
         assert_eq!(olive.found(WORD).await?, [""; 0]);
@@ -310,8 +322,25 @@ async fn an_undo_needs_no_relay_for_what_the_relays_expire() -> Result<()> {
     }
     olive.community.follow(olive.general).await?;
     olive.set(removal, true).await?;
-    olive.send(Body::Delete { of }).await?;
+    ana.send_tracked(olive.general, Body::Delete { of }).await?.saved().await?;
     until_gone(&olive.home, WORD).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_it_for_what_they_expired_under_an_earlier_setting() -> Result<()> {
+    let mut olive = Owner::new(None).await?;
+    let (ana, of) = olive.post_of_a_member(WORD).await?;
+    olive.close().await?;
+    // The relay then said that it keeps chat for a second, and that has passed.
+    let archive = folkmoot_sqlite::open_plain(&olive.file("messages.db"))?;
+    archive
+        .execute_batch("UPDATE erasure SET kept_s = 1; UPDATE posts SET at_ms = at_ms - 9000")?;
+    drop(archive);
+    olive.reopen(None).await?;
+    olive.set(Field::MessageRemoved(ana.me(), of), true).await?;
+    olive.close().await?;
+    assert!(!holders(&olive.home, WORD).is_empty());
     Ok(())
 }
 

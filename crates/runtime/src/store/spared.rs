@@ -13,7 +13,11 @@ use crate::driver::{Clock, SystemClock};
 use crate::limits::{ERASURES_PER_STEP, UNDO_WINDOW_S};
 
 /// `at_s` is the post's date, and `since_s` the Unix second at which it was found hidden.
+///
+/// In `erasure`, `kept_s` is how long the relays last said that they keep chat, and they may have expired what is dated before `gone_s`.
 pub(super) const TABLE: &str = "
+    ALTER TABLE erasure ADD COLUMN kept_s INTEGER;
+    ALTER TABLE erasure ADD COLUMN gone_s INTEGER NOT NULL DEFAULT 0;
     CREATE TABLE spared (
         target BLOB NOT NULL, channel BLOB NOT NULL, author BLOB NOT NULL, at_s INTEGER NOT NULL, since_s INTEGER NOT NULL,
         PRIMARY KEY (target, channel, author)
@@ -30,19 +34,29 @@ struct Bounds {
     hidden_by: i64,
 }
 
-impl Bounds {
-    fn of(view: Option<&View>) -> Self {
+impl Archive {
+    fn bounds(&self, view: Option<&View>) -> Result<Bounds> {
         let now = SystemClock::default().now().unix_ms / 1000;
         let kept_s = view.map_or(0, View::chat_kept_s);
-        Self {
+        let sql = "SELECT max(gone_s, ifnull(? - kept_s, 0)) FROM erasure";
+        let gone = self.database.prepare_cached(sql)?.query_row([now], |row| row.get(0))?;
+        Ok(Bounds {
             now: time(now),
-            kept_from: time((now + UNDO_WINDOW_S).saturating_sub(kept_s)),
+            kept_from: time((now + UNDO_WINDOW_S).saturating_sub(kept_s)).max(gone),
             hidden_by: time(now.saturating_sub(UNDO_WINDOW_S)),
-        }
+        })
     }
-}
 
-impl Archive {
+    /// Relays that now keep chat for longer do not get back what has expired, and the old term may have held until a moment ago.
+    pub(super) fn note_retention(&self, kept_s: u64) -> Result<()> {
+        let is_news = "SELECT 1 FROM erasure WHERE kept_s IS NOT ?";
+        if kept_s > 0 && self.database.prepare_cached(is_news)?.exists([time(kept_s)])? {
+            let sql = "UPDATE erasure SET gone_s = max(gone_s, ifnull(unixepoch() - kept_s, 0)), kept_s = ?";
+            self.run(sql, [time(kept_s)])?;
+        }
+        Ok(())
+    }
+
     /// Says whether a post's text has to stay. `hidden_at_ms` is its date, if it is stored and staff hide it.
     pub(super) fn spare(
         &self,
@@ -50,7 +64,7 @@ impl Archive {
         hidden_at_ms: Option<u64>,
         view: Option<&View>,
     ) -> Result<bool> {
-        let Bounds { now, kept_from, hidden_by } = Bounds::of(view);
+        let Bounds { now, kept_from, hidden_by } = self.bounds(view)?;
         if let Some(at_s) = hidden_at_ms.map(|ms| time(ms / 1000)).filter(|&at| at < kept_from) {
             let sql = "INSERT INTO spared VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE SET at_s = ?4 RETURNING since_s";
             let values = params![of.id.0, of.channel.0, of.author.0, at_s, now];
@@ -73,7 +87,7 @@ impl Archive {
 impl Reader {
     /// Some of the posts that need wait no longer.
     pub(super) fn no_longer_spared(&self, view: Option<&View>) -> Result<Vec<Subject>> {
-        let Bounds { kept_from, hidden_by, .. } = Bounds::of(view);
+        let Bounds { kept_from, hidden_by, .. } = self.archive.bounds(view)?;
         let sql = "SELECT target, channel, author FROM spared WHERE at_s >= ?
             UNION ALL SELECT target, channel, author FROM spared WHERE since_s <= ? LIMIT ?";
         self.rows(sql, params![kept_from, hidden_by, ERASURES_PER_STEP], Subject::read)

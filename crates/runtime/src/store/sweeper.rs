@@ -91,6 +91,7 @@ impl Sweeper {
             params![is_last, OLD_TEXT_KEPT_S, ERASURES_PER_STEP],
             Subject::read,
         )?;
+        archive.note_retention(view.chat_kept_s())?;
         let released = reader.no_longer_spared(Some(view))?;
         let (placed, newest) = (log.events().len(), log.events().next_back().map(|it| it.id().0));
         let may_begin = is_last || now >= self.next_scan;
