@@ -20,11 +20,14 @@ type Edits = Vec<(Field, Setting)>;
 pub fn mentions(
     view: &View,
     roster: &Roster,
+    former: &[folkmoot_client::Member],
     channel: ChannelId,
     text: &str,
     picked: Vec<MemberKey>,
 ) -> Result<Vec<MemberKey>> {
-    let members = roster.members.iter().map(|it| (it.member.name.as_str(), it.member.key));
+    // The roster may be a moment behind, and have a former member too.
+    let members = roster.members.iter().map(|it| &it.member).chain(former);
+    let members = members.map(|member| (member.name.as_str(), member.key));
     let can_read = |key| view.authority().is_member(channel.scope(), key);
     let mut mentions = names::named_in(view, members, can_read, text).mentions;
     mentions.remove(&view.me());

@@ -92,7 +92,9 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
             let mut mentions = bare(mentions);
             if text.contains('@') {
                 let view = seat.community.latest_view().await?;
-                mentions = plan::mentions(&view, &seat.roster(), channel.0, &text, mentions)?;
+                let former = seat.community.former_members(view.clone()).await?;
+                mentions =
+                    plan::mentions(&view, &seat.roster(), &former, channel.0, &text, mentions)?;
             }
             let (text, reply_to, mentions) = (&text, reply_to.map(|id| id.0), &mentions);
             (

@@ -215,8 +215,10 @@ async fn post(session: &Session<'_>, text: &str, reply_to: Option<MessageId>) ->
     }
     let (members, view) =
         (session.community.members().await?, session.community.latest_view().await?);
-    let accounts = members.iter().map(|member| (member.name.as_str(), member.key));
-    let names::Named { mentions, barred } = names::named_in(&view, accounts, |_| true, text);
+    let former = session.community.former_members(view.clone()).await?;
+    let accounts = members.iter().chain(&former).map(|member| (member.name.as_str(), member.key));
+    let is_present = |key| former.iter().all(|member| member.key != key);
+    let names::Named { mentions, barred } = names::named_in(&view, accounts, is_present, text);
     for name in barred {
         note(format_args!(
             "warning: @{name} notifies nobody, since that takes permission to moderate"

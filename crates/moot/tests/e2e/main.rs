@@ -7,6 +7,7 @@ mod direct;
 mod export;
 mod files;
 mod following;
+mod former_names;
 mod gaps;
 mod harness;
 mod incomplete;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use folkmoot_client::{Arrival, Cause, ConversationState, Gap, GapChange, View};
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::file::Attachment;
-use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, PublicKey};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 use folkmoot_protocol::message::Body;
 use folkmoot_session::names;
 use folkmoot_session::timeline::Post;
@@ -150,12 +150,9 @@ impl Archive {
 
     /// Those whom the member's own edit names, by the rule that she followed.
     fn named_in(&self, text: &str, channel: ChannelId, view: &View) -> Result<Vec<MemberKey>> {
-        let mut stored = self.database.prepare("SELECT member, name FROM names")?;
-        let stored = stored.query_map([], |row| Ok((PublicKey(row.get(0)?), row.get(1)?)))?;
-        let joined = view.members().into_iter().map(|member| Ok((member.key, member.name)));
-        let all: foldhash::HashMap<_, String> = joined.chain(stored).collect::<Result<_, _>>()?;
-        let readers = all.iter().filter(|(key, _)| view.is_in(channel, **key));
-        let named = names::mentioned(readers.map(|(key, name)| (&**name, *key)), text);
+        let all = self.names_ever(Some(view))?;
+        let all = all.iter().map(|(key, name)| (&**name, *key));
+        let named = names::mentioned_among(all, |key| view.is_in(channel, key), text);
         Ok(Vec::from_iter(named.into_iter().filter(|key| *key != self.me)))
     }
 }

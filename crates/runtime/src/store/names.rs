@@ -3,8 +3,8 @@
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
-use folkmoot_client::Arrival;
-use folkmoot_protocol::ids::MemberKey;
+use folkmoot_client::{Arrival, View};
+use folkmoot_protocol::ids::{MemberKey, PublicKey};
 use folkmoot_protocol::message::Content;
 use rusqlite::{OptionalExtension, params};
 
@@ -15,6 +15,19 @@ use crate::limits::CACHED_NAMES;
 
 /// The date of an unchanged name is at first stored only to within this, which spares most messages a page of writing.
 const ROUGHLY_MS: i64 = 3_600_000;
+
+impl Archive {
+    /// The latest names of the present and former members, among which an author's `@` is read.
+    pub(super) fn names_ever(&self, view: Option<&View>) -> Result<HashMap<MemberKey, String>> {
+        let mut stored = self.database.prepare("SELECT member, name FROM names")?;
+        let stored = stored.query_map([], |row| Ok((PublicKey(row.get(0)?), row.get(1)?)))?;
+        let joined = view.into_iter().flat_map(|view| [view.members(), view.former_members()]);
+        let joined = joined.flatten().map(|member| Ok((member.key, member.name)));
+        let mut all: HashMap<_, _> = joined.chain(stored).collect::<Result<_, _>>()?;
+        all.retain(|&key, _| !view.is_some_and(|view| view.is_purged(key)));
+        Ok(all)
+    }
+}
 
 /// It must be dropped if a transaction that used it fails.
 #[derive(Debug, Default)]

@@ -109,7 +109,9 @@ impl Archive {
                     (arrival.message.id.0, if arrival.mentions(self.me) { as_mention } else { 0 });
                 self.run(sql, params![id, channel, time(arrival.at_ms), is_mention, arrival.live])?;
             }
-            Body::Edit { of, text } if !is_direct && self.is_named_in(text, view, name)? => {
+            Body::Edit { of, text }
+                if !is_direct && self.is_named_in(text, content.channel, view, name)? =>
+            {
                 let sql = "UPDATE amendments SET names_me = 1 WHERE id = ?";
                 self.run(sql, [arrival.message.id.0])?;
                 // The edit comes to whomever it names, and its post may not have.
@@ -182,7 +184,13 @@ impl Archive {
     }
 
     /// An edit carries no list of mentions, so its text is read by the rule that its author followed.
-    fn is_named_in(&self, text: &str, view: Option<&View>, name: &str) -> Result<bool> {
+    fn is_named_in(
+        &self,
+        text: &str,
+        channel: ChannelId,
+        view: Option<&View>,
+        name: &str,
+    ) -> Result<bool> {
         if !text.contains('@') {
             return Ok(false);
         }
@@ -196,13 +204,11 @@ impl Archive {
         if names::mentioned(own.clone(), text).is_empty() {
             return Ok(false);
         }
-        let mut others =
-            self.database.prepare("SELECT name, member FROM names WHERE member != ?")?;
-        let others =
-            others.query_map([self.me.0], |row| Ok((row.get(0)?, PublicKey(row.get(1)?))))?;
-        let others: Vec<(String, MemberKey)> = others.collect::<Result<_, _>>()?;
-        let all = others.iter().map(|(name, key)| (&**name, *key)).chain(own);
-        let named = names::mentioned(all, text);
+        let mut others = self.names_ever(view)?;
+        others.remove(&self.me);
+        let all = others.iter().map(|(key, name)| (&**name, *key)).chain(own);
+        let can_read = |key| key == self.me || view.is_none_or(|view| view.is_in(channel, key));
+        let named = names::mentioned_among(all, can_read, text);
         Ok(named.contains(&self.me) && named.len() <= MAX_MENTIONS)
     }
 
