@@ -262,6 +262,28 @@ async fn a_deleted_post_and_an_edits_old_text_leave_a_running_home() -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn they_also_leave_a_running_home_that_does_not_follow_their_channel() -> Result<()> {
+    let olive = Owner::new(None).await?;
+    let deleted = olive.send(Body::text(WORD)).await?;
+    let edited = olive.send(Body::text("wombat5512")).await?;
+    let home = Home::create(
+        olive.folder.path().join("second"),
+        "olive",
+        olive.home.identity().clone(),
+        None,
+    )?;
+    let second = home.recover(olive.community.address().await?, Duty::Member).await?;
+    second.until(|status| status.hold.is_none()).await?;
+    second.fetch_history(olive.general, None, 9).await?;
+    assert!(!holders(&home, WORD).is_empty() && !holders(&home, "wombat5512").is_empty());
+    olive.send(Body::Delete { of: deleted }).await?;
+    olive.send(Body::Edit { of: edited, text: "numbat9034".into() }).await?;
+    until_gone(&home, WORD).await;
+    until_gone(&home, "wombat5512").await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn what_staff_hide_leaves_the_disk_and_an_undo_brings_it_back() -> Result<()> {
     let olive = Owner::new(None).await?;
     olive.post_among_others("her own").await?;

@@ -23,15 +23,18 @@ pub(crate) enum Note {
     /// A change of servers and the file that is being read back, and then each server's count of sound chunks.
     ReadSoFar,
     DeletedFiles,
+    /// The Unix second up to which the edits and deletions of all stored channels have been asked for.
+    AmendmentsWatched,
 }
 
 impl Note {
-    const ALL: [Self; 5] = [
+    const ALL: [Self; 6] = [
         Self::VoidActionsTold,
         Self::TendedServers,
         Self::ReadBack,
         Self::ReadSoFar,
         Self::DeletedFiles,
+        Self::AmendmentsWatched,
     ];
 
     fn file(self) -> &'static str {
@@ -41,6 +44,7 @@ impl Note {
             Self::ReadBack => "files-read-back",
             Self::ReadSoFar => "file-read-so-far",
             Self::DeletedFiles => "deleted-files",
+            Self::AmendmentsWatched => "amendments-watched",
         }
     }
 }
