@@ -9,7 +9,7 @@ use folkmoot_protocol::ids::ChannelId;
 
 use super::amendments::first_open;
 use super::{Community, Inner};
-use crate::host::sleep;
+use crate::host::{sleep, timeout};
 use crate::limits::{AMENDMENT_SKEW_S, UNFOLLOWED_LOOK, UNFOLLOWED_ROUNDS};
 use crate::store::{Note, Reader};
 use crate::{Error, Result, lock};
@@ -19,7 +19,17 @@ pub(super) async fn watch(own: Weak<Inner>) {
     for round in 0_u64.. {
         sleep(UNFOLLOWED_LOOK).await;
         let Some(community) = own.upgrade().map(Community) else { return };
-        match community.watch_round(&mut watched, round.is_multiple_of(UNFOLLOWED_ROUNDS)).await {
+        let is_full = round.is_multiple_of(UNFOLLOWED_ROUNDS);
+        if is_full {
+            let community = community.clone();
+            let fetch = async move { community.fetch_awaited_mentions().await };
+            crate::host::spawn(async {
+                if let Ok(Err(error)) = timeout(UNFOLLOWED_LOOK, fetch).await {
+                    tracing::debug!("cannot fetch a post that mentions the member: {error}");
+                }
+            });
+        }
+        match community.watch_round(&mut watched, is_full).await {
             Err(Error::Stopped(_)) => return,
             Err(error) => tracing::debug!("cannot look for edits and deletions: {error}"),
             Ok(()) => {}

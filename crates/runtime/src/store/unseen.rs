@@ -18,6 +18,7 @@ use rusqlite::{OptionalExtension, params};
 use super::Archive;
 use super::archive::time;
 use crate::Result;
+use crate::limits::POST_SKEW_S;
 
 /// `edit` is the serial of the amendment that added the mention, if one did.
 pub(super) const TABLE: &str = "
@@ -38,6 +39,10 @@ pub(super) const TABLE: &str = "
 /// `is_mention` is 2 for a mention that does not count while only staff may post or its author is timed out, since it could have been backdated to get round that.
 pub(super) const WAITING: &str =
     "CREATE INDEX waiting_mentions ON unseen (channel) WHERE is_mention = 2";
+
+/// `is_mention` for one that an edit has added to a post from a time that the member cannot read. It counts if the post comes,
+/// which it does only if it was sent later than it was written.
+pub(super) const AWAITS_ITS_POST: u8 = 3;
 
 /// The unread marked posts with mentions, which an earlier format did not keep waiting.
 pub(super) const SWALLOWED: &str =
@@ -121,6 +126,11 @@ impl Archive {
                         AND (mentions_me OR mark NOT NULL OR (author, channel) != (?2, ?3))
                     ) AND NOT EXISTS (SELECT 1 FROM amendments WHERE (target, channel, author, kind) = (?1, ?3, ?2, 'delete'))";
                 let (written, at) = (time(of.written_ms(content.written_ms)), time(arrival.at_ms));
+                let second = of.written_ms(content.written_ms) / 1000;
+                let seconds = second.saturating_sub(POST_SKEW_S)..=second + POST_SKEW_S;
+                let is_kept_out = |view: &View| view.was_kept_out(content.channel, seconds);
+                let may_never_come = !waits && view.is_some_and(is_kept_out);
+                let as_mention = if may_never_come { AWAITS_ITS_POST } else { as_mention };
                 self.run(
                     sql,
                     params![of.0, author, channel, written, arrival.live, at, as_mention],
@@ -224,7 +234,8 @@ impl Archive {
         let mentions = [Vec::from_bytes(&mentions)?, vec![self.me]].concat().to_bytes();
         let sql = "UPDATE posts SET mentions_me = 1, mentions = ? WHERE serial = ?";
         self.run(sql, params![mentions, serial])?;
-        self.run("UPDATE unseen SET at_ms = ? WHERE id = ?", params![at_ms, post.0]).map(drop)
+        let sql = "UPDATE unseen SET at_ms = ?, is_mention = iif(is_mention = ?, 1, is_mention) WHERE id = ?";
+        self.run(sql, params![at_ms, AWAITS_ITS_POST, post.0]).map(drop)
     }
 
     pub(super) fn note_seen(&self, post: MessageId) -> Result<()> {

@@ -128,3 +128,17 @@ async fn a_post_that_was_stored_and_not_pushed_is_owed_after_a_restart() {
         app.store.close().unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_mention_that_awaits_its_post_counts_once_that_has_come() {
+    let (folder, question) = (tempdir().unwrap(), post(1000, "who knows?"));
+    let edit = Body::Edit { of: question.message.id, text: "@name 7 does".into() };
+    let mut process = Process::open(folder.path());
+    let hello = arrival(FOUNDED.0.owner, YARD, 7, Body::text("hello"));
+    process.keep([hello, arrival(ANA, HALL, 2000, edit)]).await;
+    let awaits = crate::store::unseen::AWAITS_ITS_POST;
+    process.reader.archive.run("UPDATE unseen SET is_mention = ?", [awaits]).unwrap();
+    assert_eq!((process.unread(), process.reader.awaited_mentions().unwrap().len()), ((0, 0), 1));
+    process.keep([question]).await;
+    assert_eq!((process.unread(), process.reader.awaited_mentions().unwrap().len()), ((1, 1), 0));
+}
