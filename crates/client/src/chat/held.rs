@@ -7,6 +7,7 @@ use std::time::Duration;
 use folkmoot_protocol::message::Message;
 
 use crate::limits::{BYTES_AHEAD_OF_LONG_TEXT, HELD_COUNT, LONG_TEXT};
+use crate::net::RelaySet;
 
 /// How a message reached us.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -26,6 +27,8 @@ pub struct Held {
     pub since: Duration,
     /// If it has been passed on with a mark, the Unix second at which it was then taken to have been sent.
     pub at: Option<u64>,
+    /// It came live, too late to be believed. These relays had not been read since its date, and may have had it all along.
+    pub unread: RelaySet,
 }
 
 /// Returns those that were dropped to make room.

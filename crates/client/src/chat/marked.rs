@@ -17,6 +17,7 @@ use crate::core::Core;
 use crate::limits::{LATE_POSTS_OF_ONE, WAITING_RESTRICTION};
 use crate::log::fold::Fold;
 use crate::log::rules;
+use crate::net::{RelaySet, Topic};
 use crate::wake::{Change, Part};
 
 /// What may lift a mark.
@@ -24,6 +25,8 @@ use crate::wake::{Change, Part};
 pub enum Until {
     /// A quorum has answered a sync that was sent then.
     Synced(Duration),
+    /// One of these relays is heard again.
+    Heard(RelaySet),
     /// This event no longer waits, or is no longer believed.
     Decided(EventId),
     /// This event, which the post cites, is in the fold. It may have ended slow mode.
@@ -120,6 +123,9 @@ impl Marked {
         if let Some((event, _)) = self.silencings.iter().find(silences) {
             return Some((PostMark::RemovalPending, Some(Until::Decided(event.id()))));
         }
+        if !held.unread.is_empty() && !hears_any(core, held.unread) {
+            return Some((PostMark::Unsynced, Some(Until::Heard(held.unread))));
+        }
         self.unanswered.take_if(|&mut sync| !core.awaits_answers(sync));
         let is_covered = held.way == Way::History || held.at.is_some();
         let sync = self.unanswered.filter(|_| !is_covered && content.author != core.key())?;
@@ -128,7 +134,8 @@ impl Marked {
 
     /// One author's excess must not push out what others have posted.
     fn has_room(&self, held: &Held, until: Until) -> bool {
-        let is_excess = |until| matches!(until, Until::Turn(_) | Until::Placed(_));
+        let is_excess =
+            |until| matches!(until, Until::Turn(_) | Until::Placed(_) | Until::Heard(_));
         let author = held.message.content.author;
         let theirs = (self.provisional.iter())
             .filter(|(other, until)| is_excess(*until) && other.message.content.author == author);
@@ -145,6 +152,10 @@ impl Marked {
             Until::Synced(sync) => {
                 core.io.look_again();
                 !core.awaits_answers(sync)
+            }
+            Until::Heard(relays) => {
+                core.io.look_again();
+                hears_any(core, relays)
             }
             Until::Decided(event) => {
                 let waiting = self.silencings.iter().find(|(it, _)| it.id() == event);
@@ -169,4 +180,8 @@ impl Marked {
         let is_owed = |until| matches!(until, Until::Synced(_) | Until::Turn(_));
         self.provisional.iter().filter(move |(_, until)| is_owed(*until)).map(|(held, _)| held)
     }
+}
+
+fn hears_any(core: &Core, relays: RelaySet) -> bool {
+    !(core.net.hearing(Topic::Chat) & relays).is_empty()
 }
