@@ -3,15 +3,21 @@
 //! A trace names its sender, and anyone who has had an invite has the control key. So a private channel's traces are under the key
 //! of one of its own epochs. That cannot be the current one, whose deletion they are to show. It is the newest in the past of an
 //! event by the owner, who deletes nothing. A reader either has that epoch, or knows that it lacks something.
+//!
+//! Former members have that key too, once the channel has a later one. A trace under it must then not show who writes. So each
+//! member leaves a *standing* one on opening an epoch, and none with a message.
 
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::wire::ControlKey;
 
 use super::address_use;
 use crate::core::Core;
 use crate::keys::Keys;
-use crate::limits::EPOCH_DATE_MARGIN;
+use crate::limits::{EPOCH_DATE_MARGIN, STANDING_TRACES};
 use crate::log::fold::Fold;
+use crate::log::format;
 
 /// The one that a sender leaves a trace under.
 pub fn for_sending(
@@ -23,8 +29,38 @@ pub fn for_sending(
     if !channel.is_private() {
         return Some(core.address.control.clone());
     }
-    let epochs = epochs_from(core, fold, channel, u64::MAX).into_iter();
+    let epochs = epochs_from(core, fold, channel.scope(), u64::MAX).into_iter();
     epochs.filter(|&epoch| counts(fold, epoch)).find_map(|epoch| key_of(keys, epoch))
+}
+
+/// The epoch and the key that a private scope's standing traces go under, if they now take the place of the others.
+///
+/// A page reads them all, so there must be few. They would expire before the later messages, and earlier releases do not look for them.
+pub fn for_standing(
+    core: &Core,
+    fold: &Fold,
+    keys: &Keys,
+    scope: Scope,
+) -> Option<(EventId, ControlKey)> {
+    let (authority, members) = (&*fold.authority, fold.authority.member_count(scope));
+    if scope == Scope::Community
+        || members > STANDING_TRACES
+        || !format::is_switched(authority)
+        || !(core.net.expired_at(0, u64::MAX) - core.net.with_feeds()).is_empty()
+    {
+        return None;
+    }
+    let [own, community] =
+        [scope, Scope::Community].map(|it| epochs_from(core, fold, it, u64::MAX));
+    let mut counting = own.iter().copied().filter(|&epoch| counts(fold, epoch));
+    let (under, key) = counting.find_map(|epoch| Some((epoch, key_of(keys, epoch)?)))?;
+    let is_few = members * (own.len() + community.len()) <= STANDING_TRACES;
+    (is_few && authority.epoch(scope) != Some(under)).then_some((under, key))
+}
+
+/// The channel that does not exist, at whose address they are.
+pub fn standing_place(scope: Scope) -> ChannelId {
+    ChannelId(crypto::hash("folkmoot/1/standing-traces", &[&scope.to_bytes()]))
 }
 
 /// Those that traces from the Unix second `since` on may be under. Release 0.1.0 left all of them under the control key.
@@ -37,8 +73,12 @@ pub fn for_reading(
 ) -> Vec<ControlKey> {
     let mut control_keys = vec![core.address.control.clone()];
     if channel.is_private() {
-        let epochs =
-            epochs_from(core, fold, channel, since.saturating_sub(EPOCH_DATE_MARGIN.as_secs()));
+        let epochs = epochs_from(
+            core,
+            fold,
+            channel.scope(),
+            since.saturating_sub(EPOCH_DATE_MARGIN.as_secs()),
+        );
         control_keys.extend(epochs.into_iter().filter_map(|epoch| key_of(keys, epoch)));
     }
     control_keys
@@ -53,13 +93,13 @@ pub fn may_be_unknown(core: &Core, fold: &Fold, scope: Scope, until: u64) -> boo
         && !(core.net.reachable() - core.net.with_feeds()).is_empty()
 }
 
-/// A private channel's epochs, from the newest counting one that the owner had cited by this Unix second, or else all.
-fn epochs_from(core: &Core, fold: &Fold, channel: ChannelId, second: u64) -> Vec<EventId> {
+/// A scope's epochs, from the newest counting one that the owner had cited by this Unix second, or else all.
+fn epochs_from(core: &Core, fold: &Fold, scope: Scope, second: u64) -> Vec<EventId> {
     let authority = &*fold.authority;
     let owners = authority.events().rev().find(|event| {
         event.signer() == core.owner(fold) && address_use::began(fold, event) <= second
     });
-    let mut epochs = Vec::from_iter(authority.rotation_ids(channel.scope()));
+    let mut epochs = Vec::from_iter(authority.rotation_ids(scope));
     let cited = epochs.iter().rposition(|&epoch| {
         owners.is_some_and(|event| event.id() == epoch || authority.in_past(epoch, event.id()))
             && counts(fold, epoch)

@@ -609,8 +609,13 @@ fn a_former_members_keys_open_no_trace_once_the_owner_has_cited_a_later_epoch() 
     moot.restart_with_records(OWNER);
     let new_key = cite_the_vaults_epoch(&mut moot);
     stop(&mut moot, [OWNER]);
+    let standing = traces_under(&moot, &old_key);
     say_in_the_vault(&mut moot);
-    assert_eq!([old_key, new_key].map(|key| traces_under(&moot, &key)), [0, 1]);
+    assert_eq!([&old_key, &new_key].map(|key| traces_under(&moot, key)), [standing, 1]);
+    for member in [ANN, XAN].map(|member| moot.key(member)) {
+        let signer = member.tweaked(&old_key.attestation_tweak(member)).unwrap();
+        moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_by(signer));
+    }
 
     // No reader who lacks that epoch finds the trace, so the owner's event must tell him instead.
     stop(&mut moot, [ANN, XAN]);
@@ -621,23 +626,39 @@ fn a_former_members_keys_open_no_trace_once_the_owner_has_cited_a_later_epoch() 
 }
 
 #[test]
-fn a_former_members_keys_open_no_later_trace() {
-    let opens_a_trace = |is_the_owner_online: bool| {
+fn a_former_members_keys_open_no_trace_of_a_post() {
+    for is_the_owner_online in [true, false] {
         let (mut moot, _, old_key) = with_xan_in_the_vault();
         if is_the_owner_online {
             moot.restart_with_records(OWNER);
         }
         crate::private_channels::remove(&mut moot, ANN, YUL);
         moot.wait(30);
-        let entries = moot.fold(ANN).events().len();
+        let (entries, before) = (moot.fold(ANN).events().len(), traces_under(&moot, &old_key));
+        for _ in 0..2 {
+            say_in_the_vault(&mut moot);
+            moot.wait(60);
+            assert_eq!(moot.fold(ANN).events().len(), entries);
+            moot.restart_with_records(XAN);
+            moot.wait(5);
+        }
+        assert_eq!(crate::hidden_pasts::sealed_under(&moot, XAN).len(), 2);
+        assert_eq!(traces_under(&moot, &old_key), before);
+    }
+}
+
+#[test]
+fn a_standing_trace_marks_a_page_from_long_after_it() {
+    let (mut moot, since, _) = with_xan_in_the_vault();
+    moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
+    stop(&mut moot, [ANN]);
+    moot.wait(1_500);
+    for _ in 0..60 {
         say_in_the_vault(&mut moot);
-        moot.wait(60);
-        assert_eq!(moot.fold(ANN).events().len(), entries);
-        assert_eq!(crate::hidden_pasts::sealed_under(&moot, XAN).len(), 1);
-        traces_under(&moot, &old_key) > 0
-    };
-    assert!(!opens_a_trace(true));
-    crate::known_bug::known_bug("private-traces", !opens_a_trace(false));
+    }
+    stop(&mut moot, [XAN]);
+    delete_since(&mut moot, ANN, since);
+    assert!(doubts_the_vault(&mut moot));
 }
 
 #[test]
@@ -650,7 +671,8 @@ fn a_strangers_junk_neither_hides_a_private_trace_nor_marks_a_page() {
         if is_deleted {
             delete_since(&mut moot, ANN, since);
         }
-        let address = key.address(Place::Traces(VAULT));
+        let traces = stored(&moot).into_iter().filter(|it| key.open(&it.content).is_ok());
+        let address = traces.max_by_key(|it| it.created_at).unwrap().addresses[0];
         let (flooder, date) = (Flooder::at(&mut moot, vec![address], None), moot.unix_s());
         (0..1_500).for_each(|number| flooder.strike_as_of(&mut moot, date + 1 + number / 150));
         moot.wait(20);
@@ -661,13 +683,16 @@ fn a_strangers_junk_neither_hides_a_private_trace_nor_marks_a_page() {
 #[test]
 fn a_private_trace_of_the_first_release_still_marks_its_page() {
     for is_traced in [false, true] {
-        let (mut moot, since, _) = with_xan_in_the_vault();
+        let (mut moot, since, key) = with_xan_in_the_vault();
         stop(&mut moot, [XAN]);
         moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
         let fold = moot.fold(ANN);
         let rotation = fold.event(fold.epoch(VAULT.scope()).unwrap()).unwrap();
         stop(&mut moot, [ANN]);
         delete_since(&mut moot, ANN, since);
+        let ann = moot.key(ANN);
+        let standing = ann.tweaked(&key.attestation_tweak(ann)).unwrap();
+        moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_by(standing));
         if is_traced {
             attest_for_a_minute(&mut moot, &[XAN], rotation, Some(VAULT));
         }
