@@ -3,6 +3,8 @@
 A model that wrote none of it tried [encryption](encrypting-the-store.md), [erasure](erasing-deleted-text.md), [pardons](bugs/pardon-brings-back-spam.md), [a relay's folder](bugs/others-files-in-a-relays-folder.md), raw photos and mentions.
 It ran a debug build and the last release, a0c9632e, as real processes on loopback, with one or three relays. Every find was seen. The causes were only read.
 
+What is not marked as fixed below was [taken up later](what-a-disk-loses-and-keeps.md).
+
 ## Losses
 
 ### `undo-loses-expired-posts`

@@ -50,7 +50,7 @@ A debug build with SQLite optimised, on four cores of a busy machine, so these a
 | `store_cost` on a disk: processor time for a message, three runs | 72 to 73 µs | 102 to 112 µs |
 | The same in memory, two runs | 60 µs | 93 µs |
 | There, until a message is shown: median | 0.6 ms | 0.7 to 0.8 ms |
-| The 99th percentile | 10 and 21 ms | **155 and 184 ms**, not traced |
+| The 99th percentile | 10 and 21 ms | **155 and 184 ms**, [since traced](what-a-disk-loses-and-keeps.md#the-slow-99th-percentile) |
 | Rewriting 200,000 posts, 75 MB, once | 2.5 s | 3.2 to 4.5 s, under a follower |
 
 The encrypted file is 2% larger than a bare one. The first search afterwards took 9 s, to build the index.
@@ -67,6 +67,5 @@ The encrypted file is 2% larger than a bare one. The first search afterwards too
 - Damage to a page near a table's root loses all below it, and then only what the relays still hold comes back. Damage to the file's header still asks the member to delete it.
 - A rewrite that takes over 10 s, which would need an archive of several hundred megabytes, can fail a running app's reads as busy until it ends. That was not tried.
 - Under a passphrase a browser holds a file in a `Blob` and not in its own storage, and may page that out to its disk until it closes.
-- A `state.db` that was put aside as damaged is not encrypted by a later passphrase. Its records are sealed, and its control log is not.
 
 About 920 lines came, without tests, and about 60 went.

@@ -33,7 +33,7 @@ We expected SQLite to leave copies of moved rows in a page's unused space despit
 
 ## What is left
 
-- If the program is killed or the tab closed within those seconds, the text stays until the next start.
+- If the program is killed or the tab closed within those seconds, the text stays until the next start. [That time is now shorter](what-a-disk-loses-and-keeps.md#a-kill).
 - A direct conversation's envelopes stay on both members' devices, encrypted, as they do on the relays.
 
 About 600 lines came, without tests, and about 40 went.

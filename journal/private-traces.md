@@ -35,10 +35,21 @@ Every member of a private channel now attests to its epoch on opening it, as sta
 A refill at first copied the traces of the ten minutes before each page, with each page. In seed 9109 of the check under load, on eight stock relays and a busy machine, pages stayed at 16 messages and each took the same 100 traces with it.
 A comparison now remembers what it has given each relay. Over six pages, that took one trace from seven offers to two.
 
+## Standing traces
+
+We wrote that no key can do better, which holds. But [the trace need not say who wrote](bugs-said-to-have-no-fix-again.md#private-traces). While the channel has a later epoch than the cited one, each member now leaves one on opening an epoch, and none with a message.
+
+Checking that design found three things:
+
+- A page must read all standing traces since the cited epoch, so their number grows with the members and with the owner's absence. A channel of 1,000 and 100 rotations would need 100,000 for each page. They are used only up to 512.
+- They are older than the messages that they speak for, so a relay that expires chat would drop them first. They are not used beside one.
+- A rotation that is deleted now marks pages even if nobody wrote under it. Its signer could have written herself, so that gives her nothing.
+
+Putting the community's epoch under the channel's current key would save traces, but a follower who finds the channel's rotation does not search again. Both stay in the standing ones.
+
 ## What is left
 
-- A former member can read traces until the owner next signs anything. Her steward signs a merge after others' private rotations, if there is a stock relay, so that is while it is offline.
-  No key can do better: a reader must have it when all that staff have signed since her last event is deleted, and what he has then, the former member has too. `a_former_members_keys_open_no_later_trace` is expected to fail in that case.
+- In those two cases, and before the switch of format, a former member sees who writes until the owner next signs anything. Her steward signs a merge after others' private rotations, if there is a stock relay, so that is while it is offline.
 - A member's first message under a key of the community follows their attestation of that key. Whoever has had an invite and reads everything on a relay can match the two by their times.
   To hide that, every member would have to attest to every rotation.
 

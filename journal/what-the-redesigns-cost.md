@@ -39,6 +39,6 @@ Members cost about 7% more, and there is one more rotation. The p99 follows the 
 - **The two checks of the model** run in `hostile::wholeness`, and not in `moot-lab simulate`, which cannot move or restore relays.
 - **A relay that is restored from a snapshot** is still trusted. [A design](bugs-said-to-have-no-fix-again.md) needs the relay's `outages`, which no client reads now.
 - **The limits that stood up to refuting** have not been moved to the threat model.
-- **Under a passphrase,** a stored post was shown after 155 to 184 ms at the 99th percentile, against 10 to 21 without, in a development build on a busy machine. That is not traced.
+- **Under a passphrase,** a stored post was shown after 155 to 184 ms at the 99th percentile, against 10 to 21 without, in a development build on a busy machine. That was [a checkpoint in the writer](what-a-disk-loses-and-keeps.md#the-slow-99th-percentile).
 - **In the app,** nobody can sign out or leave a private channel, a dead link to a new device waits for ever, and some errors name the command line's options. The offer to switch the format and to accept a loss has no test in a browser.
 - **Two earlier stories from outside** need another step now: a relay behind a proxy needs `--open` (or `MOOT_RELAY_OPEN=true`), and a pardon needs `--restore-posts` to bring purged posts back.

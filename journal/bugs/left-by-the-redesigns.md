@@ -7,7 +7,7 @@ Each was noticed by the model that wrote the change beside it, mostly by reading
 | `repeat-is-in-no-tally` | [Making tallies](../making-tallies.md) | A repeated envelope can be saved inside a span that has been tallied, and is not treated as a late find |
 | `search-lacks-the-newest-post` | [One verdict](../one-verdict.md) | A page fetches the last 15 s even of a followed channel. Searches and exports still rely on following for those |
 | `carried-note-returns-late` | [Making tallies](../making-tallies.md) | `has_choices` in `direct/mod.rs` leaves the note out. In one run it came back a minute later, after a further wipe |
-| `longer-name-of-a-stranger` | [Names](one-name-is-taken-for-another.md) | A space ends a name unless a present member has the longer one |
+| `longer-name-of-a-stranger` | [Names](one-name-is-taken-for-another.md) | A space ends a name unless a present member has the longer one. [Former members now count too](../what-a-disk-loses-and-keeps.md#names) |
 | `backup-counted-without-a-file` | [The app](../the-app.md) | The client notes the backup when it has made it, and another tab then has nobody to give it to |
 | `purged-raider-stays-listed` | [Pardons](pardon-brings-back-spam.md) | A purge no longer takes direct messages from those who received them, and a request is one |
 | `raw-unban-shows-spam` | [Pardons](pardon-brings-back-spam.md) | The purge is kept by the plan of a pardon, which a raw command skips |

@@ -10,3 +10,7 @@
 The mention would have to be dropped once a complete search has found no post that she can open.
 
 **Test.** The story `app/mention-of-an-unreadable-post`, which is expected to fail.
+
+**Fixed later.** If a key that the channel had within 3 s of the post's writing was withheld from her, the mention does not count until the post comes. So the date swallows nothing: it only decides which way the doubt leans.
+The app, and every ten minutes any running client, searches from the writing to the edit, and drops the mention once that time is whole without the post. A short command does not search, so until then it does not count a true one.
+The first try asked whether she had the epoch's text key, which every later member inherits. The story now holds.
