@@ -384,13 +384,11 @@ impl Client {
     fn drive_staff(&mut self, pass: &mut Pass) {
         if !self.fold.news.in_fold() {
             let ready = self.readiness(pass).0.may_sign() && !self.signer.has_delayed(&self.core);
-            let Self {
-                core, fold, keys, signer, staff, steward, queue, outbox, withdrawals, ..
-            } = self;
+            let Self { core, fold, keys, signer, staff, steward, queue, withdrawals, .. } = self;
             signer.confirm(core, fold);
             let (mut pen, ready) = (signer.pen(), ready && !signer.log.signed.in_fold());
             let withdrawn = &withdrawals.withdrawn;
-            let mut turn = Turn { fold, keys, queue, pen: &mut pen, steward, withdrawn, outbox };
+            let mut turn = Turn { fold, keys, queue, pen: &mut pen, steward, withdrawn };
             for errand in staff.drive(core, &mut turn, ready) {
                 if let Some(answer) = steward.run_errand(core, fold, keys, &mut pen, errand) {
                     staff.take_answer(core, fold, queue, answer);

@@ -2,6 +2,7 @@
 
 use folkmoot_protocol::codec::{Codec, DecodeError};
 use folkmoot_protocol::direct::Choice;
+use folkmoot_protocol::message::Body;
 
 use crate::outbox::Stored;
 use crate::queue::earlier::{self, Found};
@@ -33,7 +34,9 @@ impl Client {
                 self.queue.note_amended_ms(post, stored.content.written_ms);
             }
         }
-        let unsealed = messages.iter().filter(|it| it.sealed.is_none());
+        // A second copy of a deletion shows nobody anything.
+        let has_text = |it: &&Stored| !matches!(it.content.body, Body::Delete { .. });
+        let unsealed = messages.iter().filter(|it| it.sealed.is_none()).filter(has_text);
         self.reader.sought.extend(unsealed.map(|it| it.content.id()));
         let placed = messages.into_iter().map(|stored| {
             let item = self.queue.get(stored.content.id().into());

@@ -389,7 +389,7 @@ impl Client {
     fn heed(&mut self, Read { id, is_checked }: Read) -> Option<(WorkId, String)> {
         let item = self.queue.get(id).filter(|item| item.command().is_none())?;
         let (fold, keys, withdrawn) = (&self.fold, &self.keys, &self.withdrawals.withdrawn);
-        let facts = Facts { fold, keys, withdrawn, outbox: &self.outbox };
+        let facts = Facts { fold, keys, withdrawn };
         match (self.queue.judge(&self.core, facts, id), &item.work) {
             (Verdict::Held(reason), _) => return Some((id, reason)),
             (Verdict::Ended(refusal), &Work::Message { id, .. }) => {

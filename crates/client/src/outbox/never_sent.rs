@@ -3,8 +3,6 @@
 //! Frames do not wait for the disk, so a stored message without a sealing may have gone out all the same. One that has to wait
 //! anyway is stored as never sent, and is then not sealed until the disk has taken that back.
 
-use folkmoot_protocol::ids::MessageId;
-
 use super::Outbox;
 use super::intent::{Intent, Stage, Stored};
 use crate::core::Core;
@@ -62,10 +60,5 @@ impl Outbox {
         let all = self.queued.iter_mut().chain(self.held.values_mut());
         all.filter(|it| it.copies == Copies::Clearing).for_each(|it| it.copies = Copies::None);
         core.io.raise(Change::Progress(Part::Outbox));
-    }
-
-    /// Whether an earlier run may have sent a message of which the disk has no sealing.
-    pub fn may_be_out_unrecorded(&self, id: MessageId) -> bool {
-        self.unrecorded.contains(&id)
     }
 }

@@ -1,7 +1,5 @@
 //! Asking the relays for the member's own messages.
 
-use std::time::Duration;
-
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::message::envelope_tweak;
 use folkmoot_protocol::wire::Tag;
@@ -9,29 +7,34 @@ use folkmoot_protocol::wire::Tag;
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::keys::epochs::Epochs;
-use crate::limits::SLOW_SAVE;
+use crate::limits::OWN_POSTS_EPOCHS;
 use crate::log::fold::Fold;
 use crate::net::{Purpose, Search, SearchId};
 
-/// Asks for what the member's envelope keys have signed, once we have the secrets that give those keys or have waited enough.
+/// Asks for the secrets of these epochs, and says whether any is still on its way.
+pub fn awaits_secrets(
+    core: &mut Core,
+    fold: &Fold,
+    (keys, epochs): (&Keys, &Epochs),
+    under: &[Vec<EventId>; 2],
+) -> bool {
+    let is_coming = |&&epoch: &&EventId| {
+        epochs.want(core, keys, epoch).is_some() && epochs.is_coming(core, fold, epoch)
+    };
+    under.iter().flatten().filter(is_coming).count() > 0
+}
+
+/// Asks for what the member's envelope keys have signed. Nothing if we have none of the secrets that give those keys.
 ///
 /// `shared` are epochs of the community, and `own` of the channel's scope.
 pub fn search(
     core: &mut Core,
     fold: &Fold,
-    (keys, epochs): (&Keys, &Epochs),
+    keys: &Keys,
     channel: ChannelId,
-    [shared, own]: [Vec<EventId>; 2],
-    (from, until): (u64, Option<u64>),
-    began: Duration,
+    [shared, own]: &[Vec<EventId>; 2],
+    from: u64,
 ) -> Option<SearchId> {
-    let is_coming = |&&epoch: &&EventId| {
-        epochs.want(core, keys, epoch).is_some() && epochs.is_coming(core, fold, epoch)
-    };
-    let coming = shared.iter().chain(&own).filter(is_coming).count();
-    if coming > 0 && !core.io.due(began + SLOW_SAVE) {
-        return None;
-    }
     let (me, keyring) = (core.key(), &keys.keyring);
     let private = match channel.is_private() {
         true => Vec::from_iter(own.iter().copied().map(Some)),
@@ -49,8 +52,19 @@ pub fn search(
     if authors.is_empty() {
         return None;
     }
-    let search = Search::new(Purpose::Chat, addresses).by(authors).since(from).until(until);
+    let search = Search::new(Purpose::Chat, addresses).by(authors).since(from);
     Some(core.net.search(search, &core.io))
+}
+
+/// The epochs for as many searches as it takes to cover a channel from the Unix second `from` on. The oldest come last.
+pub fn in_batches(fold: &Fold, channel: ChannelId, from: u64) -> Vec<[Vec<EventId>; 2]> {
+    let [shared, own] =
+        [Scope::Community, channel.scope()].map(|it| Vec::from_iter(in_use(fold, it, from)));
+    let batches = shared.chunks(OWN_POSTS_EPOCHS).flat_map(|shared| {
+        let own = if channel.is_private() { &own[..] } else { shared };
+        own.chunks(OWN_POSTS_EPOCHS).map(|own| [shared.to_vec(), own.to_vec()])
+    });
+    batches.collect()
 }
 
 /// The epochs of a scope, newest first, back to the one that was current at the Unix second `from`.

@@ -10,7 +10,7 @@ use folkmoot_protocol::ids::{ChannelId, MessageId, Scope};
 use folkmoot_protocol::message::Message;
 
 use super::intent::Intent;
-use super::own_posts::{in_use, search};
+use super::own_posts::{awaits_secrets, in_use, search};
 use crate::Hold;
 use crate::chat::Following;
 use crate::chat::dates;
@@ -143,7 +143,9 @@ impl SlowMode {
                 Look::Wanted { began, from } => {
                     let newest = |scope| in_use(fold, scope, from).take(OWN_POSTS_EPOCHS).collect();
                     let under = [Scope::Community, id.scope()].map(newest);
-                    match search(core, fold, (keys, epochs), id, under, (from, None), began) {
+                    let waits = awaits_secrets(core, fold, (keys, epochs), &under)
+                        && !core.io.due(began + SLOW_SAVE);
+                    match (!waits).then(|| search(core, fold, keys, id, &under, from)).flatten() {
                         Some(search) => Look::Running { search },
                         None => channel.look,
                     }

@@ -98,6 +98,7 @@ impl Queue {
         let work = Work::Message { id: content.id(), channel: content.channel };
         let mut item = self.draft(core, fold, work);
         item.post = crate::outbox::amendments::needed_post(&content.body);
+        item.given_s = content.written_ms / 1000;
         item.is_edit = matches!(content.body, folkmoot_protocol::message::Body::Edit { .. });
         // It was dated after the amendments that its device had.
         item.basis.decided = item.post.map_or(0, |_| content.written_ms.saturating_sub(1));

@@ -4,7 +4,7 @@
 //! [basis](super::Basis) shows that there was another, and then only the member can say which should stand.
 
 use folkmoot_protocol::control::{Action, ControlEvent};
-use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, Scope};
+use folkmoot_protocol::ids::{MemberKey, Scope};
 
 use super::overtaken::{Division, is_in_force};
 use super::{Entry, Item, Queue, Rival, is_block};
@@ -13,7 +13,6 @@ use crate::keys::Keys;
 use crate::log::fold::Fold;
 use crate::log::{roles, rules};
 use crate::membership::decisions::{self, Position};
-use crate::outbox::Outbox;
 use crate::withdrawals::{self, Withdrawn};
 use crate::{Refusal, StaffCommand, View, Work, WorkId};
 
@@ -22,7 +21,6 @@ pub const LAPSED: &str = "the role or your standing changed before a steward ans
 pub const UNCHECKED: &str =
     "the relays did not show whether you have changed its message elsewhere";
 const REMOVED: &str = "you left or were removed while it waited";
-const NEW_READERS: &str = "it may have been sent before, and new members would now read it too";
 const SENT_BEFORE: &str =
     "it has been sent before, and a new copy would reach members who came since";
 const EDITED: &str = "you edited that message on another device while this waited";
@@ -54,7 +52,6 @@ pub struct Facts<'a> {
     pub fold: &'a Fold,
     pub keys: &'a Keys,
     pub withdrawn: &'a Withdrawn,
-    pub outbox: &'a Outbox,
 }
 
 impl Queue {
@@ -83,8 +80,8 @@ impl Queue {
                 return Verdict::Ended(Refusal::Invalid(SENT_BEFORE.into()));
             }
             (Work::Message { .. }, Some(_)) => Some(EDITED.into()),
-            (&Work::Message { id, channel }, None) => {
-                bar_to_message(core, facts, item, (id, channel)).map(Into::into)
+            (Work::Message { .. }, None) => {
+                has_returned(core, facts.fold, item).then(|| REMOVED.into())
             }
             (&Work::Block { on, .. }, &Some(Rival::Choice(choice))) => {
                 // Opening or closing a conversation keeps the date of the last block, and lifting one moves it on.
@@ -98,25 +95,11 @@ impl Queue {
     }
 }
 
-fn bar_to_message(
-    core: &Core,
-    Facts { fold, outbox, .. }: Facts<'_>,
-    item: &Item,
-    (id, channel): (MessageId, ChannelId),
-) -> Option<&'static str> {
-    let (authority, known) = (&*fold.authority, &item.basis.log);
-    let was_removed = || {
-        let removals = authority.removals(Scope::Community, core.key());
-        removals.iter().any(|it| !known.includes(authority, it.event.id()))
-    };
-    // The outbox refuses the messages of someone who is out.
-    if fold.is_member() && was_removed() {
-        Some(REMOVED)
-    } else if outbox.may_be_out_unrecorded(id) && item.has_new_readers(fold, channel) {
-        Some(NEW_READERS)
-    } else {
-        None
-    }
+/// Whether the member has been out, and is back. The outbox refuses the messages of someone who still is.
+fn has_returned(core: &Core, fold: &Fold, item: &Item) -> bool {
+    let removals = || fold.authority.removals(Scope::Community, core.key());
+    fold.is_member()
+        && removals().iter().any(|it| !item.basis.log.includes(&fold.authority, it.event.id()))
 }
 
 fn judge_command(core: &Core, facts: Facts<'_>, item: &Item, command: &StaffCommand) -> Verdict {

@@ -1,14 +1,14 @@
 //! Reading the relays for the subjects of work that has waited.
 //!
 //! All of it needs the log and the member's withdrawals. A block also needs her choices, and an edit, or a post that may have been
-//! out, the amendments of its channel. A stored message that would now have new readers is itself looked for, since a disk may have
-//! been rolled back.
+//! out, the amendments of its channel. A stored message that would now have new readers is itself looked for, since it may have gone
+//! out just before a crash, or since a snapshot that the disk was rolled back to.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_protocol::direct::Choice;
-use folkmoot_protocol::ids::{ChannelId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::wire::{NostrId, Received, Tag};
 
 use super::{Item, Queue, Watch};
@@ -17,14 +17,12 @@ use crate::core::Core;
 use crate::keys::epochs::Epochs;
 use crate::keys::opening::find_epoch;
 use crate::keys::{Keys, missing_keys};
-use crate::limits::{
-    HISTORY_KEY_WAIT, OWN_POSTS_EPOCHS, QUEUE_READING, RESUME_SLACK_S, SEARCH_AGAIN, SLOW_SAVE,
-};
+use crate::limits::{HISTORY_KEY_WAIT, QUEUE_READING, RESUME_SLACK_S, SEARCH_AGAIN};
 use crate::log::fold::Fold;
 use crate::membership::decisions::Position;
 use crate::net::{Need, Purpose, Search, SearchId};
 use crate::outbox::Outbox;
-use crate::outbox::own_posts::{in_use, search};
+use crate::outbox::own_posts::{awaits_secrets, in_batches, search};
 use crate::sync::Readiness;
 use crate::wake::{Change, Part};
 use crate::withdrawals::Withdrawals;
@@ -47,8 +45,8 @@ pub struct Sources<'a> {
 enum Topic {
     Choices,
     Amendments(ChannelId),
-    /// Under the first epochs since that of the oldest such message.
-    Copies(ChannelId),
+    /// All that the member has sent there.
+    Own(ChannelId),
 }
 
 #[derive(Debug)]
@@ -56,6 +54,8 @@ struct Look {
     /// The Unix second to go back to.
     since: u64,
     items: Vec<WorkId>,
+    /// For [`Topic::Own`], the epochs that are still to be searched. The last batch is the present one.
+    batches: Vec<[Vec<EventId>; 2]>,
     search: Option<SearchId>,
     again_at: Duration,
 }
@@ -221,7 +221,13 @@ impl Queue {
             }
         }
         if let Stage::Searching { looks, until } = &mut reading.stage {
+            let left =
+                |looks: &BTreeMap<_, Look>| looks.values().flat_map(|it| &it.batches).count();
+            let before = left(looks);
             looks.retain(|&topic, look| !look.is_done(core, sources, topic));
+            if left(looks) < before {
+                *until = core.io.now + QUEUE_READING;
+            }
             if looks.is_empty() || core.io.due(*until) {
                 looks.values().flat_map(|look| look.search).for_each(|it| core.net.cancel(it));
                 let unchecked = looks.values().flat_map(|look| &look.items).copied().collect();
@@ -246,67 +252,88 @@ fn looks<'a>(
 ) -> BTreeMap<Topic, Look> {
     let (amendable, mut looks) = (outbox.amendable(core), BTreeMap::new());
     let mut want = |item: &Item, topic, since| {
-        let new = Look { since, items: Vec::new(), search: None, again_at: core.io.now };
+        let (items, batches) = (Vec::new(), Vec::new());
+        let new = Look { since, items, batches, search: None, again_at: core.io.now };
         let look = looks.entry(topic).or_insert(new);
         look.since = look.since.min(since);
         look.items.push(item.id);
     };
     for item in items {
+        // Its device's clock may have been fast. The log's dates were given online.
+        let logged = || item.basis.log.newest_date(&fold.authority).unwrap_or(u64::MAX);
         if let Work::Message { id, channel } = item.work
             && reader.sought.contains(&id)
             && item.has_new_readers(fold, channel)
         {
-            let logged = item.basis.log.newest_date(&fold.authority).unwrap_or(0);
-            want(item, Topic::Copies(channel), logged.saturating_sub(RESUME_SLACK_S));
+            let since = item.given_s.min(logged()).min(core.io.unix_s());
+            want(item, Topic::Own(channel), since.saturating_sub(RESUME_SLACK_S));
         }
         let (topic, since) = match item.work {
             Work::Block { .. } => (Topic::Choices, 0),
             Work::Message { id, channel } if let Some(&written_ms) = amendable.get(&id) => {
-                // That clock may have been fast. The log's dates were given online.
-                let logged = item.basis.log.newest_date(&fold.authority).unwrap_or(u64::MAX);
-                let since = (written_ms / 1000).min(logged).min(core.io.unix_s());
+                let since = (written_ms / 1000).min(logged()).min(core.io.unix_s());
                 (Topic::Amendments(channel), since.saturating_sub(RESUME_SLACK_S))
             }
             _ => continue,
         };
         want(item, topic, since);
     }
+    for (topic, look) in &mut looks {
+        if let &Topic::Own(channel) = topic {
+            look.batches = in_batches(fold, channel, look.since);
+        }
+    }
     looks
 }
 
 impl Look {
     fn is_done(&mut self, core: &mut Core, sources: Sources<'_>, topic: Topic) -> bool {
-        let Sources { fold, keys, epochs, is_all_heard, .. } = sources;
+        let Sources { fold, keys, is_all_heard, .. } = sources;
         self.search.take_if(|&mut search| core.net.was_dropped(search));
         if let Some(found) =
             self.search.filter(|_| is_all_heard).and_then(|search| core.net.finished(search))
         {
-            if found.meets(Need::Witnessed, &core.net) {
+            (self.search, self.again_at) = (None, core.io.now);
+            if !found.meets(Need::Witnessed, &core.net) {
+                self.again_at += SEARCH_AGAIN.first;
+            } else if self.batches.pop().is_none() {
                 return true;
             }
-            (self.search, self.again_at) = (None, core.io.now + SEARCH_AGAIN.first);
         }
         if self.search.is_none() && core.io.due(self.again_at) {
             let (purpose, addresses) = match topic {
                 Topic::Choices => (Purpose::Direct, vec![Choice::address(&core.me)]),
                 Topic::Amendments(channel) => (Purpose::Amendments, addresses(fold, keys, channel)),
-                // Three relays may be all that have one, so this waits for more than a quorum.
-                Topic::Copies(channel) => {
-                    let under = [Scope::Community, channel.scope()].map(|scope| {
-                        let mut all = Vec::from_iter(in_use(fold, scope, self.since));
-                        all.split_off(all.len().saturating_sub(OWN_POSTS_EPOCHS))
-                    });
-                    let (span, began) = ((self.since, None), self.again_at);
-                    self.search = search(core, fold, (keys, epochs), channel, under, span, began);
-                    // Nothing of ours is under keys that we never had.
-                    return self.search.is_none() && core.io.due(began + SLOW_SAVE);
-                }
+                Topic::Own(channel) => return !self.search_next_batch(core, sources, channel),
             };
             if addresses.is_empty() {
                 return true;
             }
             let search = Search::new(purpose, addresses).since(self.since);
             self.search = Some(core.net.search(search.enough(core.net.quorum()), &core.io));
+        }
+        false
+    }
+
+    /// Says whether any is left. Three relays may be all that have a message, so this waits for more than a quorum.
+    fn search_next_batch(
+        &mut self,
+        core: &mut Core,
+        Sources { fold, keys, epochs, .. }: Sources<'_>,
+        channel: ChannelId,
+    ) -> bool {
+        while let Some(under) = self.batches.last() {
+            if awaits_secrets(core, fold, (keys, epochs), under)
+                && !core.io.due(self.again_at + HISTORY_KEY_WAIT)
+            {
+                return true;
+            }
+            self.search = search(core, fold, keys, channel, under, self.since);
+            if self.search.is_some() {
+                return true;
+            }
+            // Nothing of ours is under keys that we never had.
+            self.batches.pop();
         }
         false
     }

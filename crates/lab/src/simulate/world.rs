@@ -2,9 +2,7 @@
 
 use anyhow::{Context, ensure};
 use folkmoot_check::{Account, Reach, Script, Start, Time};
-use folkmoot_client::{
-    Accepted, Client, Command, Event, Frame, Hold, Outcome, Output, Progress, Setup,
-};
+use folkmoot_client::{Accepted, Client, Command, Event, Frame, Outcome, Output, Setup};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::invite::Invite;
 use folkmoot_runtime::driver::Storage;
@@ -316,15 +314,6 @@ impl World {
                 }
             }
             Event::Status => self.observe_status(account),
-            // After a crash the member may be asked whether newcomers may read it, and agrees. She resumes nothing else.
-            Event::Outbox { id, progress: Progress::Queued(Hold::Held), .. } => {
-                let now = self.members[account].clocks(self.now);
-                let Some(process) = self.members[account].awake() else { return };
-                let item = process.client.queue().into_iter().find(|it| it.id == id.into());
-                if item.and_then(|it| it.held).is_some_and(|why| why.contains("sent before")) {
-                    _ = process.client.handle_command(now, Command::ResumeWork(id.into()));
-                }
-            }
             Event::Finished { result: Ok(Outcome::Invite(invite)), .. } => {
                 self.invite = Some(invite)
             }

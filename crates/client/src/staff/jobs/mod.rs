@@ -16,7 +16,6 @@ use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::private_channels::{sealed_in, sealing_epoch};
 use crate::net::batching::Batches;
-use crate::outbox::Outbox;
 use crate::queue::judge::{Facts, Verdict};
 use crate::queue::{Item, Known, Queue};
 use crate::signing::actions::{check, ended_terms};
@@ -134,13 +133,12 @@ pub struct Turn<'a, 'p> {
     pub pen: &'a mut Pen<'p>,
     pub steward: &'a Steward,
     pub withdrawn: &'a Withdrawn,
-    pub outbox: &'a Outbox,
 }
 
 impl Turn<'_, '_> {
     fn judge(&self, core: &Core, job: &Job) -> Verdict {
-        let (keys, withdrawn, outbox) = (self.keys, self.withdrawn, self.outbox);
-        self.queue.judge(core, Facts { fold: self.fold, keys, withdrawn, outbox }, job.id)
+        let (keys, withdrawn) = (self.keys, self.withdrawn);
+        self.queue.judge(core, Facts { fold: self.fold, keys, withdrawn }, job.id)
     }
 }
 
