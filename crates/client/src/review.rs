@@ -20,6 +20,7 @@ const PAST_IS_LOST: &str =
 impl Client {
     /// For before the relays are read.
     pub(crate) fn prepare_review(&mut self) {
+        self.note_overdue_removals();
         if self.signer.has_delayed(&self.core)
             && self.signer.suspend_what_hides_rivals(&mut self.core, &mut self.fold)
         {

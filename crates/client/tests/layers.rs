@@ -31,6 +31,7 @@ const LAYERS: &[&[&str]] = &[
         "drive",
         "start",
         "fresh_reading",
+        "locking_out",
         "relocation",
         "ownership",
         "review",

@@ -9,6 +9,7 @@ pub mod earlier;
 pub mod judge;
 mod overtaken;
 pub mod reading;
+mod removals;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -179,6 +180,8 @@ impl Watch {
 struct Entry {
     item: Item,
     watch: Option<Watch>,
+    /// The relays were out of reach when it entered.
+    was_given_offline: bool,
     /// The newest decision on its subject that has come from the relays in this run, and that its basis lacks.
     rival: Option<Rival>,
     /// For a message that the disk has no sealing of, a copy has come from the relays.
@@ -201,6 +204,8 @@ pub struct Queue {
     is_away: bool,
     /// See [`Key::Decided`].
     pub decided: BTreeMap<Scope, u64>,
+    /// See [`Key::LateRemoval`].
+    pub late_removals: BTreeSet<EventId>,
     /// When the member's last amendment of each of some posts was written.
     amended: Recent<MessageId, u64>,
 }
@@ -218,6 +223,7 @@ impl Default for Queue {
             reading: None,
             is_away: true,
             decided: BTreeMap::new(),
+            late_removals: BTreeSet::new(),
             amended: Recent::new(AMENDED_POSTS),
         }
     }
@@ -283,7 +289,9 @@ impl Queue {
         }
         // Only the relays can say which date a request needs.
         let is_unread = self.is_away || item.wish().is_some();
-        self.entries.insert(id, Entry { item, watch, rival: None, is_out: false });
+        let was_given_offline = self.is_away;
+        self.entries
+            .insert(id, Entry { item, watch, was_given_offline, rival: None, is_out: false });
         if is_unread {
             self.doubt(core, id);
         }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Field};
@@ -55,7 +56,11 @@ impl Unsaved {
         self.sent.is_none()
             && !self.is_suspended
             && (self.is_orphan || is_decision(self.event.action()))
-            && self.checked.is_none_or(|checked| checked + WATCHED <= core.io.now)
+            && self.is_overdue(core.io.now)
+    }
+
+    fn is_overdue(&self, now: Duration) -> bool {
+        self.checked.is_none_or(|checked| checked + WATCHED <= now)
     }
 }
 
@@ -64,6 +69,11 @@ impl Signer {
     pub fn has_delayed(&self, core: &Core) -> bool {
         self.unsaved.iter().any(|each| each.is_delayed(core))
             && self.is_saved(core.address.community.genesis())
+    }
+
+    /// The unsaved events whose author has stopped waiting.
+    pub fn overdue(&self, now: Duration) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        self.unsaved.iter().filter(move |each| each.is_overdue(now)).map(|each| &each.event)
     }
 
     pub fn has_emergency(&self) -> bool {

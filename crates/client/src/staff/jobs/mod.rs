@@ -308,9 +308,13 @@ impl Jobs {
         core.io.raise(Change::Progress(Part::Staff));
         let refusal = match done {
             Ok((events, mut invite)) => {
+                let is_late = queue.is_late(core, job.id);
                 queue.end(core, job.id);
                 for event in events.iter().filter_map(|&id| fold.authority.event(id)) {
                     queue.note_signed(core, fold, event, job.place);
+                    if is_late {
+                        queue.note_late(core, event);
+                    }
                 }
                 let signed = |task| Signed { task, events: events.clone(), invite: invite.take() };
                 return self.signed.extend(job.tasks.into_iter().map(signed));
