@@ -38,6 +38,13 @@ impl Dates {
         before.filter(is_fresh).unwrap_or(Date { ms, given: io.now })
     }
 
+    /// How long it is until a message can be dated after the posts of `after_ms`, if it cannot now.
+    pub fn wait_to_follow(after_ms: u64, io: &Io) -> Option<Duration> {
+        let now_ms = io.unix_ms();
+        let wait_ms = after_ms.saturating_add(1).saturating_sub(now_ms + DATED_AHEAD_MS);
+        (wait_ms > 0 && is_plausible(after_ms, now_ms)).then(|| Duration::from_millis(wait_ms))
+    }
+
     pub fn note_sealed(&mut self, before: Option<Date>, date: Date) {
         if before.is_none_or(|before| before.ms != date.ms) {
             self.last_ms = date.ms;
