@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use folkmoot_protocol::control::{Action, ControlEvent};
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{EventId, Scope};
 use tracing::warn;
 
 use crate::limits::FRESH;
@@ -42,14 +42,15 @@ impl Client {
             if self.signer.suspend_orphans(&mut self.core, &mut self.fold) {
                 self.take_in_news();
             }
-            let overtaken = self.signer.unpublished(&self.core, &self.fold).find(|event| {
-                let mut known = Known::by_signer_of([&***event]);
-                self.signer.unsaved_ids().for_each(|own| _ = known.add_own(own));
-                self.is_overtaken(event, &known)
-            });
-            if let Some(id) = overtaken.map(|event| event.id()) {
-                self.signer.suspend_from(&mut self.core, &mut self.fold, id);
-                self.take_in_news();
+            while let Some(id) = self.first_overtaken() {
+                let Some(is_out) = self.signer.is_out(&mut self.core, &self.fold, id) else {
+                    return;
+                };
+                if !is_out {
+                    self.signer.suspend_from(&mut self.core, &mut self.fold, id);
+                    self.take_in_news();
+                    break;
+                }
             }
             self.signer.release_delayed(&mut self.core);
         }
@@ -57,6 +58,15 @@ impl Client {
         {
             self.settle_suspended();
         }
+    }
+
+    fn first_overtaken(&self) -> Option<EventId> {
+        let overtaken = self.signer.unpublished(&self.core, &self.fold).find(|event| {
+            let mut known = Known::by_signer_of([&***event]);
+            self.signer.unsaved_ids().for_each(|own| _ = known.add_own(own));
+            self.is_overtaken(event, &known)
+        });
+        overtaken.map(|event| event.id())
     }
 
     /// This asks less than signing does, since the delayed event may be the very one that lets us catch up.

@@ -18,6 +18,7 @@ use crate::limits::{REFRESH, WATCHED};
 use crate::log::fold::Fold;
 use crate::net::Topic;
 use crate::record::Key;
+use crate::replication::holding::Look;
 use crate::wake::Change;
 use crate::{Output, RelayList, Write};
 
@@ -126,6 +127,22 @@ impl Signer {
         })
     }
 
+    /// Whether a relay in reach holds an event that none has shown us, once they have said. Nobody streams what former staff signed.
+    pub fn is_out(&mut self, core: &mut Core, fold: &Fold, event: EventId) -> Option<bool> {
+        if self.has_emergency() {
+            return Some(false);
+        }
+        self.look.take_if(|look| look.event != event).into_iter().for_each(|it| it.cancel(core));
+        let relays = core.net.open();
+        let look = self.look.get_or_insert_with(|| Look::start(core, fold, event, relays));
+        let is_out = !look.finished(core, fold)?.holders.is_empty();
+        self.look = None;
+        if is_out {
+            self.log.unheard.remove(&event);
+        }
+        Some(is_out)
+    }
+
     /// Says whether there was such an event.
     pub fn suspend_from(&mut self, core: &mut Core, fold: &mut Fold, first: EventId) -> bool {
         let gone = self.log.take_out(core, fold, first);
@@ -138,14 +155,11 @@ impl Signer {
 
     /// Suspends the events whose past a fresh reading of the relays has not brought, since nobody could place them. Only a damaged
     /// disk has those, or one that several processes of an earlier release have shared.
-    /// Says whether there were any. In an emergency that reading is of too few relays.
+    /// Says whether there were any. In an emergency that reading is of few relays, but none is discarded before a quorum has been read.
     pub fn suspend_orphans(&mut self, core: &mut Core, fold: &mut Fold) -> bool {
         let is_lost = |each: &mut Unsaved| {
             each.is_orphan && each.is_delayed(core) && !fold.authority.is_placed(each.event.id())
         };
-        if self.has_emergency() {
-            return false;
-        }
         let mut orphans = Vec::from_iter(self.unsaved.extract_if(.., is_lost));
         let mut left = BTreeSet::from_iter(orphans.iter().map(|each| each.event.id()));
         if left.is_empty() {
@@ -166,6 +180,7 @@ impl Signer {
     /// The delayed decisions have been compared with a fresh reading of the relays, and may go out.
     pub fn release_delayed(&mut self, core: &mut Core) {
         self.awaits_targets = None;
+        self.look.take().into_iter().for_each(|look| look.cancel(core));
         for each in self.unsaved.iter_mut().filter(|each| each.is_delayed(core)) {
             (each.checked, each.is_orphan) = (Some(core.io.now), false);
         }

@@ -32,6 +32,7 @@ use crate::log::fold::Fold;
 use crate::log::relay_list::{RelayList, saving_relays};
 use crate::net::batching::is_throttled;
 use crate::record::Key;
+use crate::replication::holding::Look;
 use crate::wake::{Change, Part};
 
 #[derive(Debug)]
@@ -68,6 +69,8 @@ pub struct Signer {
     was_delayed: bool,
     /// Since when that has waited only for what former staff have published.
     awaits_targets: Option<Duration>,
+    /// For a delayed decision that has been overtaken.
+    look: Option<Look>,
 }
 
 /// How many of our envelopes have the newest date, which is a Unix second.
