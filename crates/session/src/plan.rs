@@ -126,7 +126,7 @@ pub fn staff(
             return remove(Sanction::Ban { purge }, members, reason, invites, now);
         }
         StaffCall::Unban { members, restore_posts } => {
-            return staff::pardon(view, bare(members), restore_posts == Some(true), now_ms)
+            return staff::pardon(view, bare(members), restore_posts == Some(true))
                 .map(Work::Commands);
         }
         StaffCall::Timeout { member, seconds: 0 } => {

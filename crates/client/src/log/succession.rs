@@ -187,7 +187,7 @@ impl Theft {
         let is_hers = |key| before.unlifted_bans(key).any(|ban| is_honest(ban.signer()));
         let freed = groundless(&after, &undone).into_iter();
         let freed = Vec::from_iter(freed.filter(|&key| !seen.contains(&key) && !is_hers(key)));
-        let pardon = (!freed.is_empty()).then(|| StaffCommand::Unban(freed.clone()));
+        let pardon = (!freed.is_empty()).then(|| StaffCommand::Restore(freed.clone()));
         let removals = ban.into_iter().chain(thiefs_guests::take_back(picks)).chain(repeated);
         let follow_up = Vec::from_iter(removals.chain(pardon).chain(listing));
         for command in &follow_up {

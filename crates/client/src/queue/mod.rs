@@ -63,6 +63,7 @@ codec_enum!(StaffCommand {
     16 => GiveRole { role, members },
     17 => Dismiss(target),
     18 => SealedEdit(edits),
+    19 => Restore(targets),
 });
 codec_enum!(Work {
     0 => Message { id, channel },

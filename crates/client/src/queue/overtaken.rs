@@ -188,6 +188,7 @@ impl Known {
         let parts = match *command {
             StaffCommand::Edit(ref edits) => partition(edits, StaffCommand::Edit, is_settled),
             StaffCommand::Unban(ref keys) => partition(keys, StaffCommand::Unban, is_settled),
+            StaffCommand::Restore(ref keys) => partition(keys, StaffCommand::Restore, is_settled),
             StaffCommand::Approve(ref keys) => partition(keys, StaffCommand::Approve, is_settled),
             StaffCommand::Decline(ref keys) => partition(keys, StaffCommand::Decline, is_settled),
             StaffCommand::AddToChannel { channel, ref members } => partition(
@@ -356,6 +357,7 @@ fn overtakes(fold: &Fold, event: &ControlEvent, me: MemberKey, command: &StaffCo
         }
         (
             StaffCommand::Unban(members)
+            | StaffCommand::Restore(members)
             | StaffCommand::Approve(members)
             | StaffCommand::Decline(members),
             _,
@@ -416,7 +418,9 @@ pub(super) fn is_in_force(view: &View, command: &StaffCommand) -> bool {
         StaffCommand::Ban { targets, purge, .. } => {
             targets.iter().all(|&key| authority.is_banned(key) && (!purge || view.is_purged(key)))
         }
-        StaffCommand::Unban(targets) => !targets.iter().any(|&key| authority.is_banned(key)),
+        StaffCommand::Unban(targets) | StaffCommand::Restore(targets) => {
+            !targets.iter().any(|&key| authority.is_banned(key))
+        }
         StaffCommand::Kick { scope, targets, .. } => are_in(*scope, targets, false),
         StaffCommand::Approve(members) => are_in(Scope::Community, members, true),
         StaffCommand::AddToChannel { channel, members } => {

@@ -87,6 +87,7 @@ fn check_alone(
         StaffCommand::Kick { targets, .. }
         | StaffCommand::Ban { targets, .. }
         | StaffCommand::Unban(targets)
+        | StaffCommand::Restore(targets)
         | StaffCommand::AddToChannel { members: targets, .. }
         | StaffCommand::GiveRole { members: targets, .. }
             if targets.is_empty() =>
@@ -170,7 +171,13 @@ fn check_alone(
         StaffCommand::Ban { targets, .. } => {
             permitted(Permissions::BAN).and_then(|()| targets.iter().try_for_each(above))
         }
-        StaffCommand::Unban(targets) => {
+        StaffCommand::Unban(targets)
+            if let edits @ [_, ..] = &keeping_purges(core, fold, keys, targets)[..] =>
+        {
+            check_alone(core, fold, keys, &StaffCommand::Restore(targets.clone()))?;
+            check_alone(core, fold, keys, &StaffCommand::Edit(edits.to_vec()))
+        }
+        StaffCommand::Unban(targets) | StaffCommand::Restore(targets) => {
             permitted(Permissions::UNBAN).or_else(|_| permitted(Permissions::GRANT))?;
             targets.iter().try_for_each(pardonable)
         }
@@ -371,7 +378,13 @@ pub fn actions(
         StaffCommand::Demote(target) | StaffCommand::Dismiss(target) => {
             vec![Action::Demote { target }]
         }
+        // The edit goes first, so that nobody is shown those posts in between.
         StaffCommand::Unban(ref targets) => {
+            let keeping = keeping_purges(core, fold, keys, targets).into_iter();
+            let lifting = StaffCommand::Restore(targets.clone());
+            [editions(core, fold, keys, keeping)?, actions(core, fold, keys, &lifting)?].concat()
+        }
+        StaffCommand::Restore(ref targets) => {
             batches(targets).into_iter().map(|targets| Action::Unban { targets }).collect()
         }
         StaffCommand::Resign => vec![Action::Resign],
@@ -387,6 +400,18 @@ pub fn actions(
         | StaffCommand::Approve(_)
         | StaffCommand::Decline(_) => Vec::new(),
     })
+}
+
+/// The edits that keep the posts of the purged among `accounts` hidden, if they are pardoned now.
+fn keeping_purges(
+    core: &Core,
+    fold: &Fold,
+    keys: &Keys,
+    accounts: &[MemberKey],
+) -> Vec<(Field, Setting)> {
+    let purged = accounts.iter().filter(|&&account| rules::is_purged(&fold.authority, account));
+    let view = || View::of(core, fold, &keys.keyring);
+    purged.map(|&account| view().keeping_purge(account, core.io.unix_ms())).collect()
 }
 
 pub fn invite_edits(key: PublicKey, terms: InviteTerms, now: u64) -> Vec<(Field, Setting)> {

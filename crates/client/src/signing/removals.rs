@@ -3,7 +3,7 @@
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
 
-use crate::StaffCommand::{self, Ban, Kick, Revoking, Unban};
+use crate::StaffCommand::{self, Ban, Kick, Restore, Revoking, Unban};
 use crate::log::fold::Fold;
 use crate::signing::actions::ended_terms;
 
@@ -24,7 +24,9 @@ pub fn fits(shared: &StaffCommand, next: &StaffCommand) -> bool {
             (scope, reason) == (from, why) && targets.len() + more.len() <= MAX_BATCH
         }
         (Revoking { removal, .. }, Revoking { removal: more, .. }) => fits(removal, more),
-        (Unban(targets), Unban(more)) => targets.len() + more.len() <= MAX_BATCH,
+        (Unban(targets), Unban(more)) | (Restore(targets), Restore(more)) => {
+            targets.len() + more.len() <= MAX_BATCH
+        }
         _ => false,
     }
 }
@@ -36,8 +38,10 @@ pub fn add(shared: &mut StaffCommand, next: &StaffCommand) {
     {
         add(removal, more);
         edits.extend_from_slice(also);
-    } else if let Ban { targets, .. } | Kick { targets, .. } | Unban(targets) = shared
-        && let Ban { targets: more, .. } | Kick { targets: more, .. } | Unban(more) = next
+    } else if let Ban { targets, .. } | Kick { targets, .. } | Unban(targets) | Restore(targets) =
+        shared
+        && let Ban { targets: more, .. } | Kick { targets: more, .. } | Unban(more) | Restore(more) =
+            next
     {
         targets.extend(more);
     }

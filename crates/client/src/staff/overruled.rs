@@ -115,6 +115,8 @@ fn less_second_thoughts(
             .is_some_and(|(to, mut keys)| to == scope && keys.any(|key| key == *target)),
     };
     let scope = match command {
+        // If the pardon kept a purge, that edit stands.
+        StaffCommand::Unban(targets) => return Some(StaffCommand::Restore(targets)),
         StaffCommand::Grant { to, .. } => {
             let has_resigned =
                 later().any(|it| it.signer() == to && *it.action() == Action::Resign);

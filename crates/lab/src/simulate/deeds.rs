@@ -226,7 +226,7 @@ impl World {
             Deed::Ban(accounts) => {
                 StaffCommand::Ban { targets: keys(accounts), purge: false, reason: "spam".into() }
             }
-            Deed::Unban(account) => StaffCommand::Unban(vec![key(account)]),
+            Deed::Unban(account) => StaffCommand::Restore(vec![key(account)]),
             Deed::Approve(account) => StaffCommand::Approve(vec![key(account)]),
             Deed::Rotate { private: true } => StaffCommand::Rotate(Scope::Channel(private)),
             Deed::Rotate { private: false } => StaffCommand::Rotate(Scope::Community),

@@ -151,7 +151,9 @@ pub fn describe_command(view: &View, command: &StaffCommand) -> String {
             format!("remove {} from {}", who(targets), channel(view, *id))
         }
         StaffCommand::Ban { targets, .. } => format!("ban {}", who(targets)),
-        StaffCommand::Unban(targets) => pardon(view, targets, ["unban", "withdraw"]),
+        StaffCommand::Unban(targets) | StaffCommand::Restore(targets) => {
+            pardon(view, targets, ["unban", "withdraw"])
+        }
         StaffCommand::Rotate(Scope::Community) => "change the key".into(),
         StaffCommand::Rotate(Scope::Channel(id)) => {
             format!("change the key of {}", channel(view, *id))

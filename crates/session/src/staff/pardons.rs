@@ -5,20 +5,15 @@ use folkmoot_protocol::ids::MemberKey;
 
 use crate::{Error, Result, names};
 
-/// The commands that lift these accounts' bans at the Unix millisecond `now_ms`. What a purge has hidden stays so, unless
+/// The commands that lift these accounts' bans. What a purge has hidden stays so, unless
 /// `restore_posts`. That also shows what an earlier pardon has left hidden.
 pub fn pardon(
     view: &View,
     accounts: Vec<MemberKey>,
     restore_posts: bool,
-    now_ms: u64,
 ) -> Result<Vec<StaffCommand>> {
     let those = |test: fn(&View, MemberKey) -> bool| {
         accounts.iter().copied().filter(move |&account| test(view, account))
-    };
-    let edits = match restore_posts {
-        true => Vec::from_iter(those(View::is_purge_kept).map(|it| view.ending_purge(it))),
-        false => Vec::from_iter(those(View::is_purged).map(|it| view.keeping_purge(it, now_ms))),
     };
     if let Some(purged) = those(View::is_purged).next().filter(|_| !restore_posts)
         && !view.is_switched()
@@ -29,10 +24,13 @@ pub fn pardon(
             names::describe(view, purged)
         )));
     }
-    // The edit goes first, so that nobody is shown those posts in between.
+    if !restore_posts {
+        return Ok(vec![StaffCommand::Unban(accounts)]);
+    }
+    let edits = Vec::from_iter(those(View::is_purge_kept).map(|it| view.ending_purge(it)));
     let edit = (!edits.is_empty()).then_some(StaffCommand::Edit(edits));
     let is_all = edit.is_some() && !accounts.iter().any(|&it| view.authority().is_banned(it));
-    Ok(edit.into_iter().chain((!is_all).then_some(StaffCommand::Unban(accounts))).collect())
+    Ok(edit.into_iter().chain((!is_all).then_some(StaffCommand::Restore(accounts))).collect())
 }
 
 /// Call it before any other action that lifts these accounts' bans.

@@ -50,7 +50,8 @@ impl Jobs {
         let fold = &*turn.fold;
         let is_removal = |job: &&Job| removals::can_share(fold, &job.command);
         let count = self.jobs.iter().take_while(is_removal).count();
-        let is_pardon = |job: &&Job| matches!(job.command, StaffCommand::Unban(_));
+        let is_pardon =
+            |job: &&Job| matches!(job.command, StaffCommand::Unban(_) | StaffCommand::Restore(_));
         let pardons = self.jobs.iter().take_while(is_pardon).count();
         if count > 0 {
             // Waiting for more must not hold up another command, or make these miss our own rotation.
