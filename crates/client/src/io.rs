@@ -34,13 +34,24 @@ pub struct Said {
     pub is_history: bool,
 }
 
-/// An edit or a deletion by this member.
+/// What a reaction does.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Toggle {
+    /// A hash of it.
+    pub emoji: [u8; 16],
+    pub on: bool,
+}
+
+folkmoot_protocol::codec_struct!(Toggle { emoji, on });
+
+/// An edit, a deletion or a reaction by this member.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Amended {
     pub id: MessageId,
     pub post: MessageId,
     pub written_ms: u64,
     pub is_deletion: bool,
+    pub toggle: Option<Toggle>,
 }
 
 /// What a part has found out for another, whose state it may not touch. It is handed over before any other part runs.

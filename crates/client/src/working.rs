@@ -10,6 +10,7 @@ use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey, MessageId, RoleId, 
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::message::{Body, Content};
 
+use crate::chat::amended::toggle;
 use crate::log::roles;
 use crate::membership::decisions::{self, Decision, Position};
 use crate::membership::{Next, check_leave, picks};
@@ -105,8 +106,7 @@ impl Client {
         let (id, written_ms) = (content.id(), content.written_ms);
         let work = Work::Message { id, channel: content.channel };
         let mut item = self.queue.draft(&mut self.core, &self.fold, work);
-        (item.post, item.is_edit) =
-            (needed_post(&content.body), matches!(content.body, Body::Edit { .. }));
+        (item.post, item.toggle) = (needed_post(&content.body), toggle(&self.core, &content.body));
         let (core, place) = (&mut self.core, item.place);
         self.outbox.push(core, &self.fold, content, mentioned, (after_ms, place))?;
         let Some(post) = item.post else {
@@ -115,12 +115,14 @@ impl Client {
         };
         item.basis.decided = self.queue.last_amended_ms(post);
         self.queue.note_amended_ms(post, written_ms);
-        let goes = |it: &&Item| it.is_edit && item.is_edit && it.held.is_none();
-        // The date of an edit that is still queued says nothing of what the device has seen.
-        for Item { work, basis, .. } in self.queue.about(Subject::Post(post)).filter(goes) {
-            let &Work::Message { id, .. } = work else { continue };
-            item.basis.decided = item.basis.decided.min(basis.decided);
-            item.basis.own.extend(basis.own.iter().chain([&id]));
+        // The date of an edit or a reaction that is still queued says nothing of what the device has seen.
+        for earlier in self.queue.amending(post).filter(|it| it.held.is_none()) {
+            item.basis.decided = item.basis.decided.min(earlier.basis.decided);
+            if let Work::Message { id, .. } = earlier.work
+                && earlier.toggle.map(|it| it.emoji) == item.toggle.map(|it| it.emoji)
+            {
+                item.basis.own.extend(earlier.basis.own.iter().chain([&id]));
+            }
         }
         item.basis.own.sort();
         item.basis.own.dedup();
@@ -131,22 +133,31 @@ impl Client {
         Ok(id)
     }
 
-    /// A message that the member gives. A new edit replaces the held ones of its post.
+    /// A message that the member gives. A new edit or reaction replaces the held ones on its subject.
     pub(crate) fn give_message(
         &mut self,
         channel: ChannelId,
         body: Body,
         mentioned: Vec<MemberKey>,
     ) -> Result<Accepted, Refusal> {
-        let edited = if let Body::Edit { of, .. } = body { Some(of) } else { None };
         let accepted = self.send(channel, body, mentioned)?;
-        edited.map_or(Ok(()), |post| self.cancel_held_edits(post, u64::MAX))?;
+        if let Accepted::Message(id) = accepted
+            && let Some(item) = self.queue.get(id.into())
+        {
+            self.cancel_replaced(item.subject(), item.place - 1)?;
+        }
         Ok(accepted)
     }
 
-    fn cancel_held_edits(&mut self, post: MessageId, last_place: u64) -> Result<(), Refusal> {
-        let all = self.queue.about(Subject::Post(post));
-        let held = all.filter(|it| it.is_edit && it.held.is_some() && it.place <= last_place);
+    /// Cancels the held edits or reactions about `subject`, up to `last_place`.
+    fn cancel_replaced(
+        &mut self,
+        subject: Option<Subject>,
+        last_place: u64,
+    ) -> Result<(), Refusal> {
+        let all = subject.into_iter().flat_map(|subject| self.queue.about(subject));
+        let held =
+            all.filter(|it| it.post.is_some() && it.held.is_some() && it.place <= last_place);
         Vec::from_iter(held.map(|it| it.id)).into_iter().try_for_each(|id| self.cancel_work(id))
     }
 
@@ -301,11 +312,11 @@ impl Client {
         let (content, mentioned) = self.outbox.held_message(id).ok_or(Refusal::NoSuchWork)?;
         let (channel, body, mentioned) = (content.channel, content.body.clone(), mentioned.into());
         let reason = self.queue.get(item.id).and_then(|it| it.held.as_deref());
-        // An edit would lose in silence to one that was made while it was held.
-        let is_read_again =
-            reason == Some(judge::COPIED) || item.is_edit && reason != Some(judge::UNCHECKED);
+        // An edit or a reaction would lose in silence to one that was made while it was held.
+        let is_read_again = reason == Some(judge::COPIED)
+            || item.post.is_some() && reason != Some(judge::UNCHECKED);
         let (written_ms, place) = (content.written_ms, item.place);
-        let edited = item.post.filter(|_| item.is_edit);
+        let (edited, subject) = (item.post, item.subject());
         edited.into_iter().for_each(|post| self.queue.note_amended_ms(post, item.basis.decided));
         // Readers show the edit that says it was written last.
         let is_outdated = |post| {
@@ -318,7 +329,7 @@ impl Client {
             self.put_back(item);
             Accepted::Message(id)
         };
-        edited.map_or(Ok(()), |post| self.cancel_held_edits(post, place))?;
+        self.cancel_replaced(subject, place)?;
         if is_read_again && let Accepted::Message(resumed) = resumed {
             self.queue.unwatch(&mut self.core, resumed.into());
         }
@@ -395,7 +406,10 @@ impl Client {
             (Verdict::Ended(refusal), &Work::Message { id, .. }) => {
                 self.outbox.give_up(&mut self.core, id, refusal)
             }
-            _ if !is_checked => return Some((id, judge::UNCHECKED.into())),
+            // A reaction is not worth a question to which there may be no reason.
+            _ if !is_checked && item.toggle.is_none() => {
+                return Some((id, judge::UNCHECKED.into()));
+            }
             // It may yet have to wait for its turn.
             _ if item.wish().is_some() => {
                 let mut item = item.clone();

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 
+pub use folkmoot_client::unvaried;
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::{canonical_combining_class, is_combining_mark};
 
@@ -146,11 +147,6 @@ pub fn spaced(text: &str) -> String {
         }
     }
     spaced
-}
-
-/// An emoji without the selectors that only say how to draw it. Keyboards differ in which they add.
-pub fn unvaried(emoji: &str) -> String {
-    emoji.replace(['\u{fe0e}', '\u{fe0f}'], "")
 }
 
 /// The first run of backticks, with what comes before and after it.

@@ -62,7 +62,7 @@ impl Outbox {
         let never_out = BTreeSet::from_iter(never_out.map(|it| it.id));
         let dated = unsaved().filter_map(|intent| {
             let post = match intent.content.body {
-                Body::Edit { of, .. } => of,
+                Body::Edit { of, .. } | Body::React { to: of, .. } => of,
                 ref body => body.is_post().then_some(intent.id)?,
             };
             let sealed_ms = intent.sealed.as_ref().map_or(u64::MAX, |sealed| sealed.sent_ms);

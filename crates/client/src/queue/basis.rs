@@ -6,7 +6,7 @@ use folkmoot_protocol::direct::Choice;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, RoleId, Scope};
 
 use super::Known;
-use crate::io::Amended;
+use crate::io::{Amended, Toggle};
 use crate::log::fold::Fold;
 use crate::log::roles;
 use crate::membership::decisions::Position;
@@ -14,9 +14,18 @@ use crate::membership::decisions::Position;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Subject {
     Post(MessageId),
+    /// Whether the member has reacted to a post with one [emoji](Toggle::emoji).
+    Reaction(MessageId, [u8; 16]),
     /// Whether the member is in the community, or has a role.
     Standing(Scope),
     Conversation(MemberKey),
+}
+
+impl Subject {
+    /// That of an edit or a deletion of `post`, or of a reaction to it.
+    pub fn of_amendment(post: MessageId, toggle: Option<Toggle>) -> Self {
+        toggle.map_or(Self::Post(post), |toggle| Self::Reaction(post, toggle.emoji))
+    }
 }
 
 /// A decision of the member's that is not in the log.
@@ -41,7 +50,7 @@ impl Rival {
 #[derive(Debug, Clone)]
 pub struct Basis {
     pub log: Known,
-    /// The newest decision outside the log: a request's date, or when an edit was written. Each is dated after all that its
+    /// The newest decision outside the log: a request's date, or when an edit or a reaction was written. Each is dated after all that its
     /// device had seen, so the number only names a version.
     pub decided: u64,
     /// For a wish, where the log had the member.

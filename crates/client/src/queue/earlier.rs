@@ -99,7 +99,7 @@ impl Queue {
         let mut item = self.draft(core, fold, work);
         item.post = crate::outbox::amendments::needed_post(&content.body);
         item.given_s = content.written_ms / 1000;
-        item.is_edit = matches!(content.body, folkmoot_protocol::message::Body::Edit { .. });
+        item.toggle = crate::chat::amended::toggle(core, &content.body);
         // It was dated after the amendments that its device had.
         item.basis.decided = item.post.map_or(0, |_| content.written_ms.saturating_sub(1));
         let removals = authority.removals(Scope::Community, core.key());

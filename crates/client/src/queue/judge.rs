@@ -24,6 +24,7 @@ const REMOVED: &str = "you left or were removed while it waited";
 const SENT_BEFORE: &str =
     "it has been sent before, and a new copy would reach members who came since";
 const EDITED: &str = "you edited that message on another device while this waited";
+const REACTED: &str = "you did the opposite with that reaction on another device while this waited";
 pub const ITS_POST_IS_HELD: &str = "the message that it belongs to is held";
 const NAME_TAKEN: &str = "another channel or role was given that name while it waited";
 const ASKED_OTHERWISE: &str = "you asked for the opposite on another device while it waited";
@@ -79,8 +80,11 @@ impl Queue {
             {
                 return Verdict::Ended(Refusal::Invalid(SENT_BEFORE.into()));
             }
-            (Work::Message { .. }, Some(_)) => Some(EDITED.into()),
-            (Work::Message { .. }, None) => {
+            (Work::Message { .. }, Some(_)) if item.toggle.is_none() => Some(EDITED.into()),
+            (Work::Message { .. }, Some(Rival::Amendment(it))) if it.toggle != item.toggle => {
+                Some(REACTED.into())
+            }
+            (Work::Message { .. }, _) => {
                 has_returned(core, facts.fold, item).then(|| REMOVED.into())
             }
             (&Work::Block { on, .. }, &Some(Rival::Choice(choice))) => {

@@ -25,7 +25,7 @@ pub use self::basis::{Basis, Rival, Subject};
 pub use self::overtaken::{Known, bears_on};
 use self::reading::Reading;
 use crate::core::Core;
-use crate::io::{Amended, Recent};
+use crate::io::{Amended, Recent, Toggle};
 use crate::limits::{AMENDED_POSTS, WATCHED};
 use crate::log::fold::Fold;
 use crate::outbox::resending::{gains_readers, keyed_by};
@@ -85,7 +85,8 @@ pub struct Item {
     pub work: Work,
     /// For an edit or a reaction, the post that it belongs to.
     pub post: Option<MessageId>,
-    pub is_edit: bool,
+    /// For a reaction.
+    pub toggle: Option<Toggle>,
     /// For a join, the invite's key.
     pub invite: Option<Box<SecretKey>>,
     pub basis: Basis,
@@ -96,7 +97,7 @@ pub struct Item {
     pub held: Option<String>,
 }
 
-codec_struct!(Item { id, place, work, post, is_edit, invite, basis, name, given_s, held });
+codec_struct!(Item { id, place, work, post, toggle, invite, basis, name, given_s, held });
 
 impl Item {
     /// The scope that it asks to be in or out of, and whether in.
@@ -137,7 +138,7 @@ impl Item {
     pub fn subject(&self) -> Option<Subject> {
         match self.work {
             Work::Message { id, .. } => {
-                Some(Subject::Post(self.post.filter(|_| self.is_edit).unwrap_or(id)))
+                Some(Subject::of_amendment(self.post.unwrap_or(id), self.toggle))
             }
             Work::Block { peer, .. } => Some(Subject::Conversation(peer)),
             _ => self.wish().map(|(scope, _)| Subject::Standing(scope)),
@@ -247,7 +248,7 @@ impl Queue {
             place,
             work,
             post: None,
-            is_edit: false,
+            toggle: None,
             invite: None,
             basis,
             name,
@@ -380,6 +381,14 @@ impl Queue {
         all.map(|(_, id)| &self.entries[id].item)
     }
 
+    /// The edits of a post, and the reactions to it.
+    pub fn amending(&self, post: MessageId) -> impl Iterator<Item = &Item> {
+        let [first, last] = [0, u8::MAX].map(|byte| Subject::Reaction(post, [byte; _]));
+        let reactions = self.subjects.range((first, WorkId(0))..=(last, WorkId(u64::MAX)));
+        let edits = self.about(Subject::Post(post)).filter(|it| it.post.is_some());
+        edits.chain(reactions.map(|(_, id)| &self.entries[id].item))
+    }
+
     /// Whether any item that `picks` picks waits for the relays to be read.
     pub fn has_unread(&self, picks: impl Fn(&Item) -> bool) -> bool {
         self.unread.iter().any(|id| picks(&self.entries[id].item))
@@ -467,10 +476,11 @@ impl Queue {
         self.amended.insert(post, written_ms.max(self.last_amended_ms(post)));
     }
 
-    /// Takes in one of the member's edits or deletions that has come from the relays.
+    /// Takes in one of the member's edits, deletions or reactions that has come from the relays.
     pub fn hear_of_amendment(&mut self, core: &mut Core, amended: Amended) {
         self.note_amended_ms(amended.post, amended.written_ms);
-        self.hear_of(core, Subject::Post(amended.post), &Rival::Amendment(amended));
+        let subject = Subject::of_amendment(amended.post, amended.toggle);
+        self.hear_of(core, subject, &Rival::Amendment(amended));
     }
 
     pub fn hear_of_copy(&mut self, message: MessageId) {

@@ -1,7 +1,8 @@
 //! Reading the relays for the subjects of work that has waited.
 //!
 //! All of it needs the log and the member's withdrawals. A block also needs her choices, and an edit, or a post that may have been
-//! out, the amendments of its channel. A stored message that would now have new readers is itself looked for, since it may have gone
+//! out, the amendments of its channel, and a reaction her own messages there.
+//! A stored message that would now have new readers is itself looked for, since it may have gone
 //! out just before a crash, or since a snapshot that the disk was rolled back to.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -259,20 +260,27 @@ fn looks<'a>(
         look.items.push(item.id);
     };
     for item in items {
-        // Its device's clock may have been fast. The log's dates were given online.
-        let logged = || item.basis.log.newest_date(&fold.authority).unwrap_or(u64::MAX);
+        // No later than it was given. Its device's clock may have been fast, but the log's dates were given online.
+        let logged = item.basis.log.newest_date(&fold.authority).unwrap_or(u64::MAX);
+        let given = item.given_s.min(logged).min(core.io.unix_s());
         if let Work::Message { id, channel } = item.work
             && reader.sought.contains(&id)
             && item.has_new_readers(fold, channel)
         {
-            let since = item.given_s.min(logged()).min(core.io.unix_s());
-            want(item, Topic::Own(channel), since.saturating_sub(RESUME_SLACK_S));
+            want(item, Topic::Own(channel), given.saturating_sub(RESUME_SLACK_S));
         }
         let (topic, since) = match item.work {
             Work::Block { .. } => (Topic::Choices, 0),
             Work::Message { id, channel } if let Some(&written_ms) = amendable.get(&id) => {
-                let since = (written_ms / 1000).min(logged()).min(core.io.unix_s());
-                (Topic::Amendments(channel), since.saturating_sub(RESUME_SLACK_S))
+                let since = (written_ms / 1000).min(logged).min(core.io.unix_s());
+                let (topic, since) = match item.toggle {
+                    // A channel's reactions have no address of their own, so this does not go back to an old post.
+                    Some(_) if !fold.conversations.contains(channel) => {
+                        (Topic::Own(channel), since.max(given))
+                    }
+                    _ => (Topic::Amendments(channel), since),
+                };
+                (topic, since.saturating_sub(RESUME_SLACK_S))
             }
             _ => continue,
         };

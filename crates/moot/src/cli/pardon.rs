@@ -3,7 +3,7 @@
 use anyhow::Result;
 use folkmoot_session::staff;
 
-use super::{Session, time};
+use super::Session;
 
 pub async fn run(session: &Session<'_>, who: &[String], restore_posts: bool) -> Result<()> {
     let (community, view) = (&session.community, session.community.latest_view().await?);
@@ -22,5 +22,5 @@ pub async fn run(session: &Session<'_>, who: &[String], restore_posts: bool) -> 
     if !restore_posts && keys.iter().any(is_hidden) {
         done += " What they posted stays hidden: --restore-posts shows it again.";
     }
-    session.act(staff::pardon(&view, keys, restore_posts, time::now_ms())?, done).await
+    session.act(staff::pardon(&view, keys, restore_posts)?, done).await
 }
