@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -53,8 +53,7 @@ impl Args {
             }
             let path = place(folder, &channel.path)?;
             let about = || format!("cannot write {}", path.display());
-            let file = if is_resumed() { File::create(&path) } else { File::create_new(&path) };
-            let (mut file, mut after) = (file.with_context(about)?, None);
+            let (mut file, mut after) = (create(&path).with_context(about)?, None);
             loop {
                 let page = community.export_page(channel.id.0, after, !self.no_files).await?;
                 file.write_all(page.lines.as_bytes()).with_context(about)?;
@@ -69,7 +68,8 @@ impl Args {
         // Last, so that an export that was cut off has none.
         let mut written = json!(index);
         written["incomplete"] = json!(session.doubts());
-        fs::write(&index_path, format!("{written:#}\n"))
+        create(&index_path)
+            .and_then(|mut file| writeln!(file, "{written:#}"))
             .with_context(|| format!("cannot write {}", index_path.display()))?;
         note("An export is not encrypted.");
         if only.is_none() && index.channels.iter().any(|channel| channel.id.0.is_private()) {
@@ -89,6 +89,12 @@ impl Args {
 
 fn is_resumed() -> bool {
     caller::recall(BEGUN) == Some(true)
+}
+
+/// Only this user can read it, whatever the umask of the home's owner.
+fn create(path: &Path) -> std::io::Result<File> {
+    let mut options = File::options();
+    options.write(true).mode(0o600).create(true).truncate(true).create_new(!is_resumed()).open(path)
 }
 
 /// Makes the folders for a file of the export, which only this user can enter.

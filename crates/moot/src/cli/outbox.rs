@@ -9,9 +9,11 @@ use folkmoot_session::status::obstacle;
 use folkmoot_session::{names, queue};
 use futures_util::future::try_join_all;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use super::Session;
 use super::output::{count, note, table};
+use super::session::LINGER;
 
 pub const AT_RISK: &str = "saved on too few relays to be safe";
 
@@ -55,6 +57,12 @@ impl Args {
         session
             .until(session.patience(), |status| !status.caught_up || !status.asks_before_sending)
             .await?;
+
+        // What is signed can no longer be listed, and is saved in a moment.
+        let is_saved = |status: &Status| !status.caught_up || !status.busy;
+        if community.status().await?.unsaved > community.unsaved_messages().await? {
+            _ = timeout(LINGER, community.until(is_saved)).await;
+        }
 
         let (view, status) = (community.view().await?, community.status().await?);
         let queue = community.queue().await?;

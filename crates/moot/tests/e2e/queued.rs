@@ -148,3 +148,19 @@ fn a_request_to_join_that_could_not_be_taken_back_stands() {
     let _steward = olive.steward();
     until("Ana is in", || ana.status()["membership"] == "member");
 }
+
+#[test]
+fn a_post_after_a_queued_ban_is_kept_from_the_banned() {
+    let mut world = World::on(Kind::Ours, 1);
+    let (olive, [ana, ben]) = (world.owner.clone(), world.admit(["ana", "ben"]));
+    let target = ana.key();
+    world.only([]);
+    olive.start(["ban", &target, "--timeout", "1"]).exits(3);
+    olive.queue("the door code");
+    world.only([0]);
+    olive.say("and the rest");
+    assert_eq!(ben.read(), ["the door code", "and the rest"]);
+    let mut reading = ana.start(["read", "general"]);
+    reading.wait();
+    assert!(!reading.output().contains("the "), "{}", reading.output());
+}

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
@@ -200,7 +201,8 @@ fn nobody_goes_on_reading_the_input_of_a_guest_that_has_died() {
 #[test]
 fn a_pick_of_a_role_does_not_undo_a_later_drop() {
     let world = World::on(Kind::Ours, 1);
-    let ([ana], olive, mut job) = (world.admit(["ana"]), &world.owner, Command::new(MOOT));
+    let ([ana, ben], olive, mut job) =
+        (world.admit(["ana", "ben"]), &world.owner, Command::new(MOOT));
     olive.ok(["role", "create", "Birders", "--open"]);
     job.process_group(0);
     let picking = ana.start_with(job, ["role", "pick", "Birders", "--timeout", "100s"]);
@@ -209,8 +211,9 @@ fn a_pick_of_a_role_does_not_undo_a_later_drop() {
         let dropped = ana.start(["role", "drop", "Birders", "--timeout", "3s"]).wait();
         assert!(matches!(dropped.code(), Some(0 | 3)));
     });
-    let _steward = olive.steward();
     picking.exits(1);
+    let _steward = olive.steward();
+    ben.ok(["role", "pick", "Birders"]);
     assert!(!olive.ok(["members", "--role", "Birders"]).contains("ana"));
 }
 
@@ -270,4 +273,16 @@ fn a_change_of_servers_does_not_overrule_a_later_one() {
     ada.ok(["servers", "copy"]);
     assert!(moving.exits(1).errors().contains("has overtaken this one"));
     assert_eq!(olive.ok(["servers"]).trim(), second);
+}
+
+#[test]
+fn an_export_is_private_whatever_the_owners_umask() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, mut shell) = (&world.owner, Command::new("sh"));
+    shell.args(["-c", r#"umask 0; exec "$0" "$@""#, MOOT]);
+    let app = olive.start_with(shell, ["app", "--no-open", "--port", "0", "--json"]);
+    app.prints("token");
+    let folder = olive.home.with_file_name("export");
+    olive.ok(["export-history", folder.to_str().unwrap()]);
+    assert_eq!(folder.join("index.json").metadata().unwrap().mode() & 0o777, 0o600);
 }
