@@ -103,15 +103,7 @@ pub enum Command {
 
 impl Command {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
-        let name = session.home.name();
-        if let Err(error) = folkmoot_app::settle_name(&session.home, &session.community).await {
-            note(format_args!("warning: cannot take up the name from your other devices: {error}"));
-        } else if session.home.name() != name {
-            note(format_args!(
-                "You are now {}, as on your other device. `moot name` changes that.",
-                session.home.name()
-            ));
-        }
+        super::name::settle(session).await;
         let (channel, body) = match self {
             Self::Send { channel, words } => {
                 let channel = session.channel(&channel).await?.id;

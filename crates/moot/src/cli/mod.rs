@@ -12,6 +12,7 @@ mod format;
 mod identity;
 mod invites;
 mod moderation;
+mod name;
 mod options;
 mod outbox;
 mod output;
@@ -121,6 +122,9 @@ impl Inside {
     async fn run(self, session: &Session<'_>) -> anyhow::Result<()> {
         if !matches!(self, Self::Outbox(_)) {
             session.catch_up().await?;
+        }
+        if !matches!(self, Self::Outbox(_) | Self::Chat(_)) {
+            name::pass_on(session).await?;
         }
         match self {
             Self::Chat(command) => command.run(session).await,

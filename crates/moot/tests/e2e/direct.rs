@@ -168,6 +168,20 @@ fn renamed_on_one_device() {
 }
 
 #[test]
+fn any_command_that_connects_passes_a_new_name_on() {
+    let world = World::on(Kind::Ours, 1);
+    let [laptop] = world.admit(["ana"]);
+    let desktop = laptop.second_device("desktop");
+    desktop.ok(["recover", &world.owner.field(["address"], "address")]);
+    laptop.ok(["name", "Annika"]);
+    until("the desktop posts under it", || {
+        laptop.ok(["status"]);
+        desktop.say("hello");
+        world.owner.list(["read", "general"], "name").last().unwrap() == "Annika"
+    });
+}
+
+#[test]
 fn a_name_that_a_fast_clock_dated_gives_way_to_a_later_one() {
     let world = World::on(Kind::Ours, 1);
     let [laptop] = world.admit(["ana"]);
