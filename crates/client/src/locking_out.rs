@@ -12,8 +12,8 @@ const ROTATE: StaffCommand = StaffCommand::Rotate(Scope::Community);
 
 impl Client {
     pub(crate) fn note_overdue_removals(&mut self) {
-        for event in self.signer.overdue(self.core.io.now) {
-            self.queue.note_late(&mut self.core, event);
+        for event in self.signer.overdue_removals(&mut self.core.io) {
+            self.queue.note_late(&mut self.core, &event);
         }
     }
 

@@ -206,6 +206,11 @@ impl Client {
 
     /// Has an item's basis be all that the device now knows.
     fn rebase(&mut self, item: &mut Item) {
+        // A message's also says who could have read an earlier copy, so it takes in only what could hold it.
+        if item.is_message() {
+            let removals = self.fold.authority.removals(Scope::Community, self.core.key());
+            return removals.iter().for_each(|it| _ = item.basis.log.add_own(it.event.id()));
+        }
         item.basis.log = Known::now(&self.fold.authority);
         item.basis.log.anchor(&self.fold.authority, self.signer.unsaved_events());
         let Some((scope, wants_in)) = item.wish() else { return };
@@ -301,8 +306,7 @@ impl Client {
 
     fn put_back(&mut self, mut item: Item) {
         self.rebase(&mut item);
-        self.queue.end(&mut self.core, item.id);
-        self.queue.push(&mut self.core, item);
+        self.queue.put_back(&mut self.core, item);
     }
 
     fn resume_message(&mut self, item: Item, id: MessageId) -> Result<(), Refusal> {

@@ -268,6 +268,14 @@ impl Queue {
         self.enter(core, item, Some(Watch::begin(core)));
     }
 
+    /// The same for work that was held. A copy of it may have come meanwhile.
+    pub fn put_back(&mut self, core: &mut Core, item: Item) {
+        let (id, is_out) = (item.id, self.entries.get(&item.id).is_some_and(|it| it.is_out));
+        self.end(core, id);
+        self.push(core, item);
+        self.entries.entry(id).and_modify(|entry| entry.is_out = is_out);
+    }
+
     /// For work that the client has thought of itself, or that has waited elsewhere.
     pub fn push_unwatched(&mut self, core: &mut Core, item: Item) {
         item.store(core);

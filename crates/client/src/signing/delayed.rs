@@ -6,7 +6,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Field};
@@ -14,6 +13,7 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
 use super::{Signer, Unsaved};
 use crate::core::Core;
+use crate::io::Io;
 use crate::limits::{REFRESH, WATCHED};
 use crate::log::fold::Fold;
 use crate::net::Topic;
@@ -57,11 +57,7 @@ impl Unsaved {
         self.sent.is_none()
             && !self.is_suspended
             && (self.is_orphan || is_decision(self.event.action()))
-            && self.is_overdue(core.io.now)
-    }
-
-    fn is_overdue(&self, now: Duration) -> bool {
-        self.checked.is_none_or(|checked| checked + WATCHED <= now)
+            && self.checked.is_none_or(|checked| checked + WATCHED <= core.io.now)
     }
 }
 
@@ -72,9 +68,11 @@ impl Signer {
             && self.is_saved(core.address.community.genesis())
     }
 
-    /// The unsaved events whose author has stopped waiting.
-    pub fn overdue(&self, now: Duration) -> impl Iterator<Item = &Arc<ControlEvent>> {
-        self.unsaved.iter().filter(move |each| each.is_overdue(now)).map(|each| &each.event)
+    /// The unsaved removals whose author has stopped waiting.
+    pub fn overdue_removals(&self, io: &mut Io) -> Vec<Arc<ControlEvent>> {
+        let removals = self.unsaved.iter().filter(|each| each.event.action().is_removal());
+        let overdue = removals.filter(|each| each.checked.is_none_or(|it| io.due(it + WATCHED)));
+        overdue.map(|each| each.event.clone()).collect()
     }
 
     pub fn has_emergency(&self) -> bool {
