@@ -222,7 +222,10 @@ pub fn make_a_greeter(moot: &mut Moot, member: usize) {
 
 /// Xan is the greeter. Gives an applicant who is to get no history, or else one who has been kicked.
 fn with_a_greeter_and_an_applicant(returns: bool) -> (Moot, usize) {
-    let mut moot = audited(3, true);
+    add_a_greeter_and_an_applicant(audited(3, true), returns)
+}
+
+fn add_a_greeter_and_an_applicant(mut moot: Moot, returns: bool) -> (Moot, usize) {
     make_a_greeter(&mut moot, XAN);
     let invite =
         if returns { moot.invite() } else { invite_without_history(&mut moot, OWNER, true) };
@@ -369,4 +372,18 @@ fn no_send_waits_for_a_newcomers_rotation_that_does_not_come() {
     moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("soon") });
     moot.wait(5);
     assert!(moot.shown(MEG).contains(&"soon"));
+}
+
+#[test]
+fn before_the_switch_a_greeters_newcomer_misses_no_post_either() {
+    let (mut moot, nina) = add_a_greeter_and_an_applicant(Moot::before_the_switch(3, true), false);
+    moot.command(XAN, Command::Staff(StaffCommand::Approve(vec![moot.key(nina)])));
+    let deadline = moot.unix_s() + 30;
+    while !moot.fold(YUL).is_member(Scope::Community, moot.key(nina)) {
+        assert!(moot.unix_s() < deadline, "she is not let in");
+        moot.tick();
+    }
+    moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("welcome") });
+    moot.wait(20);
+    assert_eq!(readable_by(&moot, nina), ["welcome"]);
 }

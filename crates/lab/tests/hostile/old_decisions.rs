@@ -480,7 +480,7 @@ fn a_later_ban_publishes_no_hand_over_to_an_heir_who_was_since_banned() {
     assert!(fold.owner() == owner && fold.is_banned(xan) && fold.is_banned(meg));
 }
 
-fn topic(moot: &Moot, text: &str) -> StaffCommand {
+pub fn topic(moot: &Moot, text: &str) -> StaffCommand {
     StaffCommand::Edit(vec![(Field::ChannelTopic(moot.general()), Setting::Text(text.into()))])
 }
 
@@ -604,7 +604,7 @@ fn assert_second_thoughts_count(moot: &Moot) {
 }
 
 /// A second process on the disk of `app`, as earlier releases had. It has the log, and none of the work.
-fn earlier_process(moot: &mut Moot, member: usize, app: usize) -> usize {
+pub fn earlier_process(moot: &mut Moot, member: usize, app: usize) -> usize {
     let process = moot.second_device(member);
     moot.members[process].log = moot.fold(app).events().cloned().collect();
     moot.members[process].records = moot.members[app].records.clone();

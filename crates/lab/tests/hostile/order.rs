@@ -156,3 +156,31 @@ fn a_slow_clock_that_too_few_relays_can_correct_moves_no_post() {
         assert_eq!(dates(MEG), dates(YUL), "{in_reach}");
     }
 }
+
+#[test]
+fn before_the_switch_the_dates_alone_keep_a_conversations_order() {
+    for xan_ahead_ms in [1_000, 3_900] {
+        let mut moot = Moot::before_the_switch(8, true);
+        moot.boast = Box::new(|_, info| info.unix_ms = info.unix_ms.map(|ms| ms + 1_950));
+        moot.members[XAN].fast_ms = xan_ahead_ms;
+        moot.wait(1);
+        let talk = ["question", "answer", "second question", "second answer"];
+        talk.iter().zip([XAN, YUL, XAN, YUL]).for_each(|(text, by)| say(&mut moot, by, text));
+        moot.wait(3);
+        for reader in OWNER..=YUL {
+            assert_eq!(displayed(&moot, reader), talk.map(Body::text), "{xan_ahead_ms}, {reader}");
+        }
+    }
+}
+
+#[test]
+fn before_the_switch_a_reply_keeps_its_place_across_a_restart() {
+    let mut moot = Moot::before_the_switch(8, true);
+    moot.post(XAN, "question", moot.now().unix_ms + 4_000);
+    moot.tick();
+    moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("answer") });
+    moot.tick();
+    moot.restart_with_records(YUL);
+    moot.wait(5);
+    assert_eq!(displayed(&moot, OWNER), ["question", "answer"].map(Body::text));
+}

@@ -30,8 +30,7 @@ fn order_all(moot: &mut Moot, by: usize, commands: Vec<StaffCommand>) {
 }
 
 fn pardon_xan(moot: &mut Moot, restore_posts: bool) {
-    let (xan, now_ms) = (vec![moot.key(XAN)], moot.now().unix_ms);
-    let commands = staff::pardon(&view(moot, ANN), xan, restore_posts, now_ms).unwrap();
+    let commands = staff::pardon(&view(moot, ANN), vec![moot.key(XAN)], restore_posts).unwrap();
     order_all(moot, ANN, commands);
     assert!(!moot.fold(OWNER).is_banned(moot.key(XAN)));
 }
@@ -82,7 +81,7 @@ fn a_pardon_brings_back_purged_posts_only_if_asked() {
 #[test]
 fn before_the_switch_a_purge_is_lifted_only_with_its_posts() {
     let mut moot = spammed_and_purged(Moot::before_the_switch(3, true));
-    assert!(staff::pardon(&view(&moot, ANN), vec![moot.key(XAN)], false, 0).is_err());
+    assert!(staff::pardon(&view(&moot, ANN), vec![moot.key(XAN)], false).is_err());
     pardon_xan(&mut moot, true);
     assert_eq!(general_afresh(&mut moot), ["spam"]);
 }
@@ -123,4 +122,16 @@ fn a_purge_leaves_its_victim_her_direct_messages() {
     let channel = conversation(&mut moot, YUL, XAN);
     purge_xan(&mut moot, MEG);
     assert_eq!(read_afresh(&mut moot, channel), ["a threat"]);
+}
+
+#[test]
+fn a_bare_unban_brings_back_no_purged_post() {
+    let mut moot = spammed_and_purged(Moot::on(3, true));
+    moot.order(ANN, StaffCommand::Unban(vec![moot.key(XAN)]));
+    assert!(!moot.fold(ANN).is_banned(moot.key(XAN)));
+    assert_eq!(general_afresh(&mut moot), [""; 0]);
+
+    let mut moot = spammed_and_purged(Moot::before_the_switch(3, true));
+    let (now, unban) = (moot.now_for(ANN), StaffCommand::Unban(vec![moot.key(XAN)]));
+    assert!(moot.members[ANN].client.handle_command(now, Command::Staff(unban)).is_err());
 }

@@ -4,7 +4,9 @@
 //!
 //! - each subject has the value of the last work on it that is neither held nor cancelled, so none was lost or done late;
 //! - each post is shown once, unless it is held, cancelled or listed as given up, and those of one device keep their order;
-//! - held work that is resumed takes effect or is held again, and held work that is cancelled takes none.
+//! - held work that is resumed takes effect or is held again, and held work that is cancelled takes none;
+//! - a post is held only in a copied home or after a leave;
+//! - no post reaches a newcomer who came after it was shown, or an account whose ban was queued ahead of it.
 //!
 //! `QUEUE_SEEDS=A..B` plays other seeds.
 
@@ -25,9 +27,13 @@ use rand_chacha::ChaCha20Rng;
 use crate::direct::state;
 use crate::member_roles::{role, view};
 use crate::moot::*;
+use crate::old_decisions::ban;
 use crate::queued_work::Backup;
+use crate::successions::readable_by;
+use crate::waited_work::admit_without_history;
 
 const RELAYS: usize = 3;
+/// One more follows, with reactions, newcomers and bans.
 const EPISODES: usize = 5;
 const STEPS: usize = 9;
 /// Longer than anyone is taken to wait for her work, so that no two pieces of it overlap.
@@ -43,6 +49,8 @@ enum Subject {
     Description,
     /// The text of her first post.
     Text,
+    /// Hers to that post.
+    Reaction,
 }
 
 /// A yes or no is 1 or 0. Each description and each edit has a number of its own.
@@ -52,6 +60,8 @@ type Value = usize;
 enum Deed {
     Set(Subject, Value),
     Post(usize),
+    /// Of this member of the harness. It is given offline.
+    Ban(usize),
 }
 
 #[derive(Debug)]
@@ -86,6 +96,8 @@ struct Play {
     given: Vec<Given>,
     /// Held work that she has cancelled.
     cancelled: BTreeSet<WorkId>,
+    /// Those who came without history, each with the posts that had been shown by then.
+    newcomers: Vec<(usize, Vec<String>)>,
     story: Vec<String>,
 }
 
@@ -113,6 +125,7 @@ impl Play {
             first_post,
             given,
             cancelled: BTreeSet::new(),
+            newcomers: Vec::new(),
             story,
         }
     }
@@ -133,6 +146,15 @@ impl Play {
             _ => None,
         });
         edits.max().unwrap_or_default()
+    }
+
+    /// The same for a reaction, and whether it is on.
+    fn last_reaction(&self, reader: usize) -> (u64, Value) {
+        let reactions = self.messages(reader).filter_map(|it| match it.content.body {
+            Body::React { on, .. } => Some((it.content.written_ms, on.into())),
+            _ => None,
+        });
+        reactions.max().unwrap_or_default()
     }
 
     fn is_blocked_on(&self, device: usize) -> bool {
@@ -158,6 +180,7 @@ impl Play {
                 _ => 0,
             },
             Subject::Text => self.last_edit(YUL).1,
+            Subject::Reaction => self.last_reaction(YUL).1,
         }
     }
 
@@ -186,18 +209,45 @@ impl Play {
                 let body = Body::Edit { of: self.first_post, text };
                 (Command::Amend { channel, body, mentioned: Vec::new() }, number)
             }
+            Some(Subject::Reaction) => {
+                let (written_ms, _) =
+                    self.last_reaction(if self.is_online[side] { YUL } else { device });
+                self.moot.members[device].client.note_stored_amendment(self.first_post, written_ms);
+                let body = Body::React { to: self.first_post, emoji: "+".into(), on };
+                (Command::Send { channel, body }, on.into())
+            }
         };
+        self.submit(side, command, subject.map_or(Deed::Post(number), |it| Deed::Set(it, value)));
+    }
+
+    fn submit(&mut self, side: usize, command: Command, deed: Deed) {
+        let device = self.devices[side];
         let ids = |play: &Self| BTreeSet::from_iter(play.queue(device).iter().map(|it| it.id));
         let (before, now) = (ids(self), self.moot.now_for(device));
         let answer = self.moot.members[device].client.handle_command(now, command);
-        let (after, deed) =
-            (ids(self), subject.map_or(Deed::Post(number), |it| Deed::Set(it, value)));
+        let after = ids(self);
         self.story.push(format!("{side} gives {deed:?}: {answer:?}"));
         before.difference(&after).for_each(|&replaced| self.void(replaced));
         // A block that is known to stand makes no work.
         if let Some(&id) = after.difference(&before).next() {
             self.given.push(Given { deed, device, id, is_void: false, was_held: false });
         }
+    }
+
+    /// Someone joins without history, and an admin who is offline bans the last who did.
+    fn change_company(&mut self, side: usize) {
+        if let Some(&(last, _)) = self.newcomers.last()
+            && self.member == ANN
+            && !self.is_online[side]
+        {
+            self.submit(side, Command::Staff(ban(self.moot.key(last))), Deed::Ban(last));
+            self.give(side, None);
+        }
+        let shown =
+            self.messages(YUL).filter_map(|it| Some(it.content.body.post()?.text.to_owned()));
+        let shown = Vec::from_iter(shown);
+        self.newcomers.push((admit_without_history(&mut self.moot), shown));
+        self.story.push("someone joins".into());
     }
 
     fn void(&mut self, id: WorkId) {
@@ -303,7 +353,14 @@ impl Play {
             .devices
             .into_iter()
             .flat_map(|it| self.queue(it).into_iter().map(move |item| (it, item)));
+        let is_post =
+            |id| self.given.iter().any(|it| it.id == id && matches!(it.deed, Deed::Post(_)));
         let held = items.map(|(device, item)| match item.held {
+            Some(ref why)
+                if is_post(item.id) && !why.contains("copied") && !why.contains("left") =>
+            {
+                Err(format!("{item:?} was not overtaken"))
+            }
             Some(_) => Ok((item.id, device)),
             None => Err(format!("{item:?} is stuck")),
         });
@@ -348,6 +405,27 @@ impl Play {
         Ok(())
     }
 
+    fn check_readers(&self) -> Result<(), String> {
+        for (newcomer, earlier) in &self.newcomers {
+            let mut secret = earlier.clone();
+            let is_its_ban =
+                |it: &&Given| it.deed == Deed::Ban(*newcomer) && !it.is_void && !it.was_held;
+            for ban in self.given.iter().filter(is_its_ban) {
+                let later = self.given.iter().skip_while(|it| it.id != ban.id);
+                secret.extend(later.filter_map(|it| match it.deed {
+                    Deed::Post(number) if it.device == ban.device => Some(number.to_string()),
+                    _ => None,
+                }));
+            }
+            if let Some(post) =
+                readable_by(&self.moot, *newcomer).iter().find(|it| secret.contains(it))
+            {
+                return Err(format!("member {newcomer} reads post {post}"));
+            }
+        }
+        Ok(())
+    }
+
     /// Each description is signed at most once, unless the member has asked for it again.
     fn check_signatures(&self) -> Result<(), String> {
         let is_description = |action: &Action| matches!(action, Action::Edit { edits } if edits[0].field == Field::Description);
@@ -376,7 +454,8 @@ impl Play {
             let is_unjudged = self.queue(device).iter().any(|it| {
                 it.id == id && it.held.as_ref().is_some_and(|why| why.contains("copied"))
             });
-            let is_unjudged = is_unjudged || matches!(deed, Some(Deed::Set(Subject::Text, _)));
+            let is_unjudged = is_unjudged
+                || matches!(deed, Some(Deed::Set(Subject::Text | Subject::Reaction, _)));
             let told = self.moot.members[device].events.len();
             let resumes = self.rng.random()
                 && deed.is_some()
@@ -387,7 +466,7 @@ impl Play {
                     values.insert(subject, value);
                     self.given.push(Given { deed, device, id, is_void: false, was_held: true });
                 }
-                Some(Deed::Post(_)) => {}
+                Some(Deed::Post(_) | Deed::Ban(_)) => {}
                 None => {
                     self.moot.command(device, Command::CancelWork(id));
                     self.cancelled.insert(id);
@@ -403,7 +482,7 @@ impl Play {
             } else {
                 2 * STEP_S
             });
-            // An edit, and what was held only as a copy, is judged again once it is resumed.
+            // An edit, a reaction, and what was held only as a copy, is judged again once it is resumed.
             let again = self.held()?.into_keys().find(|it| *it == id || !before.contains_key(it));
             if let Some(again) = again.filter(|_| resumes && is_unjudged) {
                 self.given.iter_mut().filter(|it| it.id == id).for_each(|it| it.id = again);
@@ -415,13 +494,15 @@ impl Play {
             self.expect(values)?;
         }
         self.check_posts(&BTreeMap::new())?;
+        self.check_readers()?;
         self.check_signatures()
     }
 
-    fn episode(&mut self) -> Result<(), String> {
+    fn episode(&mut self, has_newcomers: bool) -> Result<(), String> {
         use Subject::*;
         // A leave takes the member's roles and rank with it, so it shares an episode only with posts.
         let subjects = match (self.member, self.rng.random_ratio(1, 3)) {
+            _ if has_newcomers => vec![Reaction],
             (XAN, true) => vec![Membership],
             (XAN, false) => {
                 Vec::from_iter([Role, Block, Text].choose_multiple(&mut self.rng, 2).copied())
@@ -438,6 +519,7 @@ impl Play {
         for _ in 0..STEPS {
             let side = self.rng.random_range(0..2);
             match self.rng.random_range(0..10) {
+                0 | 1 if has_newcomers => self.change_company(side),
                 0..=4 => {
                     let subject = subjects.choose(&mut self.rng).copied();
                     self.give(side, subject)
@@ -460,6 +542,9 @@ impl Play {
         self.given.iter_mut().for_each(|it| it.was_held |= held.contains_key(&it.id));
         self.check_posts(&held)?;
         self.settle(&mut values)?;
+        if has_newcomers {
+            self.change_company(0);
+        }
         for side in 0..2 {
             self.restore(side);
             self.expect(&values)?;
@@ -478,7 +563,7 @@ impl Play {
 
 fn play(seed: u64, fault: Option<Fault>) -> Result<(), String> {
     let mut play = Play::new(seed, fault);
-    let played = (0..EPISODES).try_for_each(|_| play.episode());
+    let played = (0..=EPISODES).try_for_each(|number| play.episode(number == EPISODES));
     let is_in = |&device: &usize| {
         play.moot.members[device].client.status().membership == Membership::Member
     };

@@ -10,6 +10,7 @@ use folkmoot_protocol::message::Body;
 use moot_lab::simulate::{Relay, RelayPlot};
 
 use crate::moot::*;
+use crate::old_decisions::{ban, earlier_process, laptop_that_signed, topic};
 use crate::successions::paper;
 
 const SURVIVOR: usize = 0;
@@ -255,4 +256,36 @@ fn the_recovery_key_rescues_a_community_whose_owners_key_is_lost() {
     };
     assert!(is_rescued(false));
     assert!(is_rescued(true));
+}
+
+#[test]
+fn an_action_without_its_past_is_held_though_a_rescue_is_unsaved() {
+    let mut moot = five_old_and_three_spare(true);
+    let (xan, unsent) = (moot.key(XAN), Command::Staff(topic(&moot, "discarded")));
+    let app = laptop_that_signed(&mut moot, OWNER, vec![unsent]);
+    moot.swallowing = (0..moot.relays.len()).collect();
+    let process = earlier_process(&mut moot, OWNER, app);
+    moot.command(process, Command::Staff(ban(xan)));
+    moot.wait(8);
+    assert!(moot.fold(process).is_banned(xan));
+    stop(&mut moot, LOST);
+    only_run(&mut moot, &[OWNER]);
+    moot.command(OWNER, Command::Rescue(new_urls()));
+    moot.wait(30);
+    assert!(has_moved(&moot, OWNER));
+
+    let mut work = std::mem::take(&mut moot.members[process].records);
+    work.retain(|key, _| folkmoot_client::is_work(key));
+    moot.members[OWNER].records.extend(work);
+    moot.swallowing.clear();
+    only_run(&mut moot, &[OWNER]);
+    moot.wait(30);
+    finish(&mut moot, OWNER, Command::Refill(new_urls())).unwrap().unwrap();
+    let [work] = &moot.members[OWNER].client.queued_work()[..] else { panic!("it is not listed") };
+    assert_eq!((&work.command, work.set_aside.is_some()), (&ban(xan), true));
+    moot.command(OWNER, Command::ResumeWork(work.id));
+    moot.wait(10);
+    only_run(&mut moot, &[YUL]);
+    moot.wait(15);
+    assert!(has_moved(&moot, YUL) && moot.fold(YUL).is_banned(xan));
 }
