@@ -19,7 +19,7 @@ Cause: in `crates/moot/src/cli/communities.rs`, `Command::run` marks a join as r
 A second run should remember that it has asked and chosen, and only wait.
 
 Fixed: asking and choosing are now a change that is made once, and a later run only waits. A refusal no longer undoes a later choice either. The tests are in `crates/moot/tests/e2e/run_again.rs`.
-A role's pick has the same cure. Changes of relays and servers had the same fault: a later run overruled a change that was made meanwhile, and a `relays remove` that had been finished meanwhile failed.
+A role's pick, `use` and `recover` have the same cure. Changes of relays and servers had the same fault: a later run overruled a change that was made meanwhile, and a `relays remove` that had been finished meanwhile failed.
 They are long and must stay repeatable, so they remember how the log stood (`crates/moot/src/cli/begun_move.rs`). A later run goes on only if all that was signed since is a step of its own.
 
 ## `piped-file-is-cut`
@@ -59,6 +59,8 @@ Neither is held after a newcomer with history, nor is the first if the app only 
 Cause: `bar_to_message` in `client/src/queue/judge.rs` holds whatever `may_be_out_unrecorded`, whatever its body. A deletion shows a newcomer no text. `Intent::wait` in `outbox/never_sent.rs` counts `Hold::EarlierMessages` as brief,
 so what waits behind a message on a dead line is never stored as never sent. Nor is anything that a0c9632e stored.
 
+Fixed: [nothing is held for that](work-that-has-waited.md) any more.
+
 ## `slow-reader-is-cut-off`
 
 A command whose output is being read slowly fails when the home changes hands, with exit 1 and "the process that had this home open stopped before all was printed". The reference says that it goes on in a new owner. On a0c9632e each exits with 0.
@@ -88,6 +90,8 @@ But it also happens for former staff if a0c9632e queued the ban, a case that [th
 
 Likely cause: a post waits for a queued rotation, and a plain ban queues none. `Queue::waits_its_turn` has no rule for a message behind a removal.
 
+Fixed: [messages wait for a new key](work-that-has-waited.md) after a removal that has waited.
+
 ## Smaller
 
 | Steps | Came | a0c9632e | Cause |
@@ -95,6 +99,8 @@ Likely cause: a post waits for a queued rotation, and a plain ban queues none. `
 | Rename a home while its steward runs, and give a command on the new path | Exit 1, "there is no identity here yet" | Works | `run` in `owner/host.rs` replaces the guest's `--home` with the owner's old path |
 | `umask 077; moot export-history DIR` beside a steward | `index.json` has mode 644. The folders have 700, so nothing is exposed until it is moved | 600 | `cli/export.rs` writes under the owner's umask |
 | Queue four staff actions offline, reconnect, and give `outbox` | Exit 4, "not listed: 3 items already signed", though the reference says that it lists the queue whole | The same | `cli/outbox.rs` does not wait for signed events to be saved |
+
+The last two are fixed.
 
 ## What held
 

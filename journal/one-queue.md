@@ -29,7 +29,7 @@ The device no longer guesses. It can always tell *that* there was another decisi
 ## What it costs
 
 - **Work that used to go by itself now asks.** A member leaves and rejoins on her phone, and then leaves on a laptop that has been offline throughout. With true clocks the dates got that right. Now the leave is held. Eleven tests in `hostile::wishes` gained a resume.
-- A post whose client crashed before storing its sealing is held if newcomers would now read it, though it may never have left. That happens in 3 of the simulation's 300 compound seeds, where the simulated member resumes it.
+- A post whose client crashed before storing its sealing is held if newcomers would now read it, though it may never have left. That happens in 3 of the simulation's 300 compound seeds, where the simulated member resumed it. [That was undone](work-that-has-waited.md).
 - A request about a role or a leave takes one query first, and publishes one marker. A first join skips the query: with it, it took 232 requests against a limit of 230.
 - The client's source gained about 3,600 lines and lost about 2,300. `log/rounds.rs`, `outbox/unrecorded.rs`, `membership/overruling.rs`, `membership/later_request.rs` and slow mode's look for deletions went. About 300 of the new lines read earlier records.
 
@@ -42,6 +42,5 @@ The device no longer guesses. It can always tell *that* there was another decisi
 
 - **`rollback-runs-cancelled-work`.** A snapshot is rolled back before the device has reached a relay since a cancellation. Disk and relays are then just as if nothing had been cancelled. Waiting shows nothing more, and refusing means asking before *any* stored work goes.
 - **`old-decision-on-one-relay`.** That action is signed and public, so it is no longer queued work, and its signer is away. Holding cannot reach it.
-- Reactions that were given offline on two devices are still ordered by their dates.
 - A block that the device knows to stand already makes no work, so it overtakes nothing.
 - Moves and refills copy withdrawals, but not the markers among them. After one, a request that no steward has answered is not seen by the member's other devices until it is repeated.

@@ -22,3 +22,5 @@ Another found two holes. A private channel's newcomer was not counted if she had
 **Cost.** One query for each channel, at a start that finds a queued post whose audience has grown. Later posts wait for its answer.
 
 **Closed** by [one queue](../one-queue.md). A post that waits is stored as never sent, and is not sealed until the disk has taken that back. One that may be out, and would reach new readers, is held. The test is `hostile::resent_posts::full_disk_resends_a_saved_post`. The test is a plain assertion.
+
+**Reopened, and closed.** That hold stopped unattended bots, and a rolled-back disk was still looked for under 16 keys only. The look now covers [every key since](../work-that-has-waited.md), and nothing is held for it.

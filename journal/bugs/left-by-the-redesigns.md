@@ -10,8 +10,6 @@ Each was noticed by the model that wrote the change beside it, mostly by reading
 | `longer-name-of-a-stranger` | [Names](one-name-is-taken-for-another.md) | A space ends a name unless a present member has the longer one. [Former members now count too](../what-a-disk-loses-and-keeps.md#names) |
 | `backup-counted-without-a-file` | [The app](../the-app.md) | The client notes the backup when it has made it, and another tab then has nobody to give it to |
 | `purged-raider-stays-listed` | [Pardons](pardon-brings-back-spam.md) | A purge no longer takes direct messages from those who received them, and a request is one |
-| `raw-unban-shows-spam` | [Pardons](pardon-brings-back-spam.md) | The purge is kept by the plan of a pardon, which a raw command skips |
-| `offline-reactions-go-by-dates` | [One queue](../one-queue.md) | A reaction has no basis to be overtaken on |
 
 Two more each failed a browser test once, on a busy machine. Their causes were read, and not proved. Those tests now wait past the race, so none shows them.
 

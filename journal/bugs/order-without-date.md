@@ -19,3 +19,5 @@ A fix needs posts that name those before them, which is a new format.
 **Test.** `hostile::order::an_answer_follows_its_question_on_relays_that_tell_no_time` is expected to fail.
 
 **Fixed.** Posts now [name what their author had seen](../order-follows-causes.md#naming-what-was-seen), once a community has switched its format. The test is a plain assertion.
+
+**A regression, and its fix.** The sender's wait went with that change, also for communities that have not switched. It is back for those: `hostile::order::before_the_switch_the_dates_alone_keep_a_conversations_order`.

@@ -1,4 +1,4 @@
-# A running app's count of actions fell by one (open)
+# A running app's count of actions fell by one
 
 **Found by** a model that played seed 7107 under load and faults. The cause was read from that record and the code, and has not been reproduced.
 
@@ -13,5 +13,8 @@
 
 It takes one process, so [one owner for a home](../one-owner-for-a-home.md) does not remove it. A command ran beside the app, and had signed nothing.
 
-**Not fixed.** Counting an event as public at its first acknowledgement would publish an overtaken decision that one relay took before it went down, which the review is there to stop.
+**Rejected.** Counting an event as public at its first acknowledgement would publish an overtaken decision that one relay took before it went down, which the review is there to stop.
 The other way is to go on showing a suspended event until it is discarded. Neither was built.
+
+**Fixed.** Before an overtaken event is suspended, the relays in reach are asked for it by its id. One that any of them holds is public, and stays. That costs one round trip, only for an overtaken event.
+The test is `hostile::waited_work::an_action_that_a_relay_in_reach_holds_never_leaves_its_signers_log`.

@@ -13,7 +13,7 @@ Found by a model that used the app and the command line as a new user would.
 | **An edit before the unban, which says until when the posts stay hidden** | Chosen. It hides nothing of an account that was never purged, or from after its return, so it gives a pardoner no new power |
 
 A community that has not [switched its format](../one-switch-of-format.md) cannot have that edit, so there the pardon is refused unless staff ask for the posts. A grant or a reissue that would lift a purge is refused. Undoing a purge also ends what a pardon kept of it.
-A Rust bot that gives `StaffCommand::Unban` itself still brings the posts back; `staff::pardon` does not.
+At first only `staff::pardon` planned that edit, so a bare `StaffCommand::Unban` brought the posts back. Now the client adds it when it signs, and `StaffCommand::Restore` leaves it out.
 
 Staff now hide nothing in a direct conversation. So a purged raider's requests stay listed until their recipients close them.
 

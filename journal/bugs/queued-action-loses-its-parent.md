@@ -20,3 +20,6 @@ An event that is taken over without its past waits for one reading of the relays
 **Test.** `hostile::old_decisions::what_cites_a_discarded_decision_is_signed_again_unless_it_is_overtaken`, with and without a restart.
 
 **Closed.** Now [one process owns a home](../one-owner-for-a-home.md). It has one signer, who knows what cites a discarded event.
+
+**The case of a rescue is closed too.** Such an event is now suspended beside an unsaved rescue as well. The exception was needless, since nothing is discarded before a quorum has been read, and an event whose past has come by then is put back.
+The test is `hostile::rescue::an_action_without_its_past_is_held_though_a_rescue_is_unsaved`.

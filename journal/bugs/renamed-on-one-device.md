@@ -32,3 +32,6 @@ If no relay has told the time when a name is first used, a change under a fast c
 
 **Narrowed since.** The device that leaves a new name on the relays also *beckons*: one envelope at the address of the member's choices, which every client hears with its mentions, so no request is added. It carries the name's date, and a command whose own name has another looks.
 The first test now passes whole. `moot name` still connects to no relay, so the others learn of it once that device has posted or run the app. The case of a fast clock stays.
+
+**Narrowed again.** Any command that connects now passes a new name on: `e2e::direct::any_command_that_connects_passes_a_new_name_on`. `moot name` still does not, since someone who gives `--proxy` only to commands that connect would show her address to every relay.
+Until then the other devices have the same bytes as if nothing had changed. With no relay's time, two blind choices look the same in either order, and waiting shows no more.

@@ -19,3 +19,11 @@ A read could be answered from a private copy of the archive, but that copies all
 So SIGTSTP is blocked and left pending, where a SIGCONT cancels it, and one thread unblocks it between writes. That costs a thread, and a browser that `moot app` starts inherits the blocked signal. The test is `e2e::suspended::a_resumption_is_never_missed_however_soon_it_comes`.
 
 **Now [one process owns a home](../one-owner-for-a-home.md).** Ctrl-Z gives the home up before the process stops. A frozen owner holds up every command, and not only in the middle of a write. They name it after 10 s, and it does nothing for them when it wakes: `e2e::one_owner::a_frozen_owner_is_named`.
+
+**No fix, and promise 25 now says so.** A frozen process can wake at any instruction, such as between deciding to send a queued ban and writing it to its socket.
+
+| Option | Why not |
+| --- | --- |
+| Take the home over, and have the old owner look before each step | It can be frozen just after looking, and then does work that has been cancelled meanwhile. It may also hold SQLite's lock |
+| Send it SIGCONT or SIGKILL | That overrules whoever stopped it, and neither thaws a debugger's or a container's |
+| Run the command on a private copy | That is the second queue and signer which one owner removed: its post passes the frozen one's ban |

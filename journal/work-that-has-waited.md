@@ -1,0 +1,36 @@
+# Work that has waited
+
+[Attacks](attacks-on-one-owner-and-one-queue.md) on [the one queue](one-queue.md) showed that it held some work which nothing had overtaken, and let some go which it should have kept back. The tests are `hostile::waited_work`.
+
+## A post after a crash
+
+Frames do not wait for the disk, so a stored post without a sealing may have gone out. If someone without history has joined since, a second copy would show it to her.
+The queue held every such post, and every deletion too. That happened in 3 of the simulator's 300 compound seeds, where the simulated member had been taught to resume it. A bot resumes nothing.
+
+| Option | Verdict |
+| --- | --- |
+| Hold it | An unattended bot never sends it, and a deleted post stays up |
+| Sync the disk before each sealing | A sync for every post, and a rolled-back disk lies all the same |
+| Look under the first 16 keys, as a0c9632e did | It misses a copy that was sent later |
+| **Look under every key since it was queued, 16 to a search** | Chosen. A private channel takes each pair of batches. It is done only if the audience has grown |
+
+A post that is found is listed as unconfirmed, as before. Offering the found envelope again would let it be called saved, but was not built.
+
+## A post behind a queued ban
+
+| Option | Verdict |
+| --- | --- |
+| Keep a moderator's posts back after any ban of hers | In a wave she would be silent for 38 s, or force a rotation with each post |
+| Queue a rotation with each queued ban, as `--now` does | It misses bots, earlier releases' queues and bans that were signed on a dead line, and rotates for a cancelled ban |
+| Mark the posts that are given while the ban is queued | The usual `send` comes on reconnecting, just after the ban was signed |
+| **Note each removal that was late, and seal nothing until the key has changed** | Chosen. The device rotates only if a message is waiting |
+
+Staff who may ban and not rotate wait for a steward after such a ban. No preset is like that.
+
+## Reactions
+
+A reaction is now a subject of its own, by post and emoji, and is held behind a contrary one that its device had not seen.
+Counting toggles in place of dates needs no question, but lets the device that toggled more often win, even with true clocks.
+Reactions have no address of their own, so one that has waited costs a search for the member's own messages in that channel. If that fails it goes all the same.
+
+Writing this showed that an edit of a held post was cancelled as it was given, by the rule that an edit replaces the held ones.
