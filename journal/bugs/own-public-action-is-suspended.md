@@ -16,5 +16,7 @@ It takes one process, so [one owner for a home](../one-owner-for-a-home.md) does
 **Rejected.** Counting an event as public at its first acknowledgement would publish an overtaken decision that one relay took before it went down, which the review is there to stop.
 The other way is to go on showing a suspended event until it is discarded. Neither was built.
 
-**Fixed.** Before an overtaken event is suspended, the relays in reach are asked for it by its id. One that any of them holds is public, and stays. That costs one round trip, only for an overtaken event.
-The test is `hostile::waited_work::an_action_that_a_relay_in_reach_holds_never_leaves_its_signers_log`.
+**A wrong fix.** We first asked the relays for an overtaken event before suspending it. In that round trip the client passed on a rotation that followed the event, and then went back from that epoch. Seed 151 of the simulator showed it.
+
+**Fixed.** She never heard it back because nobody listens to former staff, so such an event is void. A void event that any relay has acknowledged now counts as public, since it can overrule nothing.
+The test is `hostile::waited_work::a_void_action_that_relays_took_never_leaves_its_signers_log`.

@@ -42,15 +42,9 @@ impl Client {
             if self.signer.suspend_orphans(&mut self.core, &mut self.fold) {
                 self.take_in_news();
             }
-            while let Some(id) = self.first_overtaken() {
-                let Some(is_out) = self.signer.is_out(&mut self.core, &self.fold, id) else {
-                    return;
-                };
-                if !is_out {
-                    self.signer.suspend_from(&mut self.core, &mut self.fold, id);
-                    self.take_in_news();
-                    break;
-                }
+            if let Some(id) = self.first_overtaken() {
+                self.signer.suspend_from(&mut self.core, &mut self.fold, id);
+                self.take_in_news();
             }
             self.signer.release_delayed(&mut self.core);
         }

@@ -18,7 +18,6 @@ use crate::limits::{REFRESH, WATCHED};
 use crate::log::fold::Fold;
 use crate::net::Topic;
 use crate::record::Key;
-use crate::replication::holding::Look;
 use crate::wake::Change;
 use crate::{Output, RelayList, Write};
 
@@ -117,28 +116,16 @@ impl Signer {
         let cited = self.unsaved.iter().flat_map(|each| each.event.parents().iter().copied());
         let mut public = BTreeSet::from_iter(authority.heads().chain(cited));
         public.retain(|id| !self.log.unheard.contains(id));
-        let delayed = self.unsaved.iter().filter(|each| each.is_delayed(core));
+        // Once our term has ended, no relay shows us our own events. One that fell with it can overrule nothing.
+        let is_out =
+            |each: &Unsaved| each.was_taken && authority.event_rank(each.event.id()).is_none();
+        let delayed =
+            self.unsaved.iter().filter(move |each| each.is_delayed(core) && !is_out(each));
         delayed.map(|each| &each.event).filter(move |event| {
             is_decision(event.action())
                 && self.log.unheard.contains(&event.id())
                 && !public.iter().any(|&other| authority.in_past(event.id(), other))
         })
-    }
-
-    /// Whether a relay in reach holds an event that none has shown us, once they have said. Nobody streams what former staff signed.
-    pub fn is_out(&mut self, core: &mut Core, fold: &Fold, event: EventId) -> Option<bool> {
-        if self.has_emergency() {
-            return Some(false);
-        }
-        self.look.take_if(|look| look.event != event).into_iter().for_each(|it| it.cancel(core));
-        let relays = core.net.open();
-        let look = self.look.get_or_insert_with(|| Look::start(core, fold, event, relays));
-        let is_out = !look.finished(core, fold)?.holders.is_empty();
-        self.look = None;
-        if is_out {
-            self.log.unheard.remove(&event);
-        }
-        Some(is_out)
     }
 
     /// Says whether there was such an event.
@@ -178,7 +165,6 @@ impl Signer {
     /// The delayed decisions have been compared with a fresh reading of the relays, and may go out.
     pub fn release_delayed(&mut self, core: &mut Core) {
         self.awaits_targets = None;
-        self.look.take().into_iter().for_each(|look| look.cancel(core));
         for each in self.unsaved.iter_mut().filter(|each| each.is_delayed(core)) {
             (each.checked, each.is_orphan) = (Some(core.io.now), false);
         }

@@ -32,7 +32,6 @@ use crate::log::fold::Fold;
 use crate::log::relay_list::{RelayList, saving_relays};
 use crate::net::batching::is_throttled;
 use crate::record::Key;
-use crate::replication::holding::Look;
 use crate::wake::{Change, Part};
 
 #[derive(Debug)]
@@ -42,6 +41,8 @@ struct Unsaved {
     sent: Option<(NostrId, Duration)>,
     /// When it was signed, or last found not to be [overtaken](delayed), if that was in this run.
     checked: Option<Duration>,
+    /// A relay has acknowledged it in this run.
+    was_taken: bool,
     is_suspended: bool,
     /// We took it on without all of its past, and have yet to review it. Its parent may have been discarded.
     is_orphan: bool,
@@ -50,7 +51,7 @@ struct Unsaved {
 impl Unsaved {
     fn new(fold: &Fold, event: Arc<ControlEvent>, checked: Option<Duration>) -> Self {
         let is_orphan = !fold.authority.is_placed(event.id());
-        Self { event, sent: None, checked, is_suspended: false, is_orphan }
+        Self { event, sent: None, checked, was_taken: false, is_suspended: false, is_orphan }
     }
 }
 
@@ -69,8 +70,6 @@ pub struct Signer {
     was_delayed: bool,
     /// Since when that has waited only for what former staff have published.
     awaits_targets: Option<Duration>,
-    /// For a delayed decision that has been overtaken.
-    look: Option<Look>,
 }
 
 /// How many of our envelopes have the newest date, which is a Unix second.
@@ -182,7 +181,8 @@ impl Signer {
         if self.unsaved.is_empty() && self.recovery_key.is_none() {
             return;
         }
-        self.unsaved.retain(|Unsaved { event, sent, .. }| {
+        self.unsaved.retain_mut(|Unsaved { event, sent, was_taken, .. }| {
+            *was_taken |= sent.is_some_and(|(envelope, _)| core.net.acks(&envelope) > 0);
             let change = fold.list_change.as_ref().filter(|change| change.edit == event.id());
             if change.zip(*sent).is_some_and(|(it, (id, _))| it.is_known_by(core.net.acks(&id))) {
                 core.net.set_list_in_doubt(false);

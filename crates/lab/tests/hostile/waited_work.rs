@@ -312,7 +312,7 @@ fn an_offline_reaction_is_held_only_behind_a_contrary_one_whatever_the_clock() {
 }
 
 #[test]
-fn an_action_that_a_relay_in_reach_holds_never_leaves_its_signers_log() {
+fn a_void_action_that_relays_took_never_leaves_its_signers_log() {
     for feeds in BOTH_KINDS {
         let mut moot = audited(8, feeds);
         let xan = moot.key(XAN);
