@@ -97,7 +97,8 @@ class World:
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 stderr=stderr or log,
-                env={k: v for k, v in os.environ.items() if k == "MOOT_LOG" or not k.startswith("MOOT_")},
+                env={k: v for k, v in os.environ.items() if k == "MOOT_LOG" or not k.startswith("MOOT_")}
+                | {"XDG_STATE_HOME": os.path.abspath(os.path.join(self.dir, f"{name}.notes"))},
             )
             self.owners[process] = name
         return process

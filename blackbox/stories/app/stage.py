@@ -43,6 +43,7 @@ class Stage:
 
     async def spawn(self, *args, stderr=subprocess.DEVNULL, **variables):
         env = {k: v for k, v in os.environ.items() if not k.startswith("MOOT_")} | {"HOME": self.folder} | variables
+        env.pop("XDG_STATE_HOME", None)
         process = await asyncio.create_subprocess_exec(
             self.moot, *args, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=stderr, env=env
         )

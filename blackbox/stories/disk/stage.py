@@ -112,7 +112,7 @@ class Stage(world.World):
 
     async def spawn(self, name, *args, stderr=None, stdin=subprocess.DEVNULL):
         env = {k: v for k, v in os.environ.items() if k == "MOOT_LOG" or not k.startswith("MOOT_")}
-        env["HOME"] = self.dir
+        env.update(HOME=self.dir, XDG_STATE_HOME=os.path.join(self.dir, f"{name}.notes"))
         if os.path.exists(faults := os.path.join(self.dir, name + ".faults")):
             env.update(LD_PRELOAD=self.shim, FAULTS=faults)
         with self.starting(), open(os.path.join(self.dir, f"{name}.log"), "a") as log:

@@ -27,6 +27,9 @@ pub struct Args {
     /// Where to keep events
     #[arg(long, value_name = "DIR", required = true)]
     data: Option<PathBuf>,
+    /// Where to keep notes, outside --data, that show if it is rolled back [default: ~/.local/state/folkmoot/relays]
+    #[arg(long, value_name = "DIR")]
+    notes: Option<PathBuf>,
     /// Before serving, fetch from this relay whatever is missing here. May be repeated
     #[arg(long, value_name = "URL")]
     mirror: Vec<String>,
@@ -91,6 +94,11 @@ enum Transfer {
         data: PathBuf,
         #[arg(long, value_name = "NEW_DIR")]
         to: PathBuf,
+    },
+    /// Let a folder from another machine keep its store's name. Only if the relay was stopped for the copy, and has not served since
+    Moved {
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
     },
 }
 
@@ -284,8 +292,23 @@ pub async fn run(args: Args, options: &Options) -> anyhow::Result<()> {
             options.show(json!({ "stored": stored }), format_args!("{stored} events backed up"));
             Ok(())
         }
+        Some(Transfer::Moved { data }) => {
+            ensure!(
+                folkmoot_relay::keep_name(&data)?,
+                "this folder has no name to keep, so it will serve as a new store"
+            );
+            options.show(json!({ "kept": true }), "The store keeps its name");
+            Ok(())
+        }
         None => serve(args, options).await,
     }
+}
+
+/// `None` for an account that has no home, as in many containers.
+fn usual_notes() -> Option<PathBuf> {
+    let folder = |name| std::env::var_os(name).map(PathBuf::from).filter(|it| it.is_absolute());
+    let state = folder("XDG_STATE_HOME").or_else(|| Some(folder("HOME")?.join(".local/state")));
+    Some(state?.join("folkmoot/relays"))
 }
 
 async fn serve(args: Args, options: &Options) -> anyhow::Result<()> {
@@ -315,6 +338,7 @@ async fn serve(args: Args, options: &Options) -> anyhow::Result<()> {
     let mut config = Config {
         listen: args.listen,
         data: args.data.context("--data is required")?,
+        notes: args.notes.or_else(usual_notes),
         threads: args.threads.unwrap_or(cores.min(most)),
         batch_delay: Duration::from_millis(args.batch_delay_ms),
         client_address_header: args.client_address_header,

@@ -19,6 +19,7 @@ use crate::client::{Client, dial, envelope, metric, now, wait_until};
 fn moot_relay(args: &[&str], data: &Path) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_moot"));
     command.arg("relay").args(args).arg("--data").arg(data).stdout(Stdio::piped());
+    command.env("XDG_STATE_HOME", env!("CARGO_TARGET_TMPDIR"));
     command
 }
 
@@ -217,7 +218,7 @@ fn a_few_addresses_that_take_every_connection_keep_no_member_out() {
         "relay",
     ]);
     command.args(["--listen=127.0.0.1:0", "--threads=2", "--client-address-header=X-Client"]);
-    command.arg("--open");
+    command.arg("--open").env("XDG_STATE_HOME", env!("CARGO_TARGET_TMPDIR"));
     let relay = Process::spawn(command.arg("--data").arg(data.path()));
     let connect = |host: usize| {
         let mut request = relay.url.as_str().into_client_request().unwrap();

@@ -30,6 +30,7 @@ impl Process {
             "--threads=2",
             "--events-per-connection-s=0",
         ]);
+        command.env("XDG_STATE_HOME", env!("CARGO_TARGET_TMPDIR"));
         let mut child = command.arg("--data").arg(data).stdout(Stdio::piped()).spawn().unwrap();
         let url = BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
         (Self(child), url)

@@ -16,6 +16,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The directory of the database. It is made if need be.
     pub data: PathBuf,
+    /// A directory outside `data`, for notes by which the relay knows whether that has been rolled back. Relays can share one.
+    pub notes: Option<PathBuf>,
     /// How many threads serve connections. As many again answer queries.
     pub threads: NonZeroUsize,
     /// A connection that was written to less than this long ago has its live events gathered into
@@ -53,6 +55,7 @@ impl Config {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             data: data.into(),
+            notes: None,
             threads: NonZeroUsize::MIN,
             batch_delay: Duration::from_millis(Self::BATCH_DELAY_MS),
             client_address_header: None,

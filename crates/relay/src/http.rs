@@ -189,8 +189,13 @@ fn information(shared: &Shared, is_checking: bool) -> String {
         if is_restored {
             document["store"]["restored"] = json!(true);
         }
-        if let Some(date) = shared.backed_up_at.filter(|_| is_restored) {
-            document["store"]["backed_up_at"] = json!(date);
+        let dates = [
+            ("backed_up_at", shared.backed_up_at),
+            ("served_until", shared.descent.served_until),
+            ("first_created_at", shared.descent.first_created_at),
+        ];
+        for (name, date) in dates.into_iter().filter(|&(_, date)| is_restored && date.is_some()) {
+            document["store"][name] = json!(date);
         }
     }
     if !shared.outages.is_empty() {

@@ -114,6 +114,17 @@ pub fn vouch_for(data: &Path, since: u64) -> Result<(), Error> {
     store.tables()?.begin_serving(Birth { created_at: since, is_restored: false }).map(drop)
 }
 
+/// Takes the operator's word that this folder has all that its store ever acknowledged. Returns whether it had a name to keep.
+pub fn keep_name(data: &Path) -> Result<bool, Error> {
+    // This makes no store where there is none.
+    drop(folder::open(data, Purpose::Export)?);
+    Store::check_owner(data)?;
+    let store = Store::open(data)?;
+    let tables = store.tables()?;
+    tables.keep_name()?;
+    Ok(tables.name()?.is_some())
+}
+
 /// Writes every stored event to `output`, oldest first, and returns how many there were. The relay may be running.
 ///
 /// From a stopped relay's damaged store it writes what can still be read, in no order, and fails with [`Error::PartialExport`].

@@ -65,6 +65,7 @@ impl RelayProgram {
         let mut args: Vec<OsString> = vec!["relay".into(), format!("--listen={listen}").into()];
         // A lying front replays whatever its relay holds.
         args.extend(["--allow-mirror=127.0.0.1".into(), "--data".into(), data.clone().into()]);
+        args.push(format!("--notes={}.notes", data.display()).into());
         args.extend(flags.filter_map(|(name, n)| Some(format!("--{name}={}", n?).into())));
         args.extend(options.into_iter().map(OsString::from));
         Ok(RelayProcess::new(moot().await?.into(), args, listen, data))

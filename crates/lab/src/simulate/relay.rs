@@ -92,7 +92,11 @@ pub struct Relay {
     last_published: Duration,
     created_at: Duration,
     is_restored: bool,
+    /// It has been wiped or restored.
+    pub has_lost_data: bool,
     backed_up_at: Option<u64>,
+    served_until: Option<u64>,
+    first_created_at: Option<u64>,
     stopped_at: Option<u64>,
     outages: Vec<(u64, u64)>,
     /// How old an ephemeral event can be, if it has such a limit as strfry has.
@@ -114,7 +118,10 @@ impl Relay {
             last_published: Duration::ZERO,
             created_at: Duration::ZERO,
             is_restored: false,
+            has_lost_data: false,
             backed_up_at: None,
+            served_until: None,
+            first_created_at: None,
             stopped_at: None,
             outages: Vec::new(),
             ephemeral_lifetime_s: None,
@@ -134,6 +141,8 @@ impl Relay {
                 created_at,
                 is_restored,
                 backed_up_at: self.backed_up_at,
+                served_until: self.served_until,
+                first_created_at: self.first_created_at,
             }),
             outages: Outages::new(self.outages.iter().copied()),
             ..Features::default()
@@ -182,6 +191,7 @@ impl Relay {
 
     pub fn wipe(&mut self) {
         (self.stopped_at, self.outages) = Default::default();
+        (self.served_until, self.first_created_at, self.has_lost_data) = (None, None, true);
         self.events.clear();
         (self.created_at, self.is_restored, self.backed_up_at) = (self.last_published, false, None);
         let incarnation = self.next_incarnation(None);
@@ -193,14 +203,20 @@ impl Relay {
     /// [`Self::restore`] for what `moot relay backup` has made in the Unix second `made_s`.
     pub fn restore_backup(&mut self, made_s: u64, now: Duration) {
         self.restore(now);
-        self.backed_up_at = Some(made_s);
+        (self.backed_up_at, self.served_until, self.first_created_at) = (Some(made_s), None, None);
     }
 
-    /// Starts a copy as our relay does: as a new store, dated `now`.
+    /// Starts a copy as our relay does where it has no notes: as a new store, dated `now`.
     pub fn restore(&mut self, now: Duration) {
         let events = std::mem::take(&mut self.events);
+        let began_empty = (!self.is_restored).then_some(self.created_at.as_secs());
+        let until = self.stopped_at.unwrap_or(self.last_published.as_secs());
+        let served_until = self.served_until.or(began_empty.and(Some(until)));
+        let (first_created_at, backed_up_at) =
+            (began_empty.or(self.first_created_at), self.backed_up_at);
         self.wipe_at(now);
-        self.is_restored = true;
+        (self.is_restored, self.backed_up_at) = (true, backed_up_at);
+        (self.served_until, self.first_created_at) = (served_until, first_created_at);
         self.subscriptions.clear();
         for event in events.into_values().rev() {
             self.publish(Duration::from_secs(event.created_at).min(now), usize::MAX, event);

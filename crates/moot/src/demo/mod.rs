@@ -72,6 +72,7 @@ async fn play(
         let mut relay = Command::new(&moot);
         relay.args(["relay", "--listen", "127.0.0.1:0", "--threads", "1", "--data"]);
         relay.arg(folder.join(format!("relay-{number}"))).env("MOOT_LOG", "error");
+        relay.arg("--notes").arg(folder.join("notes"));
         relays.push(relay.stdin(Stdio::null()).stdout(Stdio::piped()).kill_on_drop(true).spawn()?);
     }
     let urls = try_join_all(relays.iter_mut().map(url_of)).await?;

@@ -35,7 +35,9 @@ fn with_json_a_relay_prints_one_value_too() {
     let import = host.owner.start(["--json", "relay", "import", "--data", data]);
     let failed: Value = serde_json::from_str(&import.input("junk\n").exits(1).output()).unwrap();
     assert!(failed["error"].as_str().unwrap().contains("1 invalid"), "{failed}");
-    let relay = host.owner.start(["--json", "relay", "--listen", "127.0.0.1:0", "--data", data]);
+    let notes = format!("--notes={data}.notes");
+    let relay =
+        host.owner.start(["--json", "relay", "--listen", "127.0.0.1:0", "--data", data, &notes]);
     relay.prints(r#"{"url":"ws://127.0.0.1:"#);
 }
 

@@ -70,6 +70,7 @@ impl Subject {
             Software::Moot => command
                 .arg(&options.moot)
                 .args(["relay", "--data", "db", "--listen", &address.to_string()])
+                .env("XDG_STATE_HOME", data.path().join("state"))
                 .args(["--events-per-connection-s", "0", "--connections-per-client", "0"])
                 .args(&options.moot_flags),
             Software::NostrRsRelay => {

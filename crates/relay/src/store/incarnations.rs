@@ -1,6 +1,7 @@
 //! The relay's starts, and the offsets that each gave out.
 
 use folkmoot_feeds::{Incarnation, KEPT_OUTAGES, Position as FeedPosition};
+use serde::{Deserialize, Serialize};
 
 use super::envelopes::BUFFER_WEIGHT;
 use super::traces::Traces;
@@ -14,6 +15,7 @@ const INCARNATIONS: &[u8] = b"i";
 const NEXT_OFFSET: &[u8] = b"o";
 const CREATED_AT: &[u8] = b"b";
 const IS_RESTORED: &[u8] = b"r";
+const DESCENT: &[u8] = b"l";
 /// The positions of the envelopes in the last commit that had any, in order. A clean stop removes it.
 const IN_DOUBT: &[u8] = b"p";
 const OUTAGES: &[u8] = b"u";
@@ -30,6 +32,17 @@ pub struct Birth {
     pub created_at: u64,
     /// It held events already, though not every one that a store before it may have acknowledged.
     pub is_restored: bool,
+}
+
+/// What a store that began on another's folder knows of that one, and of those before it. All are Unix seconds.
+#[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
+pub struct Descent {
+    /// It has all that they acknowledged up to then. They may never have served again, as when a folder is moved.
+    pub served_until: Option<u64>,
+    /// The same, where one is known to have served again.
+    pub rolled_back_to: Option<u64>,
+    /// When the oldest of them began empty.
+    pub first_created_at: Option<u64>,
 }
 
 /// Each start of the relay with the offset at which it began, oldest first. The last is the present one.
@@ -62,6 +75,57 @@ impl Tables {
         Ok(created_at.map(|created_at| Birth { created_at, is_restored }))
     }
 
+    pub fn descent(&self) -> Result<Descent, Error> {
+        self.marks.get(DESCENT)?.map_or(Ok(Descent::default()), |bytes| decoded(&bytes))
+    }
+
+    /// That of a new store on this folder.
+    fn bequest(&self) -> Result<Descent, Error> {
+        let (earlier, until) = (self.descent()?, self.served_until()?);
+        let began_empty = self.birth()?.filter(|birth| !birth.is_restored);
+        // A folder whose manifest was deleted, or that had lost its name before, does not claim to be whole.
+        let had_name = self.manifest()?.had_name;
+        let served_until = earlier.served_until.or(began_empty.and(until)).filter(|_| had_name);
+        let first_created_at = began_empty.map(|it| it.created_at).or(earlier.first_created_at);
+        Ok(Descent { served_until, first_created_at, ..earlier })
+    }
+
+    /// Has the next start take a new name, and say that it lacks whatever came after this store last served.
+    pub fn note_rollback(&self) -> Result<(), Error> {
+        self.forfeit_name()?;
+        let (mut batch, earlier) = (self.batch(), self.descent()?);
+        let rolled_back_to = earlier.rolled_back_to.or(self.served_until()?);
+        batch.insert(&self.marks, DESCENT, encoded(&Descent { rolled_back_to, ..earlier }));
+        self.commit(batch)
+    }
+
+    /// The last incarnation, whether or not the store may keep its name.
+    pub fn last_run(&self) -> Result<Option<Incarnation>, Error> {
+        Ok(self.incarnations()?.pop().map(|last| last.incarnation))
+    }
+
+    /// Whether the store has all that it had when it was at `position`.
+    pub fn has_reached(&self, position: FeedPosition) -> Result<bool, Error> {
+        let all = Incarnations(self.incarnations()?);
+        let is_known = all.0.iter().any(|each| each.incarnation == position.incarnation);
+        // After so many starts elsewhere it has been forgotten.
+        Ok(match is_known {
+            true => all.resolve(position, self.next_offset()?) == position.offset,
+            false => all.0.len() == KEPT_INCARNATIONS && all.0[0].offset > position.offset,
+        })
+    }
+
+    pub fn commits(&self) -> Result<u64, Error> {
+        Ok(self.manifest()?.stamp().count)
+    }
+
+    /// For a folder that is known to be whole, though its files look copied. One that had lost its name does not get it back.
+    pub fn keep_name(&self) -> Result<(), Error> {
+        let mut manifest = self.manifest()?;
+        let is_named = manifest.had_name;
+        Ok(manifest.set_named(is_named)?)
+    }
+
     /// The first and last Unix second of the latest times in which the store did not serve, oldest first.
     pub fn outages(&self) -> Result<Vec<(u64, u64)>, Error> {
         self.marks.get(OUTAGES)?.map_or(Ok(vec![]), |bytes| decoded(&bytes))
@@ -88,7 +152,7 @@ impl Tables {
     /// The last incarnation, if the store holds all that was acknowledged under the name that it begins with.
     pub fn name(&self) -> Result<Option<Incarnation>, Error> {
         let is_named = self.is_named()?;
-        Ok(self.incarnations()?.pop().filter(|_| is_named).map(|last| last.incarnation))
+        Ok(self.last_run()?.filter(|_| is_named))
     }
 
     /// Whether this is the very folder in which the store took its name.
@@ -127,6 +191,7 @@ impl Tables {
         if name.is_none() {
             batch.insert(&self.marks, CREATED_AT, encoded(&birth.created_at));
             batch.insert(&self.marks, IS_RESTORED, encoded(&birth.is_restored));
+            batch.insert(&self.marks, DESCENT, encoded(&self.bequest()?));
         }
         let (mut outages, now) = (vec![], birth.created_at);
         if name.is_some() {

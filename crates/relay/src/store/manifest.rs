@@ -26,6 +26,9 @@ pub struct Contents {
     pub stamp: Stamp,
     #[serde(skip)]
     is_sealed: bool,
+    /// The folder's dates show a copy or a move.
+    #[serde(skip)]
+    looks_copied: bool,
 }
 
 /// Shows that nothing has been committed since the store was closed, whatever has changed its files' links, owner or mode.
@@ -72,6 +75,8 @@ pub struct Manifest {
     birthmark: Birthmark,
     contents: Contents,
     is_synced: bool,
+    /// The store had its name when this folder, or the one that it is a copy of, was last open, and has not given it up since.
+    pub had_name: bool,
 }
 
 impl Manifest {
@@ -89,9 +94,8 @@ impl Manifest {
                 && has_stayed
                 && seal == Seal { own, manifest, commits: found.stamp.count };
         }
-        if (was_put_back(&about) && !found.is_sealed) || was_moved_since(data, &about)? {
-            found.named_in = None;
-        }
+        found.looks_copied =
+            (was_put_back(&about) && !found.is_sealed) || was_moved_since(data, &about)?;
         Ok(Some(found))
     }
 
@@ -106,13 +110,17 @@ impl Manifest {
         origin.sync_all()?;
         let slot = Slot::open(data, MANIFEST)?;
         let birthmark = Birthmark::of(&slot.0.metadata()?, &origin.metadata()?);
+        // A folder from before manifests has no stamp either.
+        let had_name = found.as_ref().map_or(stamp.count == 0, |found| found.named_in.is_some());
         let named_in = match found {
+            Some(found) if found.looks_copied => None,
             Some(found) if found.is_sealed => found.named_in.and(Some(birthmark)),
             Some(found) => found.named_in,
             None => predates_manifests.then_some(birthmark),
         };
-        let (data, contents) = (data.into(), Contents { named_in, stamp, is_sealed: false });
-        let mut manifest = Self { data, slot, origin, birthmark, contents, is_synced: false };
+        let contents = Contents { named_in, stamp, is_sealed: false, looks_copied: false };
+        let (data, is_synced) = (data.into(), false);
+        let mut manifest = Self { data, slot, origin, birthmark, contents, is_synced, had_name };
         manifest.sync()?;
         disk::remove(&manifest.data, STOPPED)?;
         Ok(manifest)
@@ -135,6 +143,7 @@ impl Manifest {
 
     pub fn set_named(&mut self, is_named: bool) -> io::Result<()> {
         (self.contents.named_in, self.is_synced) = (is_named.then_some(self.birthmark), false);
+        self.had_name = is_named;
         self.sync()
     }
 

@@ -100,7 +100,9 @@ impl Relay {
         self.server = Some(match (self.kind, std::env::var_os(NOSTR_RS_RELAY)) {
             (Kind::Ours, _) => {
                 let listen = self.address.to_string();
+                let notes = format!("--notes={}.notes", self.data.display());
                 self.spawn(Command::new(MOOT).arg("relay").args(&self.options).args([
+                    &notes,
                     "--threads",
                     "1",
                     "--allow-mirror=127.0.0.1",
