@@ -27,6 +27,8 @@ A note beside the folder would be exact, but the service may write nothing there
 - An earlier release's folder whose `version` was left alone, while its journal got an old content under a new date. That is how a write looks. And format 1 dated nothing.
   `nor_does_one_of_which_only_the_journal_was_put_back` is expected to fail.
 
+**Later.** `former-store-is-trusted-again` is fixed by [notes outside the folder](../notes-outside-the-folder.md), and its test passes. The earlier release's folder stays open.
+
 **Test.** `e2e::a_former_store_is_not_trusted_again`, and the tests of names at the end of `crates/relay/src/store/tests.rs`.
 
 **Cost.** Moving the folder, `chown -R` or `chmod -R` also gives it a new name. So does the upgrade of a folder that was ever copied or given another owner.

@@ -25,3 +25,5 @@ Only asking the owner could help, and only if she made the ban herself.
 Relays that were all replaced in turn with no staff online also wait for her (`replaced-relays-wait-for-the-owner`). A member who refilled them honestly leaves the same bytes as a banned one who replayed the log from before a ban that the wipes lost, so a member's voucher would be a leak. That is an argument, and no fix was tried.
 
 **Tests.** `hostile::lost_stores`, and the seeded `hostile::stale_keys`. That found a stall in this fix: once an admin had given wiped stock relays part of the log, the owner copied from those and never sent its start. She sends the log from her disk whenever witnesses are too few.
+
+**How it ended.** `stale-owner-vouches` is fixed: [the owner is asked](../the-owner-is-asked.md).

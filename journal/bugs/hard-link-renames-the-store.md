@@ -19,3 +19,5 @@ Going by the number of links was rejected: a link would then hide a restore.
 **Test.** `a_copy_by_hard_links_leaves_the_original_its_name`, whose end is expected to fail, and `links_do_not_hide_a_restore`, in `crates/relay/src/store/tests.rs`.
 
 **Cost.** Two `fstat` calls a second.
+
+**Later.** A relay that has [its notes](../notes-outside-the-folder.md) keeps its name after a crash too. The expected failure is that of a store without them.

@@ -10,3 +10,5 @@
 **What was considered.** Trusting (a) if it has served since, and (b) unless both dates are equal. Either lets the leak back in, so neither was built.
 
 **Test.** `a_new_mode_and_a_new_neighbour_are_no_move`, in `crates/relay/src/store/tests.rs`, shows (b) and is expected to fail.
+
+**Later.** A relay that has [its notes](../notes-outside-the-folder.md) keeps its name in (b). For (a), and without notes, the operator can run `moot relay moved` before the start.

@@ -64,3 +64,5 @@ Time until a new device may send, with 200 ms round trips and all staff offline 
 
 **Cost.** A new device now waits as a returning one does: if five relays are down or wiped with no voucher, and one at least is down, until a relay or the owner is back.
 A relay whose clock was far behind when it was wiped still passes for an old one.
+
+**Rollbacks in place.** Our relay now notices those by [notes outside its folder](../notes-outside-the-folder.md), unless the whole machine is rolled back.

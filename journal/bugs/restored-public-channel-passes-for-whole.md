@@ -19,3 +19,5 @@ Envelopes from the last 7 s before the stores began do not count, since their se
 - The loss is worked out from the present stores, so it is forgotten when all of them are replaced, which moving their folders also does. To last, it would have to be in the log.
 
 **Since the verdict.** Under [one verdict](../one-verdict.md) every new store leaves a doubt until a tally ends it. What is left: every relay is rolled back in place and no tallier has returned, and a plain copy of the folders in a community that has not switched its format.
+
+**Since the notes.** A relay whose [notes](../notes-outside-the-folder.md) show a rollback or an old copy dates it as a backup. A copy on another machine tells when it last served.

@@ -7,6 +7,7 @@ use crate::history::page::LogSearches;
 use crate::io::Notice;
 use crate::keys::unplaced::Unplaced;
 use crate::log::conversations::bar_to_beginning;
+use crate::log::format;
 use crate::queue::Subject;
 use crate::staff::Turn;
 use crate::steward::Tools;
@@ -212,6 +213,8 @@ impl Client {
         let was_settled = self.fold.is_settled();
         self.prepare_review();
         self.review_last_word();
+        let reset_at = |url: &str| format::reset_at(&self.fold.authority, url);
+        self.core.net.find_former_stores(self.fold.news.in_fold(), reset_at);
         if let Some(epoch) = self.core.awaited_epoch(&self.fold).filter(|_| was_settled) {
             self.catch_up.hear_of(&mut self.core, &self.fold, epoch);
         }

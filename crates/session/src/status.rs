@@ -213,6 +213,7 @@ pub fn out_of_date(status: &Status) -> Option<String> {
                     | Hold::BehindLink
                     | Hold::Outdated
                     | Hold::RelaysEmptied { .. }
+                    | Hold::Unconfirmed
             )
         ))
     .then(|| obstacle(status))

@@ -40,7 +40,7 @@ files: Array<string> | null,
 /**
  * Those of them that were given with `later`, and that `place` has not uploaded.
  */
-unplaced: Array<string> | null, } | { "method": "converse", member: string, stance: Stance | null, } | { "method": "takeRequests", on: boolean, } | { "method": "place", record: string, transfer: string | null, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "forgetRecoveryKey" } | { "method": "cancelWork", work: string, } | { "method": "resumeWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, };
+unplaced: Array<string> | null, } | { "method": "converse", member: string, stance: Stance | null, } | { "method": "takeRequests", on: boolean, } | { "method": "place", record: string, transfer: string | null, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "forgetRecoveryKey" } | { "method": "goOn" } | { "method": "cancelWork", work: string, } | { "method": "resumeWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, };
 
 export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, 
 /**
@@ -308,7 +308,7 @@ waiting: boolean, needsApproval: boolean, };
 
 export type Hold = { kind: HoldKind, reason: string, };
 
-export type HoldKind = "offline" | "relaysEmptied" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "outdated" | "slowMode" | "uploading" | "earlierMessages" | "held";
+export type HoldKind = "offline" | "relaysEmptied" | "unconfirmed" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "outdated" | "slowMode" | "uploading" | "earlierMessages" | "held";
 
 export type Permission = "admit" | "kick" | "ban" | "unban" | "grant" | "demote" | "rotate" | "channels" | "roles" | "invites" | "settings" | "moderate";
 

@@ -17,6 +17,7 @@ import type { Community } from "../api/types";
 import { AtRiskNotice } from "../chat/AtRisk";
 import { GivenUpNotice } from "../chat/GivenUp";
 import { FormatNotice } from "../manage/Format";
+import { GoOnNotice } from "../manage/GoOn";
 import { RecoveryReminder } from "../manage/Ownership";
 import { HeldNotice } from "../manage/QueuedWork";
 import { BackupReminder } from "../site/BackupReminder";
@@ -93,7 +94,7 @@ function holding({ hold, relays, relaysReached, heldUpBy }: Community): Notice |
       return waiting(
         WifiOff,
         "Some relays have lost their data.",
-        `Your app cannot tell whether its key is the newest until more of the others answer, or the owner is online. ${KEPT}`,
+        `Your app cannot tell whether its key is the newest until more of the others answer, or the owner has refilled them. ${KEPT}`,
       );
     case "catchingUp":
       return waiting(RefreshCw, "Catching up.", `Your app is checking what it missed.${blame} ${KEPT}`);
@@ -216,6 +217,7 @@ export function Banner() {
           </span>
         </p>
       )}
+      {held && <GoOnNotice />}
       <HeldNotice />
       <StillReadingNotice />
       <GivenUpNotice />

@@ -159,9 +159,14 @@ pub enum Hold {
     #[error("offline: {reached} of the {needed} relays needed are in reach")]
     Offline { reached: usize, needed: usize },
     #[error(
-        "{emptied} of the relays have lost their data, so the others must answer, or the owner's app or steward must refill them, before the key is known to be current"
+        "{emptied} of the relays have lost their data, so the others must answer, or the owner must refill them, before the key is known to be current"
     )]
     RelaysEmptied { emptied: usize },
+    /// Only on a device of the owner's. [`super::Command::GoOn`] ends it.
+    #[error(
+        "most relays have lost data, and this device may have missed a ban that they held. If another device has been online since this one, bring it online first. Then run `moot relays go-on`"
+    )]
+    Unconfirmed,
     #[error("catching up with the relays")]
     CatchingUp,
     #[error("waiting to be admitted")]

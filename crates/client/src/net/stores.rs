@@ -139,8 +139,9 @@ impl Net {
     }
 
     /// No other member has known any earlier store, so the first ones need no vouchers.
-    pub fn note_founding(&mut self) {
+    pub fn note_founding(&mut self, relays: Vec<String>, io: &mut Io) {
         self.is_founding = true;
+        self.go_on(relays, io);
     }
 
     pub fn note_voucher(&mut self, relay: RelayId, io: &mut Io) {
@@ -286,7 +287,7 @@ impl Net {
 }
 
 impl Relay {
-    fn present_date(&self) -> Option<u64> {
+    pub(super) fn present_date(&self) -> Option<u64> {
         let (date, run) = self.store_date.zip(self.incarnation)?;
         (date.id == run.store()).then_some(date.created_at)
     }

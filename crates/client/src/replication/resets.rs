@@ -15,7 +15,9 @@ pub fn owed(core: &Core, fold: &Fold, relay: RelayId) -> Option<(String, u64)> {
     let is_stock = !core.net.with_feeds().contains(relay);
     let second = match core.net.memory(relay) {
         Memory::Emptied if is_stock => core.net.lost_before(relay)?,
-        Memory::Intact if !is_stock => core.net.store_began(relay)?,
+        Memory::Intact if !is_stock => {
+            core.net.returned_at(relay).or(core.net.store_began(relay))?
+        }
         _ => return None,
     };
     // Most stores are older than their relay's place on the list.

@@ -13,11 +13,11 @@ use folkmoot_protocol::limits::MAX_PARENTS;
 
 use super::reread::ends_a_term;
 use super::{EndingPermit, Signer, confirmation};
-use crate::Refusal;
 use crate::core::Core;
 use crate::log::fold::Fold;
 use crate::log::{self, Step};
 use crate::record::Key;
+use crate::{Refusal, RelayList};
 
 #[derive(Debug)]
 pub enum Signed {
@@ -91,7 +91,7 @@ impl<'a> Pen<'a> {
         action: Action,
     ) -> Result<EventId, Refusal> {
         let event = draft(core, fold, parents, action, None)?;
-        Ok(self.place(core, fold, event))
+        Ok(self.place_new(core, fold, event))
     }
 
     /// Signs all of `actions`, each after the one before, or none.
@@ -108,7 +108,14 @@ impl<'a> Pen<'a> {
             parents = vec![event.id()];
             events.push(event);
         }
-        Ok(events.into_iter().map(|event| self.place(core, fold, event)).collect())
+        Ok(events.into_iter().map(|event| self.place_new(core, fold, event)).collect())
+    }
+
+    fn place_new(&mut self, core: &mut Core, fold: &mut Fold, event: Arc<ControlEvent>) -> EventId {
+        if let Some(list) = RelayList::set_by(event.action()) {
+            core.net.note_own_list(list.listed, &mut core.io);
+        }
+        self.place(core, fold, event)
     }
 
     pub(super) fn place(

@@ -19,6 +19,8 @@ pub struct Readiness {
     pub(super) quorum: usize,
     /// How many relays have lost their data, if too few of the others have answered.
     pub(super) emptied: Option<usize>,
+    /// We are the owner, and only her confirmation can make up for those.
+    pub(super) awaits_owner: bool,
     pub(super) log: LogState,
     pub(super) first_answers: FirstAnswers,
     /// A quorum has answered within [`FRESH`](crate::limits::FRESH).
@@ -97,7 +99,11 @@ impl Readiness {
         } else if self.reached < self.quorum {
             Some(Hold::Offline { reached: self.reached, needed: self.quorum })
         } else if let Some(emptied) = self.emptied.filter(|_| self.log == LogState::Settled) {
-            Some(Hold::RelaysEmptied { emptied })
+            Some(if self.awaits_owner {
+                Hold::Unconfirmed
+            } else {
+                Hold::RelaysEmptied { emptied }
+            })
         } else if self.may_lack_rotation() {
             Some(Hold::CatchingUp)
         } else if !self.is_member {
@@ -148,6 +154,7 @@ mod tests {
         reached: 8,
         quorum: 5,
         emptied: None,
+        awaits_owner: false,
         log: LogState::Settled,
         first_answers: FirstAnswers::Complete,
         is_fresh: true,
@@ -178,6 +185,7 @@ mod tests {
         for (readiness, hold) in [
             (Readiness { reached: 4, ..READY }, Hold::Offline { reached: 4, needed: 5 }),
             (Readiness { emptied: Some(2), ..READY }, Hold::RelaysEmptied { emptied: 2 }),
+            (Readiness { emptied: Some(5), awaits_owner: true, ..READY }, Hold::Unconfirmed),
             (Readiness { log: LogState::Informed, ..READY }, Hold::CatchingUp),
             (Readiness { first_answers, ..READY }, Hold::CatchingUp),
             (Readiness { is_fresh: false, ..READY }, Hold::CatchingUp),

@@ -182,6 +182,7 @@ fn the_owner_has_vouched_for_added_relays_with_fast_clocks_when_her_command_ends
 fn an_owners_stale_device_vouches_for_no_old_key_after_a_wipe() {
     let keys_used = |wiped: usize| {
         let mut moot = Moot::on(3, true);
+        moot.owner_confirms = false;
         let laptop = moot.second_device(OWNER);
         moot.wait(10);
         moves::stop(&mut moot, ANN..=laptop);
@@ -199,8 +200,7 @@ fn an_owners_stale_device_vouches_for_no_old_key_after_a_wipe() {
     };
     let (used, old) = keys_used(1);
     assert!(!used.is_empty() && !used.contains(&old));
-    let (used, old) = keys_used(3);
-    known_bug("stale-owner-vouches", !used.contains(&old));
+    assert_eq!(keys_used(3).0, []);
 }
 
 #[test]

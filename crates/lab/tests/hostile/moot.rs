@@ -111,6 +111,8 @@ pub struct Moot {
     pub rng: ChaCha20Rng,
     pub tamper: Tamper,
     pub boast: Boast,
+    /// Whether the owner confirms at once when a device of hers asks whether to go on. She does only if a relay has lost data.
+    pub owner_confirms: bool,
     /// The relays that acknowledge every event and store none.
     pub discarding: Vec<usize>,
     /// If set, they do that only to what this key publishes.
@@ -232,6 +234,7 @@ impl Moot {
             rng: ChaCha20Rng::seed_from_u64(0),
             tamper: Box::new(|passing| vec![passing.frame]),
             boast: Box::new(|_, _| {}),
+            owner_confirms: true,
             discarding: Vec::new(),
             discarding_only: None,
             discarded: 0,
@@ -824,9 +827,22 @@ impl Moot {
         for member in 0..self.members.len() {
             if self.members[member].running {
                 let before = folkmoot_feeds::checks::made();
+                let seen = self.members[member].events.len();
                 self.run(member);
+                if self.members[member].events.len() > seen {
+                    self.confirm_if_asked(member);
+                }
                 self.members[member].cost.checks += folkmoot_feeds::checks::made() - before;
             }
+        }
+    }
+
+    fn confirm_if_asked(&mut self, member: usize) {
+        if self.owner_confirms
+            && self.relays.iter().flatten().any(|relay| relay.has_lost_data)
+            && self.members[member].client.status().hold == Some(folkmoot_client::Hold::Unconfirmed)
+        {
+            self.command(member, Command::GoOn);
         }
     }
 

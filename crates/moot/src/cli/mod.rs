@@ -9,6 +9,7 @@ mod direct;
 mod export;
 mod files;
 mod format;
+mod go_on;
 mod identity;
 mod invites;
 mod moderation;

@@ -37,6 +37,8 @@ pub enum Change {
         #[arg(long)]
         take: bool,
     },
+    /// Confirm that the community goes on from this device, after most relays have lost data, and refill them
+    GoOn,
     /// Copy your private channels from the former relays, so that the owner can retire those
     Copy,
     /// Stop reading the former relays, once everything has been copied from them
@@ -93,6 +95,7 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
             BegunMove::remember(&community.latest_view().await?, &listed);
             warn_if_given_up(finish(session, community.retire_former_relays(anyway)).await?)
         }
+        Some(Change::GoOn) => super::go_on::run(session).await?,
         Some(Change::Copy) => copy(session).await?,
         Some(Change::Key) => return key(session).await,
         None => {}
@@ -241,7 +244,7 @@ fn confirm() -> Result<()> {
 }
 
 /// Waits for a change. A long copy may take any time, as long as the relays are there to take it.
-async fn finish<T>(
+pub(super) async fn finish<T>(
     session: &Session<'_>,
     change: impl Future<Output = folkmoot_runtime::Result<T>>,
 ) -> Result<T> {

@@ -246,6 +246,7 @@ fn what_was_said_since_the_only_relays_backup_reads_as_lost() {
     olive.ok(["relay", "backup", "--data", data, "--to", to]);
     olive.say("lost");
     world.relays[0].roll_back(backup);
+    olive.ok(["relays", "go-on"]);
     olive.say("later");
     let read = new_device(&world, &olive, "phone").start(["read", "general"]).exits(4);
     assert!(read.output().contains("kept") && read.errors().contains("gone"));
@@ -266,6 +267,7 @@ fn a_loss_outlasts_the_relay_that_had_the_newer_backup() {
     });
     std::thread::sleep(std::time::Duration::from_secs(4));
     world.relays.iter_mut().zip(backups).for_each(|(relay, backup)| relay.roll_back(backup));
+    olive.ok(["relays", "go-on"]);
     olive.say("later");
     olive.ok(["relays", "remove", world.relays[1].url()]);
     let read = new_device(&world, &olive, "phone").start(["read", "general"]).exits(4);
@@ -288,6 +290,7 @@ fn what_only_two_restored_relays_had_saved_reads_as_lost() {
         olive.say("since the backups");
         world.relays.iter_mut().zip(backups).for_each(|(relay, backup)| relay.roll_back(backup));
         world.only(0..3);
+        olive.ok(["relays", "go-on"]);
         olive.say("later");
         // Nobody has tallied that time, so a reader cannot tell whether the third relay had it all.
         let phone = new_device(&world, &olive, "phone");
@@ -316,9 +319,8 @@ fn a_channel_whose_name_cannot_be_opened_is_not_denied() {
     let ([ada], olive) = (world.admit(["ada"]), world.owner.clone());
     olive.ok(["grant", "ada", "admin"]);
     wipe(&mut world.relays[0]);
-    let steward = olive.steward();
-    until("the relay is refilled", || ada.start(["channels"]).wait().success());
-    drop(steward);
+    olive.ok(["relays", "go-on"]);
+    ada.ok(["channels"]);
     let phone = new_device(&world, &ada, "phone");
     phone.start(["read", "general"]).exits(4);
     phone.start(["channels"]).exits(4);
@@ -432,6 +434,7 @@ fn a_loss_outlasts_a_relay_that_is_dropped_as_soon_as_it_is_restored() {
     world.relays[0].roll_back(backup);
     // A store that is dated after its relay was dropped stays owed, and the two clocks can differ by a second.
     std::thread::sleep(std::time::Duration::from_secs(2));
+    olive.ok(["relays", "go-on"]);
     olive.ok(["relays", "set", new.url()]);
     world.only([]);
     assert_eq!(new_device(&world, &ada, "phone").read_partly(), [""; 0]);

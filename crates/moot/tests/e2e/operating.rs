@@ -292,8 +292,8 @@ fn a_backup_of_a_busy_relay_has_all_that_it_had_acknowledged_and_a_community_run
     assert_eq!(metric(&world.relays[0], "listed_members"), 1);
     // The backup could lack a ban, so only the owner can say that the community goes on from it.
     ana.start(["address"]).exits(4);
-    let _steward = world.owner.steward();
-    until("the owner has vouched for the store", || ana.start(["address"]).wait().success());
+    world.owner.ok(["relays", "go-on"]);
+    ana.ok(["address"]);
     let phone = ana.second_device("phone");
     phone.ok(["recover", &ana.field(["address"], "address")]);
     phone.say("on the backup");
@@ -324,14 +324,15 @@ fn a_former_store_is_not_trusted_again() {
     let [ana, _] = world.admit(["ana", "bob"]);
     let (copy, data) = (world.relays[0].back_up(), world.relays[0].data().to_owned());
     let original = data.with_extension("original");
-    let mut swap = |out: &std::path::Path, into: &std::path::Path| {
+    let swap = |world: &mut World, out: &std::path::Path, into: &std::path::Path| {
         world.relays[0].kill();
         std::fs::rename(&data, out).and_then(|()| std::fs::rename(into, &data)).unwrap();
         world.relays[0].start();
     };
-    swap(&original, &copy);
+    swap(&mut world, &original, &copy);
+    world.owner.ok(["relays", "go-on"]);
     world.owner.ok(["ban", "bob"]);
-    swap(&copy, &original);
+    swap(&mut world, &copy, &original);
     ana.start(["send", "general", "after the ban"]).exits(3);
 }
 
@@ -352,10 +353,40 @@ fn nor_is_one_whose_folder_was_left_alone() {
     let [ana, _] = world.admit(["ana", "bob"]);
     folkmoot_relay::backup(&original, &copy).unwrap();
     serve(&mut world, &copy);
+    world.owner.ok(["relays", "go-on"]);
     world.owner.ok(["ban", "bob"]);
     serve(&mut world, &original);
-    let is_saved = ana.start(["send", "general", "after the ban"]).wait().success();
-    known_bug::known_bug("former-store-is-trusted-again", !is_saved);
+    ana.start(["send", "general", "after the ban"]).exits(3);
+}
+
+#[test]
+fn after_a_wipe_the_owner_is_asked_and_one_command_brings_the_community_back() {
+    let mut world = World::on(Kind::Ours, 3);
+    let [ana] = world.admit(["ana"]);
+    world.owner.ok(["relays", "go-on"]);
+    world.relays.iter_mut().for_each(|relay| relay.restore(&[]));
+    let held = world.owner.start(["send", "general", "held"]).exits(3);
+    assert!(held.errors().contains("moot relays go-on"), "{}", held.errors());
+    ana.start(["relays", "go-on"]).exits(1);
+    world.owner.ok(["relays", "go-on"]);
+    ana.say("afterwards");
+}
+
+#[test]
+fn a_folder_from_another_machine_keeps_its_name_on_the_operators_word() {
+    let mut world = World::on(Kind::Ours, 1);
+    let [ana] = world.admit(["ana"]);
+    ana.say("before");
+    let data = world.relays[0].data().to_owned();
+    let (old, path) = (data.with_extension("old"), data.to_str().unwrap());
+    world.relays[0].stop();
+    std::fs::rename(&data, &old).unwrap();
+    assert!(Command::new("cp").arg("-r").arg(old).arg(&data).status().unwrap().success());
+    std::fs::remove_dir_all(format!("{path}.notes")).unwrap();
+    world.owner.ok(["relay", "moved", "--data", path]);
+    world.relays[0].start();
+    ana.say("after");
+    assert_eq!(world.owner.read(), ["before", "after"]);
 }
 
 #[test]

@@ -254,6 +254,7 @@ fn no_answer_is_sure_until_relays_that_were_all_wiped_have_been_refilled() {
         let asked = ana.start(question.split(' ')).exits(4);
         assert!(asked.errors().contains("have lost their data"), "{}", asked.errors());
     }
+    world.owner.ok(["relays", "go-on"]);
     let _steward = world.owner.steward();
     until("the relays have been refilled", || ana.start(["channels"]).wait().success());
     world.owner.ok(["channel", "create", "later"]);
@@ -264,6 +265,7 @@ fn no_answer_is_sure_until_relays_that_were_all_wiped_have_been_refilled() {
 #[test]
 fn a_channel_that_was_silent_until_every_relay_was_wiped_is_whole_after_the_refill() {
     let (world, ana) = with_every_relay_wiped();
+    world.owner.ok(["relays", "go-on"]);
     let _steward = world.owner.steward();
     let mut is_whole = false;
     until("a read doubts only what the wipe has lost", || {

@@ -165,9 +165,11 @@ fn a_ban_that_raced_a_demotion_is_void_and_can_be_reissued() {
     mo.ok(["ban", "spam", "--reason", "oysters"]);
     let with_ban = world.relays[0].events();
     world.relays[0].restore(&before);
+    olive.ok(["relays", "go-on"]);
     olive.ok(["demote", "mo"]);
     let with_both = [world.relays[0].events(), with_ban].concat();
     world.relays[0].restore(&with_both);
+    olive.ok(["relays", "go-on"]);
     let _steward = olive.steward();
     until("the owner has vouched for the store", || ana.start(["address"]).wait().success());
 

@@ -96,7 +96,10 @@ impl Community {
     ) -> Result<Vec<(ChannelId, Gaps)>> {
         let status = self.stored_snapshot().await?.status;
         let is_receiving = stream == Stream::All
-            && !matches!(status.hold, Some(Hold::Offline { .. } | Hold::RelaysEmptied { .. }))
+            && !matches!(
+                status.hold,
+                Some(Hold::Offline { .. } | Hold::RelaysEmptied { .. } | Hold::Unconfirmed)
+            )
             && !status.has_backlog
             && !lock(&self.0.dispatch.waiting).are_relays_silent
             && !self.0.dispatch.store.message_writer.has_overflowed();

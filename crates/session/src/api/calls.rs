@@ -182,6 +182,8 @@ pub enum ChatCall {
     DismissAtRisk,
     /// The recovery key has been written down, so this device deletes it.
     ForgetRecoveryKey,
+    /// The owner confirms that the community goes on from this device, which ends the hold `unconfirmed`.
+    GoOn,
     /// Takes an item out of the `queue`.
     CancelWork {
         work: String,

@@ -130,6 +130,7 @@ pub struct Hold {
 pub enum HoldKind {
     Offline,
     RelaysEmptied,
+    Unconfirmed,
     CatchingUp,
     NotAdmitted,
     NoKey,

@@ -197,6 +197,7 @@ pub fn hold(hold: Hold) -> api::Hold {
     let kind = match hold {
         Hold::Offline { .. } => api::HoldKind::Offline,
         Hold::RelaysEmptied { .. } => api::HoldKind::RelaysEmptied,
+        Hold::Unconfirmed => api::HoldKind::Unconfirmed,
         Hold::CatchingUp => api::HoldKind::CatchingUp,
         Hold::NotAdmitted => api::HoldKind::NotAdmitted,
         Hold::NoKey => api::HoldKind::NoKey,

@@ -122,11 +122,12 @@ pub struct CatchUp {
 impl CatchUp {
     /// How things stand at this moment.
     pub fn readiness(&self, core: &Core, fold: &Fold) -> Readiness {
-        let emptied = core.net.emptied().len();
+        let emptied = core.net.doubted().len();
         Readiness {
             reached: core.net.open().len(),
             quorum: core.net.quorum(),
             emptied: (emptied > 0 && !core.has_witnesses()).then_some(emptied),
+            awaits_owner: core.net.awaits_owner(),
             log: *fold.log_state,
             first_answers: self.first_answers,
             is_fresh: core.is_fresh(),

@@ -1,0 +1,32 @@
+# The owner is asked
+
+**The problem.** Once most relays had lost their data, any device of the owner's went on from its own log, and vouched for the relays. If it had missed a ban, everyone then sent under a key that the banned held
+(`stale-owner-vouches`). The device cannot know whether it is behind. It does know that it cannot know.
+
+**The decision.** It goes on only if the relays that it cannot account for are no majority (`net/last_word.rs`). Otherwise it holds like a member's, until `moot relays go-on`, the call `goOn` or the app's button.
+
+| A relay is accounted for if | Why |
+| --- | --- |
+| It is a witness, or its dated store is trusted | It has lost nothing that the device lacks |
+| The device was running, had read it, lost it and met it again within 30 s | It watched the loss. So a steward gets over a scripted restore unattended |
+| The device signed the list that brought it, or a rescue | Founding and moving use the same last word, on relays that are merely new |
+| The owner has confirmed it | Stored by URL, and dropped once the relay is sound, so that it covers no later loss |
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Go on if the device was caught up 30 s before the stores began, [as proposed](bugs-said-to-have-no-fix-again.md#stale-owner-vouches) | It fails the bug's own test, where the laptop stops, and ban and wipe follow within seconds. A stopped device gets no slack |
+| Go on if there are no other staff and no sign of another device | A device that was linked while this one was away leaves no sign |
+| Go on over a plain copy, unless the device has events from after it | Written, and removed. A stale copy on a new machine is the usual disaster. A moved folder [keeps its name](notes-outside-the-folder.md) instead |
+| Count any late timer as an absence | 250 ms of load would ask a watching steward. An absence is 5 s |
+
+Two faults came from the wait itself. Refills and searches for vouchers failed meanwhile and backed off, so after her word some relays stayed empty for minutes, and the command ended before she had vouched. Both now start afresh.
+
+**Price.** One command after most relays lose data while no device of hers watches, even if she made the last ban herself a second before. On stock relays the owner waits for their answers about the start of the log, as members do.
+Members wait for her as before, so `replaced-relays-wait-for-the-owner` and `rewound-majority-stops-sends` stay: a member's word would be the same leak.
+
+**Tests.** `hostile::going_on`, `lost_stores::an_owners_stale_device_…` and `e2e::operating::after_a_wipe_the_owner_is_asked_…`. In the other tests of `hostile` the owner confirms when she is asked, but only once some relay has lost data.
+So a needless question still fails them.
+
+**What is left.** A device that is cut off, misses a ban, and meets wiped relays, all within 30 s. And a wrong confirmation.
