@@ -20,9 +20,7 @@ function goesOn(rest: string, length: number): boolean {
 export function namedAt<T extends { name: string }>(rest: string, all: T[]): T[] {
   const fits = all.filter(
     ({ name }) =>
-      name !== "" &&
-      rest.slice(0, name.length).toLowerCase() === name.toLowerCase() &&
-      !goesOn(rest, name.length),
+      name !== "" && rest.slice(0, name.length).toLowerCase() === name.toLowerCase() && !goesOn(rest, name.length),
   );
   return fits.filter(({ name }) => fits.every((other) => other.name.length <= name.length));
 }
