@@ -279,3 +279,47 @@ test("a flipped bit in a stored post is made good", async ({ world, site }) => {
   await expect(bede.post(/pay \d+/)).toHaveText([/pay 1000 to Ada/]);
   await profile.close();
 });
+
+test("a lost page of the schema is mended, and a passphrase seals a damaged state", async ({ world, site }) => {
+  const [[ada, link], folder] = [await site.community(), join(world.folder, "profile")];
+  let profile = await chromium.launchPersistentContext(folder);
+  // The settings are shown only beside a community that opens.
+  let bede = await site.tab(profile, (await site.community())[1]);
+  await bede.join("Bede");
+  await bede.page.goto(link);
+  await bede.button("Join").press("Enter");
+  await expect(bede.page.locator(".rail").getByRole("link")).toHaveCount(2);
+  await expect(bede.box).toBeVisible();
+  await ada.bot.say("wombat5512");
+  const doomed = await ada.bot.say("quokka7731");
+  await expect(bede.post("quokka7731")).toBeVisible();
+  await terminal(ada.app.home)("delete", doomed);
+  await expect.poll(() => holders(folder, "quokka7731")).toEqual([]);
+  await Promise.all(world.relays.map((relay) => relay.kill()));
+  const [PAGE, POOL_HEADER, id] = [2048, 4096, ada.bot.community?.id ?? ""];
+  const reopenAfter = async (name: string, damage: (bytes: Buffer) => Buffer) => {
+    await profile.close();
+    // The pool begins each file with its name.
+    const isIt = (path: string) => readFileSync(path).subarray(0, POOL_HEADER).includes(`${id}/${name}\0`);
+    const [path = ""] = holders(folder, name).filter(isIt);
+    writeFileSync(path, damage(readFileSync(path)));
+    profile = await chromium.launchPersistentContext(folder);
+    bede = await site.tab(profile);
+  };
+
+  await reopenAfter("messages.db", (bytes) => {
+    const start = Math.floor(bytes.lastIndexOf("CREATE TABLE posts") / PAGE) * PAGE;
+    return bytes.fill(0, start, start + PAGE);
+  });
+  await expect(bede.post("wombat5512")).toBeVisible();
+
+  await reopenAfter("state.db", (bytes) => bytes.fill("numbat9034", POOL_HEADER));
+  await expect(bede.button("fetch it again")).toBeVisible();
+  await bede.button("Your settings").click();
+  await bede.button("Set a passphrase").click();
+  for (const label of ["Passphrase", "Passphrase again"])
+    await bede.page.getByLabel(label, { exact: true }).fill("ebb and flow and ebb");
+  await bede.submit("Set passphrase");
+  expect(["wombat5512", "numbat9034"].flatMap((text) => holders(folder, text))).toEqual([]);
+  await profile.close();
+});
