@@ -1,6 +1,6 @@
 //! One pass over the parts of the client, in which each that is woken takes its turn.
 
-use folkmoot_protocol::ids::{ChannelId, Scope};
+use folkmoot_protocol::ids::{ChannelId, PublicKey, Scope};
 
 use crate::chat::marks::{self, Unshown};
 use crate::history::page::LogSearches;
@@ -91,6 +91,7 @@ impl Client {
                     let setting = Setting::Text(call.to_text());
                     self.queue_own(StaffCommand::Edit(vec![(field, setting)]));
                 }
+                Notice::Suspect(it) => self.steward.guard.note(&mut self.core, &self.fold, it),
                 Notice::JunkWeighed => self.reader.junk = 0,
                 Notice::Said(said) => self.direct.note_said(&mut self.core, &mut self.fold, said),
                 Notice::Announced(channel, sent_ms) => {
@@ -347,9 +348,12 @@ impl Client {
 
     /// Whether queued messages wait to learn if one of them begins a conversation, which the member may not do now.
     pub(crate) fn awaits_a_conversation(&self) -> bool {
+        let (me, now) = (self.core.key(), self.core.io.unix_s());
+        let is_barred_from =
+            |peer| bar_to_beginning(&self.fold.authority, (me, peer), now).is_some();
+        // Whatever bars her from anyone bars her from a stranger.
         self.outbox.queued_scopes(&self.fold).next().is_some()
-            && bar_to_beginning(&self.fold.authority, self.core.key(), self.core.io.unix_s())
-                .is_some()
+            && is_barred_from(PublicKey([0; _]))
             && self.outbox.unsaved().any(|(content, _)| self.may_have_begun(content.channel))
     }
 
@@ -375,6 +379,9 @@ impl Client {
             Tools { pen, epochs, pieces, junk, ready, has_started, ends_a_flood, withholding };
         self.steward.drive(&mut self.core, &mut self.fold, &mut self.keys, &mut tools);
         self.signer.take(&mut self.core, &mut self.fold, tools.pen.finish());
+        let is_guarding = self.steward.is_guarding();
+        self.reader.filtering.is_guarding = is_guarding;
+        self.following.hear_every_channel(&mut self.core, is_guarding);
         // What is signed from here on is news for the next pass.
         self.begin_news();
     }

@@ -54,6 +54,18 @@ pub struct Amended {
     pub toggle: Option<Toggle>,
 }
 
+/// A post or an edit that may be part of a flood.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Suspect {
+    pub author: folkmoot_protocol::ids::MemberKey,
+    pub post: MessageId,
+    pub sent_ms: u64,
+    pub written_ms: u64,
+    /// A hash of them, if it has any.
+    pub links: Option<u32>,
+    pub is_filtered: bool,
+}
+
 /// What a part has found out for another, whose state it may not touch. It is handed over before any other part runs.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Notice {
@@ -77,6 +89,7 @@ pub enum Notice {
     /// A saved message of ours needs this [call](crate::chat::calls) in the log.
     Call(folkmoot_protocol::control::Field, Box<folkmoot_protocol::roles::Call>),
     KeyWanted(KeyWanted),
+    Suspect(Suspect),
     /// A rotation has been dealt with the reader's count of junk in mind, so that begins again.
     JunkWeighed,
 }
@@ -229,8 +242,10 @@ impl Io {
     }
 
     pub fn put(&mut self, key: Key, value: &impl Codec) {
-        self.outputs
-            .push_back(Output::Store(Write::Put { key: key.to_bytes(), value: value.to_bytes() }));
+        // Room for most records, which would otherwise be moved several times as they grow.
+        let mut bytes = Vec::with_capacity(256);
+        value.encode(&mut bytes);
+        self.outputs.push_back(Output::Store(Write::Put { key: key.to_bytes(), value: bytes }));
     }
 
     pub fn delete(&mut self, key: Key) {
@@ -253,6 +268,10 @@ impl<K: Eq + std::hash::Hash, V> Recent<K, V> {
 
     pub fn get(&self, key: &K) -> Option<&V> {
         self.new.get(key).or_else(|| self.old.get(key))
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        self.new.remove(key).into_iter().chain(self.old.remove(key)).next()
     }
 
     /// In no order, and some of them twice.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 /// From the bottom up. Those on one line may use each other.
 const LAYERS: &[&[&str]] = &[
     &["api", "record", "limits", "lent"],
-    &["wake"],
+    &["wake", "wording"],
     &["io", "verdict"],
     &["net"],
     // `log` and `keys` work through `Core`, some of whose methods take their state.

@@ -13,6 +13,7 @@
 //! | [`names`] | Finds the member, channel or role that someone typed |
 //! | [`label`] | Checks the name of a community, channel, category or role |
 //! | [`staff`], [`audit`] | Staff work that takes several commands, the audit log, and undoing it |
+//! | [`filters`] | Changes the filters, and applies them to stored posts |
 //! | [`api`] | The calls, answers and pushes of the app's API |
 //! | [`present`] | Turns a view of the community into those answers and pushes |
 //! | [`plan`] | Turns the API's calls into messages and staff commands |
@@ -22,6 +23,7 @@ pub mod audit;
 pub mod channel_keys;
 mod error;
 pub mod files;
+pub mod filters;
 pub mod history;
 pub mod label;
 mod limits;

@@ -139,6 +139,12 @@ pub fn staff(
             pin(view, channel.0, post.0, on.then_some(at / 1000))?
         }
         StaffCall::RemovePost { author, post } => raise(Field::MessageRemoved(author.0, post.0)),
+        StaffCall::RemovePosts { author, seconds: 0 } => view.restoring_posts(author.0)?,
+        StaffCall::RemovePosts { author, seconds } => view
+            .removing_posts(author.0, now_ms.saturating_sub(u64::from(seconds) * 1000)..=now_ms)?,
+        StaffCall::SetFilters { change } => {
+            return Ok(Work::Commands(Vec::from_iter(crate::filters::change(view, change, rng)?)));
+        }
         StaffCall::Rotate { channel } => {
             StaffCommand::Rotate(channel.map_or(Scope::Community, |id| {
                 id.0.role().map_or(Scope::Channel(id.0), RoleId::scope)
@@ -264,7 +270,9 @@ fn known_targets(call: &StaffCall) -> Vec<MemberKey> {
         StaffCall::Unban { members, .. } | StaffCall::TakeRole { members, .. } => {
             bare(members.clone())
         }
-        StaffCall::Timeout { member, .. } | StaffCall::Undo { by: member, .. } => vec![member.0],
+        StaffCall::Timeout { member, .. }
+        | StaffCall::RemovePosts { author: member, .. }
+        | StaffCall::Undo { by: member, .. } => vec![member.0],
         _ => Vec::new(),
     }
 }

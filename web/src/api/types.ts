@@ -58,7 +58,7 @@ pager: number | null, limit: number, fetch: boolean, } | { "method": "post", cha
 /**
  * Only the holders of this member role.
  */
-role: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queue" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" } | { "method": "fileServers" } | { "method": "recoveryKey" } | { "method": "planRecovery", recoveryKey: string, stolenAfter: string, };
+role: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queue" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "filters" } | { "method": "testFilters", text: string, } | { "method": "trust" } | { "method": "fileServers" } | { "method": "recoveryKey" } | { "method": "planRecovery", recoveryKey: string, stolenAfter: string, };
 
 export type StaffCall = { "method": "grant", member: string, role: string, 
 /**
@@ -84,7 +84,7 @@ now?: boolean, } | { "method": "unban", members: Array<string>,
 /**
  * Without this, what a purge has hidden stays hidden. It also works on those who are no longer banned.
  */
-restorePosts: boolean | null, } | { "method": "timeout", member: string, seconds: number, } | { "method": "pin", channel: string, post: string, at: number, on: boolean, } | { "method": "removePost", author: string, post: string, } | { "method": "rotate", 
+restorePosts: boolean | null, } | { "method": "timeout", member: string, seconds: number, } | { "method": "pin", channel: string, post: string, at: number, on: boolean, } | { "method": "removePost", author: string, post: string, } | { "method": "removePosts", author: string, seconds: number, } | { "method": "setFilters", change: FiltersChange, } | { "method": "rotate", 
 /**
  * A private channel, to change its key and not the community's.
  */
@@ -581,7 +581,7 @@ firm: boolean, };
 
 export type GapCause = "unfetched" | "skipped" | "unread" | "noKey" | "unknownAddress" | "buried" | "lost" | "expired" | "uncarried" | "replaced";
 
-export type PostMark = "overSlowMode" | "removalPending" | "unsynced";
+export type PostMark = "overSlowMode" | "removalPending" | "unsynced" | "blockedWord" | "blockedDomain" | "tooManyMentions" | "repeated" | "newcomersLink";
 
 export type Replies = { count: number, unread: number, lastAt: number, };
 
@@ -650,6 +650,42 @@ export type FileServers = { servers: Array<string>,
  * If not, these are the relays, and only those that take files are used.
  */
 listed: boolean, };
+
+export type Filters = { words: Array<string>, domains: Array<string>, 
+/**
+ * Some of those are under a key that this device lacks.
+ */
+partial: boolean, 
+/**
+ * Different members and roles that one member may mention in 30 seconds.
+ */
+mentions: number, 
+/**
+ * In that time, the posts that may have the same links, and the channels that may get the same text.
+ */
+repeats: number, 
+/**
+ * In that time, the posts that may have the same text, even in one channel.
+ */
+anyRepeats: number, 
+/**
+ * For so long a newcomer posts no links, and begins conversations only with staff.
+ */
+newcomerWaitSeconds: number, 
+/**
+ * For so long a steward times out a flooder.
+ */
+floodTimeoutSeconds: number, 
+/**
+ * At so many joins in a minute a steward locks down.
+ */
+lockdownJoins: number, 
+/**
+ * Member roles whose holders no filter binds. Nor does any bind staff.
+ */
+exemptRoles: Array<string>, };
+
+export type FiltersChange = { addWords?: Array<string>, removeWords?: Array<string>, addDomains?: Array<string>, removeDomains?: Array<string>, mentions?: number, repeats?: number, anyRepeats?: number, newcomerWaitSeconds?: number, floodTimeoutSeconds?: number, lockdownJoins?: number, exemptRoles?: Array<string>, unexemptRoles?: Array<string>, };
 
 export type Progress = { "state": "queued", reason: string, } | { "state": "sending" } | { "state": "saved", acks: number, relays: number, } | { "state": "refused", reason: string, } | { "state": "unconfirmed", reason: string, } | { "state": "cancelled" };
 

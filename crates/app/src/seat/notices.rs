@@ -76,6 +76,7 @@ impl Notifier {
         self.owes = owed.len() == UNTOLD_AT_ONCE;
         owed.retain(|post| {
             self.repaid.insert(post.serial)
+                && post.mark.is_none()
                 && !(post.deleted || post.unverified || view.silences(post.author, post.channel))
                 && new.mentions.iter().chain(&new.directs).all(|it| it.id != post.id)
         });

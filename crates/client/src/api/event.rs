@@ -133,6 +133,18 @@ pub enum PostMark {
     RemovalPending,
     /// It came while the relays had yet to say whether its author may still post.
     Unsynced,
+    /// The rest are the community's filters.
+    BlockedWord,
+    BlockedDomain,
+    TooManyMentions,
+    Repeated,
+    NewcomersLink,
+}
+
+impl PostMark {
+    pub fn is_filter(self) -> bool {
+        !matches!(self, Self::OverSlowMode | Self::RemovalPending | Self::Unsynced)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -220,7 +220,8 @@ fn judge(
     let is_shut_out = state == ConversationState::Closed && !fold.conversations.takes_requests();
     let Some(channel) = is_wanted.then(|| table.ensure(core, fold, from)).flatten() else { return };
     // By our clock, or backdating would get round it.
-    let is_barred = bar_to_beginning(&fold.authority, from, core.io.unix_s()).is_some();
+    let is_barred =
+        bar_to_beginning(&fold.authority, (from, core.key()), core.io.unix_s()).is_some();
     table.update(core, fold, channel, |activity| {
         activity.heard_ms = activity.heard_ms.max(notes.last_ms);
         activity.is_deferred = is_shut_out || (is_new && is_barred);
@@ -236,9 +237,9 @@ fn end_deferrals(core: &mut Core, fold: &mut Fold, table: &mut Table) {
     {
         let now = core.io.unix_s();
         let is_new = fold.conversations.get(channel).is_some_and(|entry| entry.choice.is_none());
-        match bar_to_beginning(&fold.authority, peer, now).filter(|_| is_new) {
+        match bar_to_beginning(&fold.authority, (peer, core.key()), now).filter(|_| is_new) {
             None => table.update(core, fold, channel, |activity| activity.is_deferred = false),
-            Some(Refusal::TimedOut { until }) => {
+            Some(Refusal::TimedOut { until } | Refusal::Newcomer { until, .. }) => {
                 let wait = Duration::from_secs(until.saturating_sub(now).max(1));
                 core.io.wake_at(core.io.now.saturating_add(wait));
             }

@@ -13,6 +13,7 @@ use folkmoot_protocol::ids::{ChannelId, MemberKey, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::Tag;
 
+use super::filters;
 use super::rules::{self, Act};
 use crate::limits::{CONVERSATIONS_HEARD, CONVERSATIONS_IN_USE, NOTE_AGAIN_MS};
 use crate::log::fold::Fold;
@@ -167,7 +168,7 @@ impl Entry {
         } else if is_blocked && !matches!(body, Body::Delete { .. }) {
             Some(Refusal::PeerBlocked)
         } else {
-            bar_to_beginning(authority, me, now).filter(|_| !self.has_begun())
+            bar_to_beginning(authority, (me, self.pair.peer()), now).filter(|_| !self.has_begun())
         }
     }
 
@@ -180,11 +181,18 @@ impl Entry {
     }
 }
 
-/// The timeout or lockdown that keeps a member from beginning conversations at the Unix second `now`.
-pub fn bar_to_beginning(authority: &Authority, member: MemberKey, now: u64) -> Option<Refusal> {
+/// The timeout, lockdown or newcomer's wait that keeps a member from beginning a conversation with `peer` at the Unix second `now`.
+pub fn bar_to_beginning(
+    authority: &Authority,
+    (member, peer): (MemberKey, MemberKey),
+    now: u64,
+) -> Option<Refusal> {
     // Those two are all that bind a reaction, in any channel.
     let mut restrictions = rules::restrictions_on(authority, member, ChannelId([0; _]), Act::React);
-    restrictions.find(|each| each.period.contains(&now)).map(|each| each.refusal)
+    restrictions.find(|each| each.period.contains(&now)).map(|each| each.refusal).or_else(|| {
+        let until = filters::waits_to_write(authority, member, peer);
+        (now < until).then(|| Refusal::Newcomer { until, left: filters::in_words(until - now) })
+    })
 }
 
 #[derive(Debug, Clone, Default)]
@@ -331,6 +339,7 @@ impl View {
         let mut bars =
             rules::restrictions_on(authority, entry.pair.peer(), ChannelId([0; _]), Act::React);
         entry.choice.is_none()
+            && filters::waits_to_write(authority, entry.pair.peer(), self.me()) <= at
             && bars
                 .all(|bar| !bar.period.contains(&at) || rules::may_precede(authority, bar.edit, at))
     }

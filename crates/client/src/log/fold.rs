@@ -20,6 +20,7 @@ pub struct Fold {
     /// When the events arrived that claim to be much older.
     pub arrivals: Lent<Arc<Arrivals>, Owner>,
     pub conversations: Lent<Arc<Conversations>, Owner>,
+    pub filters: Lent<Arc<super::filters::Cache>, Owner>,
     /// [`CatchUp`](crate::sync::catch_up::CatchUp) says when it changes.
     pub log_state: Lent<LogState, Owner>,
     /// The scopes that we are a member of, less the roles that have no channel.
@@ -39,6 +40,7 @@ impl Fold {
             authority: Lent::new(authority, OWNER),
             arrivals: Lent::default(),
             conversations: Lent::default(),
+            filters: Lent::default(),
             log_state: Lent::default(),
             scopes: Lent::default(),
             earlier_lists: Lent::default(),

@@ -215,7 +215,8 @@ fn check_alone(
                 {
                     invalid("only someone in a private channel can set its name, topic or category")
                 }
-                (Field::Timeout(member) | Field::MessageRemoved(member, _), _) => above(member),
+                (Field::Timeout(member), _) => above(member),
+                _ if let Some(author) = field.removes_posts_of() => above(&author),
                 (Field::RoleRank(_), &Setting::Number(rank))
                     if rank >= u64::from(authority.rank(me).0) =>
                 {

@@ -22,7 +22,7 @@ type Unannounced = Arc<Mutex<HashMap<MessageId, Message>>>;
 
 pub enum Store {
     Memory(Memory),
-    Sqlite(Sqlite, Unannounced),
+    Sqlite(Box<Sqlite>, Unannounced),
 }
 
 impl Storage for Store {
@@ -143,7 +143,7 @@ impl Device {
             }
             _ => {}
         })?;
-        Ok((Store::Sqlite(sqlite, unannounced), saved))
+        Ok((Store::Sqlite(Box::new(sqlite), unannounced), saved))
     }
 
     fn open_sqlite(

@@ -130,7 +130,7 @@ impl Authority {
     }
 
     fn outranks(&self, field: Field, member: MemberKey) -> impl Fn(Slot) -> bool {
-        let is_for_good = matches!(field, Field::MessageRemoved(..));
+        let is_for_good = field.removes_posts_of().is_some();
         let (graph, rank) =
             (&self.graph, if is_for_good { Rank::MEMBER } else { self.rank(member) });
         let held_then = move |grant: Slot, edit: Slot| {

@@ -134,7 +134,17 @@ impl Field {
                 | Self::AppUrl
                 | Self::InviteKey(_)
                 | Self::ChannelPosters(_)
+                | Self::Extension(Extension::POSTS_REMOVED, _)
         )
+    }
+
+    /// The member whose posts it removes.
+    pub fn removes_posts_of(&self) -> Option<MemberKey> {
+        match *self {
+            Self::MessageRemoved(author, _) => Some(author),
+            Self::Extension(Extension::POSTS_REMOVED, key) => Some(crate::ids::PublicKey(key)),
+            _ => None,
+        }
     }
 
     /// The least rank that may set it: that of a member role's managers, for the role and for its channels. Moderating those takes none.

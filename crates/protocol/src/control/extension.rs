@@ -30,6 +30,16 @@ impl Extension {
     pub const RESET: Self = Self::new(Some(Permissions::ROTATE), 0);
     /// Number: the Unix millisecond before which an account's posts stay purged though it is pardoned, or 0.
     pub const PURGE_KEPT: Self = Self::new(Some(Permissions::UNBAN), 0);
+    /// Text, under a random subject: a blocked word or domain.
+    pub const BLOCKED: Self = Self::new(Some(Permissions::MODERATE), 16);
+    /// Number: one of the filters' limits, plus one. With 0 it has its default.
+    pub const LIMIT: Self = Self::new(Some(Permissions::MODERATE), 17);
+    /// Flag: no filter binds the holders of this member role.
+    pub const EXEMPT: Self = Self::new(Some(Permissions::MODERATE), 18);
+    /// Plain: the stretches of time whose posts by this member are removed, one a line.
+    pub const POSTS_REMOVED: Self = Self::new(Some(Permissions::MODERATE), 19);
+    /// Number: the Unix time at which a steward made the edits beside this one by itself.
+    pub const UNASKED: Self = Self::new(Some(Permissions::MODERATE), 20);
 
     /// `needs` is one permission, or none for the owner alone.
     pub const fn new(needs: Option<Permissions>, number: u8) -> Self {

@@ -37,6 +37,11 @@ impl Keyring {
         Ok([&epoch.0[..REFERENCE_BYTES], &sealed].concat().into())
     }
 
+    /// It goes up whenever more texts may open.
+    pub fn text_keys_known(&self) -> usize {
+        self.epochs.len()
+    }
+
     pub fn open_text(&self, context: &[u8], sealed: &[u8]) -> Result<Vec<u8>, TextError> {
         let (reference, sealed) =
             sealed.split_at_checked(REFERENCE_BYTES).ok_or(TextError::Damaged)?;

@@ -24,8 +24,25 @@ pub(super) const UPGRADE: &str = "
     UPDATE indexed SET serial = min(serial, (SELECT ifnull(max(serial), 0) FROM posts))";
 
 /// The column holds a place in this list, so add only at its end.
-const STORED: [PostMark; 3] =
-    [PostMark::OverSlowMode, PostMark::RemovalPending, PostMark::Unsynced];
+const STORED: [PostMark; 8] = {
+    use PostMark::*;
+    [
+        OverSlowMode,
+        RemovalPending,
+        Unsynced,
+        BlockedWord,
+        BlockedDomain,
+        TooManyMentions,
+        Repeated,
+        NewcomersLink,
+    ]
+};
+
+/// The places of the filters' marks there. No later copy lifts one, or each fetch would let more of a flood notify.
+const FILTERS: [usize; 2] = [3, 7];
+
+/// An edit that is filtered marks its post for as long as it is the one that is shown.
+pub(super) const OF_EDITS: &str = "ALTER TABLE amendments ADD COLUMN mark INTEGER";
 
 /// In the column, for a marked post whose author has turned out to be silenced. No reading has it. The row stays, so that
 /// its serial is not given again.
@@ -48,10 +65,11 @@ impl Archive {
         else {
             return Ok(false);
         };
-        let sql = "UPDATE posts SET mark = ?2 WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND mark NOT IN (?2, ?3)";
-        // Slow mode's mark casts no doubt on whether its author could post at the time.
+        let sql = "UPDATE posts SET mark = ?2 WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND mark NOT IN (?2, ?3)
+            AND mark NOT BETWEEN ?4 AND ?5";
+        // Slow mode's mark, like a filter's, casts no doubt on whether its author could post at the time.
         let slow = STORED.iter().position(|&each| each == PostMark::OverSlowMode);
-        self.run(sql, params![arrival.message.id.0, SILENCED, slow])
+        self.run(sql, params![arrival.message.id.0, SILENCED, slow, FILTERS[0], FILTERS[1]])
     }
 
     /// Lifts a stored post's mark if this copy has none, and says whether it did.
@@ -59,13 +77,18 @@ impl Archive {
     /// The post takes the next serial, since it is news to whoever is given only unmarked ones.
     pub(super) fn lift_mark(&self, arrival: &Arrival) -> Result<bool> {
         if let Some(mark) = encode(arrival) {
-            // What silenced it has turned out void, and another doubt is left.
-            let sql = "UPDATE posts SET mark = ?2 WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND mark = ?3";
-            return self.run(sql, params![arrival.message.id.0, mark, SILENCED]).map(|_| false);
+            // What silenced it has turned out void, and another doubt is left. Or a doubt has ended, and a filter is left.
+            let sql = "UPDATE posts SET mark = ?2 WHERE substr(id, 17) = substr(?1, 17) AND id = ?1
+                AND (mark = ?3 OR mark < ?4 AND ?2 >= ?4)";
+            return self
+                .run(sql, params![arrival.message.id.0, mark, SILENCED, FILTERS[0]])
+                .map(|_| false);
         }
-        let sql = "SELECT serial, deleted FROM posts WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND mark NOT NULL";
+        let sql = "SELECT serial, deleted FROM posts WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND mark NOT BETWEEN ?2 AND ?3";
         let mut find = self.database.prepare_cached(sql)?;
-        let found = find.query_row([arrival.message.id.0], |row| <(u64, bool)>::try_from(row));
+        let found = find.query_row(params![arrival.message.id.0, FILTERS[0], FILTERS[1]], |row| {
+            <(u64, bool)>::try_from(row)
+        });
         let Some((serial, is_deleted)) = found.optional()? else { return Ok(false) };
         // Deleting it takes it out of the search index, which has it by its serial.
         self.run("UPDATE posts SET deleted = 1 WHERE serial = ?", [serial])?;

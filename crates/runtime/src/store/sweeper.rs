@@ -44,7 +44,9 @@ impl Reach {
                     is_any
                 }
                 field => {
-                    is_any || matches!(field, Field::ChannelDeleted(_) | Field::RoleDeleted(_))
+                    is_any
+                        || field.removes_posts_of().is_some()
+                        || matches!(field, Field::ChannelDeleted(_) | Field::RoleDeleted(_))
                 }
             }),
             _ => false,

@@ -157,9 +157,11 @@ impl Reader {
         let (edit, is_marked) = self.counting_edit(of, post.unverified)?;
         post.unverified |= is_marked;
         if let Some(version) = edit {
-            let sql = "SELECT text FROM amendments WHERE serial = -?";
-            let mut text = self.archive.database.prepare_cached(sql)?;
-            (post.text, post.edited) = (text.query_row([version], |row| row.get(0))?, true);
+            let sql = "SELECT text, mark FROM amendments WHERE serial = -?";
+            let mut find = self.archive.database.prepare_cached(sql)?;
+            let (text, mark) = find.query_row([version], |row| row.try_into())?;
+            (post.text, post.edited) = (text, true);
+            post.mark = post.mark.or(super::marked::decode(mark));
             return Ok(edit);
         }
         if post.edited {

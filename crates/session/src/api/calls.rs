@@ -325,6 +325,11 @@ pub enum ReadCall {
     Holders {
         role: Id<RoleId>,
     },
+    Filters,
+    /// The blocked word or domain that a text has, in words, or null.
+    TestFilters {
+        text: String,
+    },
     Trust,
     FileServers,
     /// The recovery key, if this device founded the community and has yet to forget it.
@@ -392,6 +397,14 @@ pub enum StaffCall {
     RemovePost {
         author: Id<MemberKey>,
         post: Id<MessageId>,
+    },
+    /// All that `author` has posted in channels in the last so many seconds. Zero shows all of those again.
+    RemovePosts {
+        author: Id<MemberKey>,
+        seconds: u32,
+    },
+    SetFilters {
+        change: super::FiltersChange,
     },
     Rotate {
         /// A private channel, to change its key and not the community's.

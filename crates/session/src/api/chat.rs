@@ -58,6 +58,18 @@ pub enum PostMark {
     RemovalPending,
     /// It came while the relays had yet to say whether its author may still post.
     Unsynced,
+    /// The rest are the community's filters.
+    BlockedWord,
+    BlockedDomain,
+    TooManyMentions,
+    Repeated,
+    NewcomersLink,
+}
+
+impl PostMark {
+    pub fn is_filter(self) -> bool {
+        !matches!(self, Self::OverSlowMode | Self::RemovalPending | Self::Unsynced)
+    }
 }
 
 impl From<folkmoot_client::PostMark> for PostMark {
@@ -66,6 +78,11 @@ impl From<folkmoot_client::PostMark> for PostMark {
             folkmoot_client::PostMark::OverSlowMode => Self::OverSlowMode,
             folkmoot_client::PostMark::RemovalPending => Self::RemovalPending,
             folkmoot_client::PostMark::Unsynced => Self::Unsynced,
+            folkmoot_client::PostMark::BlockedWord => Self::BlockedWord,
+            folkmoot_client::PostMark::BlockedDomain => Self::BlockedDomain,
+            folkmoot_client::PostMark::TooManyMentions => Self::TooManyMentions,
+            folkmoot_client::PostMark::Repeated => Self::Repeated,
+            folkmoot_client::PostMark::NewcomersLink => Self::NewcomersLink,
         }
     }
 }

@@ -7,6 +7,7 @@ mod community;
 mod direct;
 mod export;
 mod files;
+mod filters;
 mod gaps;
 mod pushes;
 mod staff;
@@ -17,6 +18,7 @@ pub use community::*;
 pub use direct::*;
 pub use export::*;
 pub use files::*;
+pub use filters::*;
 pub use gaps::*;
 pub use pushes::*;
 use serde::{Deserialize, Serialize};
@@ -70,6 +72,7 @@ mod tests {
             MemberRole, MemberRoleChange, RolePick,
             Member, Roster, Group, Trust, Relay, GraceRelay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery, Change,
             Gap, GapCause, PostMark, Replies, Thread, Pins, News<Post>, NewsCursor, Attached, Pixels, Upload, Uploaded, Download, FilePart, FileServers,
+            Filters, FiltersChange,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
             Conversations, Conversation, ConversationState, Stance, ExportIndex, ExportedChannel, ExportPage, ExportedFile,
             AuditEntry, Grant, UndoPlan, RecoveryPlan, Lockout, KeyReach, QueuedWork, VoidAction,

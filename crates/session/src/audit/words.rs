@@ -1,6 +1,6 @@
 //! Control events and their verdicts in a member's words.
 
-use folkmoot_client::{Role, Setting, StaffCommand, View};
+use folkmoot_client::{Blocked, Limit, Role, Setting, StaffCommand, View};
 use folkmoot_protocol::authority::{Shield, Verdict, Void};
 use folkmoot_protocol::control::{Action, ControlEvent, Edit, Extension, Field, Subject, Value};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, PublicKey, RoleId, Scope};
@@ -196,6 +196,7 @@ pub(super) fn setting_changes(view: &View, settings: &[(Field, Setting)]) -> Vec
 
 fn change(view: &View, Edit { field, value }: &Edit) -> String {
     use Field::*;
+    use folkmoot_protocol::control::Extension as Kind;
     let on = !matches!(value, Value::Flag(false) | Value::Number(0));
     let either =
         |yes: &str, no: &str, what: String| format!("{} {what}", if on { yes } else { no });
@@ -267,8 +268,32 @@ fn change(view: &View, Edit { field, value }: &Edit) -> String {
         Declined(key) => {
             either("declined", "reopened", format!("the request of {} to join", member(key)))
         }
+        Field::Extension(Kind::BLOCKED, _) => blocking(view, *field, value),
+        Field::Extension(Kind::LIMIT, _)
+            if let Some(limit) = Limit::ALL.into_iter().find(|it| it.field() == *field) =>
+        {
+            crate::filters::setting_in_words(limit, limit.read(value))
+        }
+        Field::Extension(Kind::POSTS_REMOVED, key) => match value {
+            Value::Plain(spans) if !spans.is_empty() => {
+                format!("removed a stretch of the messages of {}", member(&PublicKey(*key)))
+            }
+            _ => format!("restored the messages of {}", member(&PublicKey(*key))),
+        },
         Field::Extension(kind, subject) => extension(view, *kind, subject, on),
     }
+}
+
+/// A removal has no text, so it is named by the edit that made the entry.
+fn blocking(view: &View, field: Field, value: &Value) -> String {
+    let entry = |value| match view.open(field, value)? {
+        Setting::Text(text) => Blocked::decode(&text),
+        _ => None,
+    };
+    let mut all = view.authority().edits(field, None).map(|(value, _)| value);
+    let named = entry(value).or_else(|| all.find_map(entry));
+    let verb = if matches!(value, Value::Flag(_)) { "unblocked" } else { "blocked" };
+    format!("{verb} {}", named.map_or("a word or a domain".into(), |it| it.to_string()))
 }
 
 fn extension(view: &View, kind: Extension, subject: &Subject, on: bool) -> String {
@@ -281,6 +306,11 @@ fn extension(view: &View, kind: Extension, subject: &Subject, on: bool) -> Strin
             format!("kept the earlier messages of {} hidden", member())
         }
         (Extension::PURGE_KEPT, false) => format!("restored the earlier messages of {}", member()),
+        (Extension::UNASKED, _) => "done by a steward, unasked".into(),
+        (Extension::EXEMPT, _) => {
+            let role = role(view, RoleId(std::array::from_fn(|place| subject[place])));
+            format!("{} {role} from the filters", if on { "exempted" } else { "stopped exempting" })
+        }
         (Extension::RESET, true) => format!("noted that {} had lost its data", relay()),
         (Extension::RESET, false) => format!("withdrew a note that {} had lost its data", relay()),
         (Extension::ACCEPTED, true) => "accepted that earlier messages may be lost".into(),

@@ -96,6 +96,7 @@ fn keep(posts: &mut Vec<Post>, post: Arc<Post>) -> bool {
 fn bears_on_posts(action: &Action) -> bool {
     match action {
         Action::Edit { edits } => edits.iter().any(|edit| {
+            use folkmoot_protocol::control::Extension as Kind;
             matches!(
                 edit.field,
                 Field::MessageRemoved(..)
@@ -106,7 +107,14 @@ fn bears_on_posts(action: &Action) -> bool {
                     | Field::ChannelDeleted(_)
                     | Field::RoleName(_)
                     | Field::RoleColour(_)
-                    | Field::Extension(folkmoot_protocol::control::Extension::PURGE_KEPT, _)
+                    | Field::Extension(
+                        Kind::PURGE_KEPT
+                            | Kind::POSTS_REMOVED
+                            | Kind::BLOCKED
+                            | Kind::LIMIT
+                            | Kind::EXEMPT,
+                        _
+                    )
             )
         }),
         Action::Admit { .. } | Action::Resign => false,

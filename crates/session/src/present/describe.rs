@@ -114,7 +114,10 @@ impl Describer {
             Some(first) if first.channel == post.channel && !first.deleted => api::Quote::Known {
                 cursor: api::Cursor { at: first.at_ms, id: Id(id) },
                 author: self.named(first.author, first.name.clone()),
-                text: first.gist().chars().take(QUOTE_CHARS).collect(),
+                text: match first.mark.is_some_and(api::PostMark::is_filter) {
+                    true => "A filtered message".into(),
+                    false => first.gist().chars().take(QUOTE_CHARS).collect(),
+                },
             },
             _ => api::Quote::Missing,
         };

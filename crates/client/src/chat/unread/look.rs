@@ -27,7 +27,7 @@ use crate::keys::opening::{self, Opened};
 use crate::keys::{missing_keys, write_keys};
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::log::rules;
+use crate::log::{filters, rules};
 use crate::net::{Found, Purpose, RelayId, Search, SearchId, WriteKeys};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -140,7 +140,7 @@ impl Look {
             let size = event.size();
             let is_junk = match opening::open(core, fold, keys, &event) {
                 Some(Opened::Message(message)) => {
-                    self.note(core, fold, channel, &message);
+                    self.note(core, fold, keys, channel, &message);
                     !fold.authority.is_member(channel.scope(), message.content.author)
                 }
                 Some(Opened::Locked { own, .. })
@@ -161,11 +161,18 @@ impl Look {
         }
     }
 
-    fn note(&mut self, core: &Core, fold: &Fold, channel: ChannelId, message: &Message) {
+    fn note(
+        &mut self,
+        core: &Core,
+        fold: &Fold,
+        keys: &Keys,
+        channel: ChannelId,
+        message: &Message,
+    ) {
         let (id, sent_ms, author) = (message.id, message.sent_ms, message.content.author);
         let seen = match message.content.body {
             _ if message.content.channel != channel => return,
-            ref body if body.is_post() && is_news(core, fold, message) => {
+            ref body if body.is_post() && is_news(core, fold, keys, message) => {
                 Seen::Post { author, id, sent_ms }
             }
             Body::Delete { of } => Seen::Deletion { author, of },
@@ -250,7 +257,7 @@ impl Look {
             let mut lacking = match opening::open(core, fold, keys, &event) {
                 Some(Opened::Locked { community, own }) => vec![community, own],
                 Some(Opened::Message(message)) => {
-                    self.note(core, fold, channel, &message);
+                    self.note(core, fold, keys, channel, &message);
                     continue;
                 }
                 None => continue,
@@ -293,14 +300,22 @@ impl Look {
 }
 
 /// Whether a post would count as unread once it was stored.
-fn is_news(core: &Core, fold: &Fold, message: &Message) -> bool {
+fn is_news(core: &Core, fold: &Fold, keys: &Keys, message: &Message) -> bool {
     let (authority, author) = (&*fold.authority, message.content.author);
     let removals = authority.removals(message.content.channel.scope(), author);
     let is_silenced = removals.iter().filter(|removal| removal.stands).any(|removal| {
         let left_at = rules::is_leave(removal.event.action()).then(|| removal.event.at());
         left_at.is_none_or(|at| at.saturating_add(RESUME_SLACK_S) < message.sent_ms / 1000)
     });
-    author != core.key() && !is_silenced && rules::hides(fold, message).is_none()
+    let (filters, at) = (fold.filters.get(authority, &keys.keyring), message.sent_ms / 1000);
+    let is_filtered = filters.mark(authority, &message.content, (at, at)).is_some()
+        && filters::binds(
+            (authority, &fold.conversations),
+            core.key(),
+            author,
+            message.content.channel,
+        );
+    author != core.key() && !is_silenced && !is_filtered && rules::hides(fold, message).is_none()
 }
 
 /// In the order in which they are asked about.

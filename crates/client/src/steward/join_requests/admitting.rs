@@ -77,11 +77,28 @@ impl JoinRequests {
         let mut members = BTreeSet::from_iter(self.joiners(core, fold).into_keys());
         let surplus = self.limits.surplus(fold, &batch, &self.places_for(fold, &members));
         surplus.values().flatten().for_each(|member| _ = members.remove(member));
-        if members.is_empty() || self.admit(core, fold, keys, pen, delivery, &members).is_some() {
+        if members.is_empty() || self.admit_unasked(core, fold, keys, pen, delivery, &members) {
             self.limits.settle(core, fold, batch, &members);
         } else {
             self.batch = Some(batch);
         }
+    }
+
+    /// Says whether it has, and counts them toward a burst of joins.
+    fn admit_unasked(
+        &mut self,
+        core: &mut Core,
+        fold: &mut Fold,
+        keys: &Keys,
+        pen: &mut Pen<'_>,
+        delivery: &mut KeyDelivery,
+        members: &BTreeSet<MemberKey>,
+    ) -> bool {
+        let joins = members.iter().filter_map(|member| self.joins.get(member));
+        let fresh = joins.filter(|join| join.is_fresh && join.approved_by.is_none()).count();
+        let is_done = self.admit(core, fold, keys, pen, delivery, members).is_some();
+        self.fresh_joins += if is_done { fresh as u64 } else { 0 };
+        is_done
     }
 
     /// Admits those of `members` who have asked. `None` if that has to wait for a key.
@@ -206,8 +223,7 @@ impl JoinRequests {
             if !wanted.is_empty() {
                 self.batch = Some(self.limits.reserve(core, wanted, false));
                 self.admissions.published(core.io.now);
-            } else if self.admit(core, fold, keys, &mut tools.pen, key_delivery, &members).is_some()
-            {
+            } else if self.admit_unasked(core, fold, keys, &mut tools.pen, key_delivery, &members) {
                 self.admissions.published(core.io.now);
             }
         }

@@ -35,6 +35,8 @@ struct Join {
     seen: Duration,
     /// We received it during a lockdown, so it needs approval whatever date it claims.
     in_lockdown: bool,
+    /// It did not pile up while we were away.
+    is_fresh: bool,
     /// See [`Ask::Approve`].
     approved_by: Option<MemberKey>,
 }
@@ -87,6 +89,8 @@ pub struct JoinRequests {
     /// Until then, nobody is let in or let go whose request is older than the stream, since its retraction may be too.
     pub has_read_backlog: bool,
     pub version: u64,
+    /// How many have been let in without approval as soon as they asked, until the guard takes the count.
+    pub fresh_joins: u64,
 }
 
 impl JoinRequests {
@@ -136,7 +140,10 @@ impl JoinRequests {
                 let known =
                     self.joins.get(&member).filter(|it| (it.round, it.invite) == (round, invite));
                 let approved_by = known.and_then(|known| known.approved_by);
+                let is_recent = at.saturating_add(JOIN_BURST.as_secs()) >= core.io.unix_s();
+                let is_fresh = known.map_or(live || is_recent, |known| known.is_fresh);
                 let join = Join {
+                    is_fresh,
                     invite,
                     identity,
                     tags,

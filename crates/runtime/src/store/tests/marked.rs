@@ -78,6 +78,25 @@ async fn lifting_a_mark_keeps_edits_and_deletions() {
 }
 
 #[tokio::test]
+async fn a_filters_mark_is_never_lifted_and_an_edit_gives_it_to_its_post() {
+    let (folder, [spam, bait]) = (tempdir().unwrap(), [mention(1, "spam"), mention(2, "bait")]);
+    let mut process = Process::open(folder.path());
+    let filtered = |it: &Arrival| Arrival { mark: Some(PostMark::Repeated), ..it.clone() };
+    let edit = |at_ms, text: &str| {
+        arrival(ANA, HALL, at_ms, Body::Edit { of: bait.message.id, text: text.into() })
+    };
+    process.keep([marked(&spam), filtered(&spam), filtered(&edit(3, "spam"))]).await;
+    assert_eq!(process.keep([spam, bait.clone()]).await, [""; 0]);
+    let page = process.reader.page(HALL, Page::Newest, 9).unwrap();
+    let shown = Vec::from_iter(page.iter().map(|post| (&*post.text, post.mark)));
+    assert_eq!(shown, [("spam", Some(api::PostMark::Repeated)); 2]);
+    assert_eq!((unread(&process).1, for_a_bot(&process, 0)), (0, vec![]));
+
+    process.keep([edit(4, "sorry")]).await;
+    assert_eq!(for_a_bot(&process, 0), ["sorry"]);
+}
+
+#[tokio::test]
 async fn a_post_in_slow_mode_has_the_same_date_in_any_order() {
     let [first, second] = [(61_000, "first"), (69_000, "second")]
         .map(|(at, text)| Arrival { live: false, ..post(at, text) });
