@@ -8,6 +8,7 @@ mod communities;
 mod direct;
 mod export;
 mod files;
+mod filters;
 mod format;
 mod go_on;
 mod identity;
@@ -82,6 +83,8 @@ pub enum Inside {
     Roles(roles::Command),
     #[command(flatten)]
     Moderation(moderation::Command),
+    /// Show or change the filters: blocked words and domains, limits on repeats and mentions, and what a steward may do
+    Filter(filters::Args),
     #[command(flatten)]
     Settings(settings::Command),
     #[command(flatten)]
@@ -142,6 +145,7 @@ impl Inside {
             Self::Roster(command) => command.run(session).await,
             Self::Roles(command) => command.run(session).await,
             Self::Moderation(command) => command.run(session).await,
+            Self::Filter(args) => args.run(session).await,
             Self::Settings(command) => command.run(session).await,
             Self::Audit(command) => command.run(session).await,
         }

@@ -6,6 +6,7 @@ mod devices;
 mod direct;
 mod export;
 mod files;
+mod filters;
 mod following;
 mod former_names;
 mod gaps;
