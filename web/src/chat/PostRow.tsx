@@ -26,6 +26,11 @@ const MARKS: Record<PostMark, string> = {
   overSlowMode: "Sent faster than slow mode allows",
   removalPending: "Staff may have removed or restricted its author",
   unsynced: "Checking that its author may still post",
+  blockedWord: "Filtered: it has a blocked word",
+  blockedDomain: "Filtered: it has a blocked domain",
+  tooManyMentions: "Filtered: too many mentions",
+  repeated: "Filtered: repeated too often",
+  newcomersLink: "Filtered: a link from a newcomer",
 };
 
 interface Props {

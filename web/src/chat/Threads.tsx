@@ -60,6 +60,8 @@ function useRereading(channel: Channel, reread: () => void, matters: (post: Post
   useEffect(() => onPush(hear), []);
 }
 
+const isFiltered = ({ mark }: Post) => mark && !["overSlowMode", "removalPending", "unsynced"].includes(mark);
+
 function Entry({ post, onPress, children }: { post: Post; onPress(): void; children?: ReactNode }) {
   return (
     <button type="button" className="result" onClick={onPress}>
@@ -71,7 +73,7 @@ function Entry({ post, onPress, children }: { post: Post; onPress(): void; child
       </span>
       <PersonLine person={post.author} />
       <Boundary subject={post} fallback={() => null}>
-        <bdi>{plain(gist(post)).slice(0, EXCERPT)}</bdi>
+        <bdi>{isFiltered(post) ? "A filtered message" : plain(gist(post)).slice(0, EXCERPT)}</bdi>
       </Boundary>
       {children}
     </button>

@@ -3,6 +3,7 @@ import { Topbar } from "../shell/Topbar";
 import { steadyRows } from "../ui/aim";
 import { AuditPage } from "./AuditPage";
 import { ChannelsPage } from "./ChannelsPage";
+import { FiltersPage } from "./FiltersPage";
 import { InvitesPage } from "./InvitesPage";
 import { MembersPage } from "./MembersPage";
 import type { ManagePage } from "./pages";
@@ -17,6 +18,7 @@ const VIEWS = {
   roles: RolesPage,
   members: MembersPage,
   invites: InvitesPage,
+  filters: FiltersPage,
   raid: RaidPage,
   audit: AuditPage,
   trust: TrustPage,

@@ -1,4 +1,15 @@
-import { Fingerprint, Hash, type LucideIcon, ScrollText, Settings2, Shield, Siren, Ticket, Users } from "lucide-react";
+import {
+  Fingerprint,
+  Funnel,
+  Hash,
+  type LucideIcon,
+  ScrollText,
+  Settings2,
+  Shield,
+  Siren,
+  Ticket,
+  Users,
+} from "lucide-react";
 import type { Community, Permission } from "../api/types";
 
 const PAGES = [
@@ -7,6 +18,7 @@ const PAGES = [
   { slug: "roles", title: "Roles", icon: Shield, needs: [] },
   { slug: "members", title: "Members and bans", icon: Users, needs: [] },
   { slug: "invites", title: "Invites", icon: Ticket, needs: ["invites", "admit"] },
+  { slug: "filters", title: "Filters", icon: Funnel, needs: ["moderate"] },
   { slug: "raid", title: "Raid tools", icon: Siren, needs: ["ban", "moderate"] },
   { slug: "audit", title: "Audit log", icon: ScrollText, needs: [] },
   { slug: "trust", title: "Trust", icon: Fingerprint, needs: [] },

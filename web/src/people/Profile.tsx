@@ -1,4 +1,4 @@
-import { Ban, Clock, DoorOpen, Eye, EyeOff, MessageCircle, Shield, Tags, Undo2 } from "lucide-react";
+import { Ban, Clock, DoorOpen, Eraser, Eye, EyeOff, MessageCircle, Shield, Tags, Undo2 } from "lucide-react";
 import type { Channel, Member, Person } from "../api/types";
 import { writeTo } from "../direct/conversations";
 import { UndoDialog } from "../manage/UndoDialog";
@@ -21,6 +21,7 @@ import {
   RoleDialog,
   TimeoutDialog,
 } from "./Moderate";
+import { RemovePostsDialog } from "./RemovePosts";
 
 /** `within` is the private channel in whose member list they were chosen. */
 export function showProfile(person: Person, within?: Channel) {
@@ -133,6 +134,11 @@ function Actions({ member, within }: { member: Member; within?: Channel }) {
             Time out
           </Button>
         ))}
+      {can("moderate") && !member.purged && (
+        <Button icon={Eraser} {...opens(<RemovePostsDialog person={member} />)}>
+          Remove recent posts
+        </Button>
+      )}
       {present && within && !within.role && can("channels") && (
         <Button icon={DoorOpen} {...opens(<KickDialog person={member} channel={within} />)}>
           Remove from #{within.name}
