@@ -34,3 +34,8 @@ Counting toggles in place of dates needs no question, but lets the device that t
 Reactions have no address of their own, so one that has waited costs a search for the member's own messages in that channel. If that fails it goes all the same.
 
 Writing this showed that an edit of a held post was cancelled as it was given, by the rule that an edit replaces the held ones.
+
+## Seeds
+
+`hostile::queue_at_random` gained an episode with reactions, newcomers and queued bans. Its seed 14 showed that resuming reset a post's basis, so that a copied home sent it again to newcomers.
+Of 36 further seeds, 215 failed on the test's own model. It did not know that an edit which a later one has replaced counts as cancelled, and is refused if a backup brings it back.

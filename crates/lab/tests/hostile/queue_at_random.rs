@@ -482,6 +482,9 @@ impl Play {
             } else {
                 2 * STEP_S
             });
+            // Resuming an edit or a reaction cancels the held ones before it.
+            let left = self.held()?;
+            self.cancelled.extend(before.keys().filter(|it| **it != id && !left.contains_key(it)));
             // An edit, a reaction, and what was held only as a copy, is judged again once it is resumed.
             let again = self.held()?.into_keys().find(|it| *it == id || !before.contains_key(it));
             if let Some(again) = again.filter(|_| resumes && is_unjudged) {
