@@ -71,7 +71,13 @@ fn random_succession(rng: &mut ChaCha8Rng, keys: &[SecretKey]) -> Action {
     let mut bans = Vec::from_iter(keys.choose_multiple(rng, count).map(SecretKey::public));
     let heir = bans.pop().unwrap();
     bans.sort();
-    Action::Succeed { number: rng.random_range(1..4), heir, bans, request_key: [].into() }
+    Action::Succeed {
+        number: rng.random_range(1..4),
+        heir,
+        bans,
+        request_key: [].into(),
+        format: Default::default(),
+    }
 }
 
 fn random_history(seed: u64) -> Vec<Arc<ControlEvent>> {

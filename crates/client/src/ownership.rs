@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use folkmoot_protocol::control::{Action, ControlEvent, Field};
+use folkmoot_protocol::control::{Action, ControlEvent, Field, Format};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::Keyring;
 use folkmoot_protocol::recovery::Paper;
@@ -13,7 +13,7 @@ use crate::core::Core;
 use crate::log::fold::Fold;
 use crate::log::payload::DecodedPayload;
 use crate::log::succession::{OwnerKeys, is_overruled, next_number, sign};
-use crate::log::{roles, rules, thiefs_guests};
+use crate::log::{format, roles, rules, thiefs_guests};
 use crate::record::Key;
 use crate::signing::Pen;
 use crate::wake::Change;
@@ -117,7 +117,10 @@ impl Order {
             RequestKey::for_grant(&held, *heir, core.address.community, &mut core.io.rng)
                 .map_err(|error| Refusal::Invalid(error.to_string()))?;
         let number = next_number(&fold.authority, core.io.unix_ms());
-        let action = Action::Succeed { number, heir: *heir, bans: bans.clone(), request_key };
+        let is_switched = format::is_switched(&fold.authority);
+        let format = if is_switched { Format::Switched } else { Format::Earlier };
+        let action =
+            Action::Succeed { number, heir: *heir, bans: bans.clone(), request_key, format };
         let event = sign(&fold.authority, &keys.recovery, parents, core.io.unix_s(), action)?;
         Ok(pen.place_succession(core, fold, event, keys.recovery.clone()))
     }

@@ -230,7 +230,13 @@ impl Script {
                 let bans =
                     BTreeSet::from_iter(step.bans.iter().map(|name| self.key(name).public()));
                 let bans = bans.into_iter().filter(|&key| key != heir).collect();
-                Action::Succeed { number, heir, bans, request_key: Box::default() }
+                Action::Succeed {
+                    number,
+                    heir,
+                    bans,
+                    request_key: Box::default(),
+                    format: Default::default(),
+                }
             }
             Verb::Resign => Action::Resign,
             Verb::Merge => Action::Merge { packed: false },

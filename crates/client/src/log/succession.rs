@@ -128,7 +128,13 @@ impl Theft {
         }
         let trial = |bans| {
             let number = next_number(before, 0);
-            let action = Action::Succeed { number, heir, bans, request_key: [].into() };
+            let action = Action::Succeed {
+                number,
+                heir,
+                bans,
+                request_key: [].into(),
+                format: Default::default(),
+            };
             let mut after = before.clone();
             let event = sign(before, recovery, vec![self.last_good], 0, action)?;
             after.insert(event).map(|_| after).map_err(invalid)

@@ -158,8 +158,13 @@ fn a_thief_who_purges_the_staff_and_fights_on_loses_all_that_he_did() {
         // He goes on from before the succession and from after it, and tries one of his own.
         let fold = moot.fold(YUL);
         let ban = Action::Ban { targets: vec![moot.key(heir)], purge: true, reason: None };
-        let seize =
-            Action::Succeed { number: 9, heir: to, bans: Vec::new(), request_key: [].into() };
+        let seize = Action::Succeed {
+            number: 9,
+            heir: to,
+            bans: Vec::new(),
+            request_key: [].into(),
+            format: Default::default(),
+        };
         for action in [ban, seize] {
             for parents in [Vec::from_iter(last_good), fold.heads().collect()] {
                 moot.forge(

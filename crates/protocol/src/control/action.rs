@@ -115,6 +115,7 @@ pub enum Action {
         heir: MemberKey,
         bans: Vec<MemberKey>,
         request_key: Box<[u8]>,
+        format: Format,
     },
     /// Of a later version. It changes nothing here.
     Unknown(Unknown),
@@ -160,6 +161,25 @@ impl Action {
     }
 }
 
+/// Whether an action is written so that programs from before the switch of format cannot read it. Its tag tells that.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Format {
+    #[default]
+    Earlier,
+    Switched,
+}
+
+impl Codec for Format {
+    fn encode(&self, _: &mut Vec<u8>) {}
+
+    fn decode(_: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Self::Earlier)
+    }
+}
+
+/// Those programs stop only while the owner that they know of has signed what they cannot read, so they must not learn of an heir.
+const SWITCHED_SUCCESSION: u8 = 130;
+
 /// The tags of an edit that sets an extension, and of an admission that answers picks of a role. Programs from before the switch of
 /// format read past them.
 const EXTENDED_EDIT: u8 = 128;
@@ -167,7 +187,7 @@ const PICKS_ANSWERED: u8 = 129;
 
 impl Action {
     /// The form that it takes if programs from before the switch could not read it.
-    fn wrapped(&self) -> Option<Unknown> {
+    pub(super) fn wrapped(&self) -> Option<Unknown> {
         match self {
             Self::Edit { edits } if edits.iter().any(|edit| edit.field.is_extension()) => {
                 Some(Unknown::wrapping(EXTENDED_EDIT, edits.to_bytes()))
@@ -177,6 +197,10 @@ impl Action {
                 let picks: Vec<_> = members.iter().map(pick).collect::<Option<_>>()?;
                 let role = scope.role().filter(|_| !picks.is_empty())?;
                 Some(Unknown::wrapping(PICKS_ANSWERED, (role, picks).to_bytes()))
+            }
+            Self::Succeed { number, heir, bans, request_key, format: Format::Switched } => {
+                let fields = ((*number, *heir), (bans.clone(), request_key.clone()));
+                Some(Unknown::wrapping(SWITCHED_SUCCESSION, fields.to_bytes()))
             }
             _ => None,
         }
@@ -188,6 +212,11 @@ impl Action {
             Some(edits) => {
                 check_list("the list of edits", &edits, MAX_EDITS, |edit| edit.field).ok()?;
                 Self::Edit { edits }
+            }
+            None if let Some(((number, heir), (bans, request_key))) =
+                wrapped.unwrapped(SWITCHED_SUCCESSION) =>
+            {
+                Self::Succeed { number, heir, bans, request_key, format: Format::Switched }
             }
             None => {
                 let (role, picks): (RoleId, Vec<_>) = wrapped.unwrapped(PICKS_ANSWERED)?;
@@ -245,5 +274,5 @@ codec_enum!(impl Bare, for Action {
     8 => Resign,
     9 => Edit { edits },
     10 => Merge { packed },
-    12 => Succeed { number, heir, bans, request_key },
+    12 => Succeed { number, heir, bans, request_key, format },
 } else Unknown);

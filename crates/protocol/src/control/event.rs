@@ -2,7 +2,6 @@ use std::ops::Deref;
 
 use super::{Action, Rank};
 use crate::codec::{Codec, DecodeError, Reader};
-use crate::codec_struct;
 use crate::crypto::{self, SecretKey, Signature};
 use crate::ids::{CommunityId, EventId, MemberKey, Scope};
 use crate::limits::{MAX_BATCH, MAX_CONTROL_EVENT_BYTES, MAX_EDITS, MAX_PARENTS};
@@ -35,7 +34,26 @@ pub struct Draft {
     pub action: Action,
 }
 
-codec_struct!(Draft { community, under, parents, at, action });
+impl Codec for Draft {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.community, self.under).encode(out);
+        self.parents.encode(out);
+        self.at.encode(out);
+        self.action.encode(out);
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let ((community, under), (parents, (at, action))) = input.read()?;
+        let mut draft = Self { community, under, parents, at, action };
+        // A wrapped action that breaks its rules stays unknown, so that every version places the same events.
+        if matches!(draft.action, Action::Succeed { .. })
+            && let Some(wrapped) = draft.action.wrapped().filter(|_| draft.check_shape().is_err())
+        {
+            draft.action = Action::Unknown(wrapped);
+        }
+        Ok(draft)
+    }
+}
 
 impl Draft {
     pub fn sign(self, key: &SecretKey) -> Result<ControlEvent, ControlError> {

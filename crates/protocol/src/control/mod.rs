@@ -6,7 +6,7 @@ mod event;
 mod extension;
 mod rank;
 
-pub use action::{Action, Admission, KeyHeader, SealedText};
+pub use action::{Action, Admission, Format, KeyHeader, SealedText};
 pub use edition::{Edit, Field, Value};
 pub use event::{ControlError, ControlEvent, Draft, Unverified};
 pub use extension::{Extension, Subject};
