@@ -7,6 +7,8 @@ The claims were that an answer which exits with 0 lacks nothing, and that a heal
 The program was built before two fixes, "Believe a folder that was moved before the switch of format, also after it" and "Record a replaced store before its relay is retired". It showed both of their bugs, so **those fixes were not checked**.
 The causes below were read in the code that has them.
 
+[The fixes](a-verdict-right-both-ways.md) came later.
+
 ## Answers that lack a post and exit with 0
 
 ### `undo-forgets-a-loss`

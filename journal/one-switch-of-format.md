@@ -53,3 +53,4 @@ The earlier forms are still read, and are still written until the switch. The sh
 
 A released program stops only while the present owner has signed something that it cannot read. After a change of owner it sends again, and lacks the posts that have extras, until the heir signs an extension.
 Having her program do so unasked was not built: whatever an heir signs first also settles which of a thief's guests she has seen.
+[It was later fixed](a-verdict-right-both-ways.md) by writing the change of owner so that such programs cannot read it.

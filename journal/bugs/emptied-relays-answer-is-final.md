@@ -22,3 +22,5 @@ Each read compares those with the stores that the relays have, and the time is a
 **Since the verdict.** Staff now record a reset before they give a stock relay the log again, and [one verdict](../one-verdict.md) goes by it. What is left is a stock relay that someone else gives the log before any staff have seen it empty.
 
 **Since then** staff [write a reset](../making-tallies.md) before they give a wiped stock relay the start of the log, and a missing id in their tallies shows a loss. What is left is a stock relay that others give the log before any staff see it empty, and a post that no staff had tallied.
+
+**How it ended.** What is left [has no fix](../a-verdict-right-both-ways.md#what-cannot-be-known).

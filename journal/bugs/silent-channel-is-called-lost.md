@@ -15,3 +15,5 @@ The other two are then wiped in turn, and a steward refills each. Reads of a pub
 **Tests.** `hostile::emptied_pages::a_channel_that_was_silent`, `hostile::lost_posts::a_restart_that_only_a_private_post_follows` and `e2e::relays::a_channel_that_was_silent`, expected to fail.
 
 **Since the verdict.** Silent spans are tallied too, so under [one verdict](../one-verdict.md) this is left only where nobody who is in the channel was online to tally it.
+
+**How it ended.** What is left [has no fix](../a-verdict-right-both-ways.md#what-cannot-be-known).

@@ -13,3 +13,5 @@ The third repeats without an upgrade: found a community on one relay, add others
 It also showed after a steward had run for the next 30 s, which was not traced. `e2e::moved_history::a_search_is_whole_without_the_first_relay` shows it, and is expected to fail.
 
 The check under load has a fifth, in seeds 13309, 14009 and 14033. Beside a stock relay, one relay was wiped or restored about 100 s before two others went down, and some devices' reads were incomplete. By reading, no mark proved the refill yet.
+
+**How it ended.** [Since then](../a-verdict-right-both-ways.md) `relays add` ends with a tally, which fixes the third, and a search asks again for time that it had found lost. The fifth needed a tally after the refill, which now follows within seconds. The others were not played again.

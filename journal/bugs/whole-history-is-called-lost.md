@@ -23,3 +23,5 @@ No fix was tried for the last case. The owner cannot see that channel's marks, a
 A model that tested restores from outside also found that a relay which was started on a backup of the first, and then added, marks history once the first is wiped. `Lack::of` takes `backed_up_at` from a store that is older than its listing.
 
 **Since the verdict.** Fixed by [one verdict](../one-verdict.md) for the time that was tallied. The last minute before a majority is replaced at once stays in doubt, as it must.
+
+**How it ended.** [Since then](../a-verdict-right-both-ways.md) a change is tallied within seconds, `relays add` ends with a tally, and backups' dates are believed. What is left looks just like a real loss: most relays are replaced at once, or were in turn under a0c9632e.

@@ -172,8 +172,7 @@ impl Client {
             copied.contains(*relay) && !was_a_thiefs(&self.fold.authority, url)
         });
         let reset = |(relay, url): (_, String)| {
-            view.reset(&url, custody::store_of(core, &self.fold, relay).began, core.io.unix_s())
-                .ok()
+            view.reset(&url, custody::reset_of(core, &self.fold, relay), core.io.unix_s()).ok()
         };
         urls.filter_map(reset).collect()
     }

@@ -24,6 +24,11 @@ impl Source {
     pub fn of(url: &str) -> Self {
         Self(crypto::hash("folkmoot/1/mark-source", &[url.as_bytes()]))
     }
+
+    /// The same relay, read for dates that its store began without, and whose loss the owner has accepted since.
+    pub fn after_loss(url: &str) -> Self {
+        Self(crypto::hash("folkmoot/1/source-after-loss", &[url.as_bytes()]))
+    }
 }
 
 /// The signer has read one relay to the end, for the Unix seconds from `from` to `until`.
@@ -57,9 +62,21 @@ pub struct Tally {
     pub read: Vec<Read>,
     /// The date and id of each envelope, in order. A majority of the relays had each.
     pub ids: Vec<(u64, ShortId)>,
+    /// For how many seconds most of the relays then kept an envelope, if they deleted any.
+    pub kept_s: Option<u64>,
 }
 
 impl Tally {
+    pub fn new(
+        channel: ChannelId,
+        seconds: RangeInclusive<u64>,
+        read: Vec<Read>,
+        ids: Vec<(u64, ShortId)>,
+    ) -> Self {
+        let (from, until) = seconds.into_inner();
+        Self { channel, from, until, read, ids, kept_s: None }
+    }
+
     pub fn seconds(&self) -> RangeInclusive<u64> {
         self.from..=self.until
     }
@@ -78,6 +95,7 @@ impl Tally {
             until,
             read: read.iter().filter_map(|read| read.within(&(from..=until))).collect(),
             ids: ids.to_vec(),
+            kept_s: self.kept_s,
         };
         let (mut parts, mut from, mut held) = (Vec::new(), Some(self.from), Vec::new());
         for ids in self.ids.chunk_by(|a, b| a.0 == b.0) {
@@ -113,6 +131,7 @@ impl Codec for Tally {
         let earlier = [self.from].into_iter().chain(self.ids.iter().map(|&(second, _)| second));
         let steps = self.ids.iter().zip(earlier).map(|(&(second, id), last)| (second - last, id));
         Vec::from_iter(steps).encode(out);
+        self.kept_s.encode(out);
     }
 
     fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
@@ -130,7 +149,7 @@ impl Codec for Tally {
         } else if !ids.is_sorted_by(|a, b| a < b) {
             Err(DecodeError::NotCanonical("a tally"))
         } else {
-            Ok(Self { channel, from, until, read, ids })
+            Ok(Self { channel, from, until, read, ids, kept_s: input.read()? })
         }
     }
 }

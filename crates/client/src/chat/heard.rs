@@ -144,7 +144,13 @@ impl Heard {
             let read =
                 unread_from.iter().map(|(url, from)| (url.clone(), 0..=from.saturating_sub(1)));
             let (signer, read) = (core.key(), read.collect());
-            evidence.tallies.push(Checked { signer, is_staff: false, read, missing: Vec::new() });
+            evidence.tallies.push(Checked {
+                signer,
+                shows_loss: None,
+                read,
+                read_after_loss: Vec::new(),
+                missing: Vec::new(),
+            });
             let gaps = verdict::judge(&evidence, &(from..=lost_s)).into_gaps().into_iter();
             let mut doubts =
                 gaps.filter(|gap| !matches!(gap.cause, Cause::Unread { could_save: false, .. }));

@@ -202,13 +202,14 @@ impl Audit {
             self.found.insert(id);
         } else if self.searches().any(|search| core.net.is_from(search, incoming)) {
             let opened = self.keys.as_ref().and_then(|keys| keys.open(fold, event));
-            match opened.filter(|(_, tally)| tally.channel == self.channel) {
-                Some(opened) => _ = self.tallies.insert(id, opened),
-                None => {
-                    self.junk_bytes += event.size();
-                    core.io.raise(Change::Progress(Part::History));
-                }
+            let opened = opened.filter(|(_, tally)| tally.channel == self.channel);
+            // Someone who has been purged can still sign any number.
+            if opened.as_ref().is_none_or(|(signer, _)| rules::is_purged(&fold.authority, *signer))
+            {
+                self.junk_bytes += event.size();
+                core.io.raise(Change::Progress(Part::History));
             }
+            self.tallies.extend(opened.map(|opened| (id, opened)));
         }
     }
 
@@ -270,7 +271,7 @@ impl Audit {
             return None;
         }
         self.cancel(core);
-        evidence.tallies = self.checked(fold, keys, &evidence, seconds);
+        evidence.tallies = self.checked((core, fold, keys), &evidence, seconds);
         let mut verdict = verdict::judge(&evidence, seconds);
         // Nothing asks again for what is lost, and the tallies that we did not wait for may show that it is not.
         if let Verdict::Short(gaps) = &mut verdict
@@ -349,26 +350,43 @@ impl Audit {
 
     fn checked(
         &self,
-        fold: &Fold,
-        keys: &Keys,
+        (core, fold, keys): (&Core, &Fold, &Keys),
         evidence: &Evidence,
         seconds: &RangeInclusive<u64>,
     ) -> Vec<Checked> {
-        let urls = BTreeMap::from_iter(evidence.relays.keys().map(|url| (Source::of(url), url)));
-        let check = |(signer, tally): &(MemberKey, Tally)| {
-            let read = tally.read.iter();
-            let read = read.filter_map(|it| Some(((*urls.get(&it.source)?).clone(), it.seconds())));
+        let authority = &*fold.authority;
+        let [own, after_loss] = [Source::of, Source::after_loss].map(|source| {
+            BTreeMap::from_iter(evidence.relays.keys().map(|url| (source(url), url)))
+        });
+        let check = |&(signer, ref tally): &(MemberKey, Tally)| {
+            // Nobody can tally again what only a purged member had. But her word counts for no later time, and raises no alarm.
+            let purged_at = rules::is_purged(authority, signer).then(|| {
+                let removals = authority.removals(Scope::Community, signer);
+                removals.iter().map(|it| it.event.at()).max().unwrap_or(0)
+            });
+            let [read, read_after_loss] = [&own, &after_loss].map(|urls| {
+                let read = tally.read.iter();
+                let read = read.filter_map(|it| it.within(&(0..=purged_at.unwrap_or(u64::MAX))));
+                Vec::from_iter(
+                    read.filter_map(|it| Some(((*urls.get(&it.source)?).clone(), it.seconds()))),
+                )
+            });
             let missing = self.missing_of(tally, seconds, evidence.since);
             let missing = Vec::from_iter(missing.into_iter().map(|(date, _)| date));
+            // The older ones may have expired, though the relays now keep more.
+            let kept_from = tally.kept_s.map_or(0, |it| core.io.unix_s().saturating_sub(it));
+            let kept = Vec::from_iter(missing.iter().copied().filter(|&date| date >= kept_from));
             // They may be at an address that was never ours to know. If it is, the page says that it lacks a key.
             let may_be_elsewhere = |dates| {
                 !missing_keys::unlocated(fold, keys, self.channel.scope(), &dates).is_empty()
             };
-            let dates = missing.first().zip(missing.last()).map(|(&first, &last)| first..=last);
-            let is_staff = dates.is_some_and(|dates| {
-                has_been_staff(&fold.authority, *signer) && !may_be_elsewhere(dates)
+            let dates = kept.first().zip(kept.last()).map(|(&first, &last)| first..=last);
+            let shows_loss = dates.filter(|dates| {
+                purged_at.is_none()
+                    && has_been_staff(authority, signer)
+                    && !may_be_elsewhere(dates.clone())
             });
-            Checked { signer: *signer, is_staff, read: read.collect(), missing }
+            Checked { signer, shows_loss, read, read_after_loss, missing }
         };
         self.tallies.values().map(check).collect()
     }

@@ -8,7 +8,6 @@ use folkmoot_protocol::wire::{Received, Tag};
 
 use super::Keys;
 use crate::log::fold::Fold;
-use crate::log::rules;
 
 /// One for each address secret of a scope that we know, lent ones included.
 #[derive(Debug)]
@@ -53,6 +52,6 @@ impl TallyKeys {
         let has_been_inside = authority.is_member(scope, *signer)
             || authority.has_owned(*signer)
             || !authority.removals(scope, *signer).is_empty();
-        has_been_inside && !rules::is_purged(authority, *signer) && tally.channel.scope() == scope
+        has_been_inside && tally.channel.scope() == scope
     }
 }

@@ -10,12 +10,13 @@ use folkmoot_protocol::control::{Action, ControlEvent, Field};
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 
 use super::fold::Fold;
-use super::{format, rules};
+use super::format::{self, Acceptance, Reset};
+use super::rules;
 use crate::Cause;
 use crate::core::Core;
-use crate::limits::{CLOCK_SPREAD_MS, MARK_SLACK_S, RESUME_SLACK_S};
+use crate::limits::{CLOCK_SPREAD_MS, MARK_SLACK_S, RESUME_SLACK_S, UNCITED_S};
 use crate::net::{Found, RelayId, RelaySet};
-use crate::verdict::{self, Accepted, Evidence, Handover, Listing, Relay, State};
+use crate::verdict::{self, Accepted, Evidence, Handover, Listed, Listing, Relay, State};
 use crate::{ConversationState, RelayList};
 
 /// The owner's lists that count, in order.
@@ -38,21 +39,20 @@ fn evidence_after(
 ) -> Evidence {
     let authority = &*fold.authority;
     let all = Vec::from_iter(RelayList::history(authority));
-    let mut lists = listings(authority, &all, scope, was_seen);
+    let (mut lists, places) = listings(authority, &all, scope, was_seen);
     // Until the log has a sound list, there are only the relays in use.
     if lists.is_empty() {
-        let relays = core.net.urls().map(|(_, url)| (url, None)).collect();
+        let relays = core.net.urls().map(|(_, url)| Listed::new(url, None)).collect();
         lists.push(Listing { seconds: 0..=u64::MAX, relays });
     }
     let in_use = BTreeMap::from_iter(core.net.all_urls().map(|(id, url)| (url, id)));
-    let urls = lists.iter().flat_map(|list| &list.relays).map(|(url, _)| url);
+    let urls = lists.iter().flat_map(|list| &list.relays).map(|it| &it.url);
     let relays = urls.chain(in_use.keys()).map(|url| {
         let id = in_use.get(url).copied();
         let state = state(core, &all, url, id, answered);
         let mut relay = Relay { state, ..store(core, authority, &all, url, id) };
-        let reset = format::resets(authority, url).next();
-        if reset.is_some_and(|(second, edit)| relay.began <= second && was_seen(edit)) {
-            relay.began = 0;
+        if let Some((reset, _)) = format::resets(authority, url).find(|(_, edit)| was_seen(*edit)) {
+            relay = relay.after(reset.began);
         }
         if let Some(id) = id.filter(|_| state == State::Emptied) {
             let seen = core.net.lost_before(id).unwrap_or(core.io.unix_s());
@@ -60,22 +60,29 @@ fn evidence_after(
         }
         (url.clone(), relay)
     });
-    // One that reaches its own present covers a store which has just begun, though that one's clock and its doubt run a little ahead.
-    let accepted = format::acceptances(authority).map(|it| {
-        let slack =
-            if it.given_at.saturating_sub(it.until) <= 1 { CLOCK_SPREAD_MS / 1000 } else { 0 };
-        Accepted {
-            seconds: it.from..=it.until.saturating_add(slack),
-            given_at: it.given_at.saturating_add(slack),
-        }
+    let accepted = acceptances(authority).map(|(Acceptance { from, until, given_at }, edit)| {
+        let list = all.iter().rposition(|(list, _)| authority.in_past(list.id(), edit));
+        let to = list.map_or(lists.len() - 1, |list| places[list]);
+        Accepted { seconds: from..=until, heirs: Handover { to, at: given_at } }
     });
+    let accepted = accepted.collect();
     Evidence {
         since: core.net.kept_from(core.io.unix_s()).unwrap_or(0),
         relays: relays.collect(),
         lists,
         tallies: Vec::new(),
-        accepted: accepted.collect(),
+        accepted,
     }
+}
+
+/// One that reaches its own present covers a store which has just begun, though that one's clock and its doubt run a little ahead.
+pub fn acceptances(authority: &Authority) -> impl Iterator<Item = (Acceptance, EventId)> {
+    format::acceptances(authority).map(|(it, edit)| {
+        let is_up_to_date = it.given_at.saturating_sub(it.until) <= 1;
+        let slack = if is_up_to_date { CLOCK_SPREAD_MS / 1000 } else { 0 };
+        let [until, given_at] = [it.until, it.given_at].map(|at| at.saturating_add(slack));
+        (Acceptance { until, given_at, ..it }, edit)
+    })
 }
 
 /// The same for one channel or conversation. `first_epochs` has the first of each address that the reader knows, or none for all.
@@ -102,13 +109,13 @@ pub fn of_channel(
     if let Some(entry) = fold.conversations.get(channel) {
         // No move copies a conversation, and no refill but that of a device which keeps it.
         let relays = evidence.lists.iter_mut().flat_map(|list| &mut list.relays);
-        relays.for_each(|(_, handover)| *handover = None);
+        relays.for_each(|relay| relay.handover = None);
         let is_kept = entry.state() == ConversationState::Open;
         let refilled = evidence
             .relays
             .values_mut()
             .filter(|relay| is_kept && relay.began <= fold.conversations.bridged);
-        refilled.for_each(|relay| relay.began = 0);
+        refilled.for_each(|relay| *relay = relay.after(relay.began));
     }
     evidence
 }
@@ -142,6 +149,14 @@ pub fn store_of(core: &Core, fold: &Fold, relay: RelayId) -> Relay {
     let all = Vec::from_iter(RelayList::history(&fold.authority));
     let url = core.net.urls_of(relay.into()).pop().unwrap_or_default();
     store(core, &fold.authority, &all, &url, Some(relay))
+}
+
+/// What the log is to say of a relay's store.
+pub fn reset_of(core: &Core, fold: &Fold, relay: RelayId) -> Reset {
+    let Relay { began, restored_before, wiped, .. } = store_of(core, fold, relay);
+    let url = core.net.urls_of(relay.into()).pop().unwrap_or_default();
+    let is_told = wiped <= format::reset_at(&fold.authority, &url);
+    Reset { began, restored_before: if is_told { restored_before } else { 0 } }
 }
 
 /// Whether a relay's store, which began in this Unix second, has replaced one that was in use. In a community that has no other
@@ -189,7 +204,7 @@ pub fn proves_copied(
     let mut evidence = evidence(core, fold, scope, copied);
     for at in (1..evidence.lists.len()).rev().filter(|_| trusts_fills) {
         let [earlier, later] = &mut evidence.lists[at - 1..=at] else { continue };
-        if earlier.relays.iter().all(|(url, _)| later.relays.iter().any(|it| it.0 == *url)) {
+        if earlier.relays.iter().all(|one| later.relays.iter().any(|it| it.url == one.url)) {
             earlier.relays.clone_from(&later.relays);
         }
     }
@@ -236,36 +251,62 @@ fn store(
 ) -> Relay {
     let listed_at = all.iter().find(|(_, list)| list.listed.contains(url)).map(|it| it.0.at());
     let says_began = id.and_then(|id| core.net.store_began(id)).unwrap_or(0);
-    let word = Some(says_began)
-        .filter(|&date| {
-            listed_at < Some(date) && id.is_some_and(|id| was_in_use(core, authority, id, date))
-        })
-        .unwrap_or(0);
     // Lists had these two notes before the log had resets.
     let noted = all.iter().filter_map(|(event, list)| {
         let stores = list.stores.filter(|_| list.listed.contains(url));
         list.emptied.contains(url).then(|| event.at()).or(stores.map(|stores| stores.oldest))
     });
-    let logged = noted.fold(format::reset_at(authority, url), u64::max);
-    // We may have seen a stock relay empty a little later than the staff who recorded that.
-    let is_recorded =
-        id.is_some_and(|id| !core.net.with_feeds().contains(id)) && word <= logged + RESUME_SLACK_S;
-    let word = if is_recorded { 0 } else { word };
-    // What came before the switch of format may never have been tallied, so a backup from then is believed as it always was.
-    let is_earlier = format::switch(authority).is_none_or(|switch| says_began < switch.at());
-    let backup = id.filter(|_| is_earlier && logged <= says_began);
-    let restored_before = backup.and_then(|id| core.net.restored_before(id)).unwrap_or(0);
-    let began = if restored_before == u64::MAX { 0 } else { word.max(logged) };
-    Relay { state: State::Silent, began, says_began, restored_before }
+    let logged = format::resets(authority, url).map(|(reset, _)| reset);
+    let mut resets = Vec::from_iter(logged.chain(noted.map(Reset::wipe)));
+    let last = resets.iter().map(|reset| reset.began).max().unwrap_or(0);
+    if let Some(id) = id
+        && listed_at < Some(says_began)
+        && was_in_use(core, authority, id, says_began)
+        // We may have seen a stock relay empty a little later than the staff who recorded that.
+        && (core.net.with_feeds().contains(id) || says_began > last + RESUME_SLACK_S)
+    {
+        // A copy that gives no date may be whole. Before the switch of format no tally shows that, so it is believed.
+        let is_earlier = format::switch(authority).is_none_or(|switch| says_began < switch.at());
+        match core.net.restored_before(id) {
+            Some(u64::MAX) if is_earlier => {}
+            Some(u64::MAX) | None => resets.push(Reset::wipe(says_began)),
+            Some(before) => resets.push(Reset { began: says_began, restored_before: before }),
+        }
+    }
+    Relay { says_began, ..descent(resets) }
 }
 
-/// Each run of the owner's lists that name the same relays, after any that a thief made.
+/// The newest store lacks whatever the stores that it was copied from had lacked.
+fn descent(mut resets: Vec<Reset>) -> Relay {
+    resets.sort_unstable();
+    let Some(Reset { began, restored_before }) = resets.pop() else { return Relay::default() };
+    let mut relay = Relay { began, restored_before, ..Relay::default() };
+    for earlier in resets.into_iter().rev().filter(|earlier| earlier.began < began) {
+        if relay.restored_before == 0 || earlier.began > relay.restored_before + MARK_SLACK_S {
+            continue;
+        } else if earlier.restored_before == 0 {
+            relay.wiped = earlier.began;
+            break;
+        }
+        relay.restored_before = relay.restored_before.min(earlier.restored_before);
+    }
+    relay
+}
+
+/// The last date of a message that can be saved under `list`, once the owner has signed the `next` in the Unix second `at`.
+pub fn saves_until(list: &RelayList, next: &RelayList, at: u64) -> u64 {
+    // Whoever is late to hear of added relays still saves on listed ones, which the next comparison reads.
+    let only_adds = list.listed.iter().all(|url| next.listed.contains(url));
+    at.saturating_add(if only_adds { UNCITED_S } else { MARK_SLACK_S })
+}
+
+/// Each run of the owner's lists that name the same relays, after any that a thief made. Gives the place of each of `all` too.
 fn listings(
     authority: &Authority,
     all: &Lists<'_>,
     scope: Scope,
     was_seen: WasSeen<'_>,
-) -> Vec<Listing> {
+) -> (Vec<Listing>, Vec<usize>) {
     let runs = Vec::from_iter(all.chunk_by(|a, b| a.1.listed == b.1.listed));
     let stolen = stolen_lists(authority, all, was_seen);
     let places =
@@ -291,7 +332,7 @@ fn listings(
         // An owner who has never heard of a thief's relay has not given it up either.
         let relays = urls.into_iter().filter(|url| all.iter().any(|(_, list)| names(list, url)));
         let after = all.iter().rposition(|(event, _)| event.at() <= *seconds.start()).unwrap_or(0);
-        let relays = relays.map(|url| (url.clone(), handover(&url, after))).collect();
+        let relays = relays.map(|url| Listed::new(url.clone(), handover(&url, after))).collect();
         listings.push(Listing { seconds, relays });
     }
     let mut first = 0;
@@ -301,16 +342,21 @@ fn listings(
         // The next list may have arrived long after its date. Only a retirement shows that it has.
         let until = match all.get(first + run.len()) {
             Some((next, _)) if was_seen(next.id()) => 0,
-            Some((next, _)) if !list.listed.iter().any(leaving) => {
-                next.at().max(event.at()).saturating_add(MARK_SLACK_S)
+            Some((edit, next)) if !list.listed.iter().any(leaving) => {
+                saves_until(list, next, edit.at().max(event.at()))
             }
             _ => u64::MAX,
         };
-        let relays = list.listed.iter().map(|url| (url.clone(), handover(url, first))).collect();
+        let listed = |url: &String| {
+            let off = all[..first].iter().rposition(|(_, list)| !list.listed.contains(url));
+            let since = off.map_or(0, |off| all[off + 1].0.at());
+            Listed { url: url.clone(), since, handover: handover(url, first) }
+        };
+        let relays = list.listed.iter().map(listed).collect();
         listings.push(Listing { seconds: from..=until, relays });
         first += run.len();
     }
-    listings
+    (listings, places)
 }
 
 /// The lists that a succession has undone, each with the dates that it can have saved.

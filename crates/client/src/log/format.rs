@@ -16,8 +16,40 @@ use crate::{RelayList, Setting, StaffCommand, View};
 
 pub const SWITCHED: Field = Extension::SWITCHED.field();
 
-/// The bytes of a reset's subject that name its relay. The rest are its second, inverted so that the newest comes first.
-const RELAY_BYTES: usize = 24;
+/// The bytes of a reset's subject that name its relay. Its two dates follow, the first inverted so that the newest comes first.
+const RELAY_BYTES: usize = 16;
+
+/// A relay's store has replaced another. Both are Unix seconds.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Reset {
+    pub began: u64,
+    /// It began with all that was dated before this, which is 0 unless it began as a backup.
+    pub restored_before: u64,
+}
+
+impl Reset {
+    pub fn wipe(began: u64) -> Self {
+        Self { began, restored_before: 0 }
+    }
+
+    fn field(self, url: &str) -> Field {
+        let mut subject: Subject = crypto::hash("folkmoot/1/relay", &[url.as_bytes()]);
+        let dates = [!self.began, self.restored_before].map(u64::to_be_bytes);
+        subject[RELAY_BYTES..].copy_from_slice(dates.as_flattened());
+        Field::Extension(Extension::RESET, subject)
+    }
+
+    fn of(subject: &Subject) -> Self {
+        let began = !number_at(subject, RELAY_BYTES);
+        Self { began, restored_before: number_at(subject, RELAY_BYTES + 8).min(began) }
+    }
+
+    /// A relay's word for a time to come is taken as the present.
+    fn by(self, now: u64) -> Self {
+        let began = self.began.min(now);
+        Self { began, restored_before: self.restored_before.min(began) }
+    }
+}
 
 pub fn is_switched(authority: &Authority) -> bool {
     authority.edition(SWITCHED).is_some()
@@ -43,54 +75,58 @@ pub enum NoReset {
 
 /// The Unix second in which staff last found that a relay's store had begun afresh, or 0.
 pub fn reset_at(authority: &Authority, url: &str) -> u64 {
-    resets(authority, url).next().map_or(0, |(second, _)| second)
+    resets(authority, url).next().map_or(0, |(reset, _)| reset.began)
 }
 
-/// The action by which `me` records, at the Unix second `now`, that a relay's store began in `second`.
+/// The action by which `me` records, at the Unix second `now`, that a relay has a new store.
 pub fn reset(
     authority: &Authority,
     me: MemberKey,
     url: &str,
-    second: u64,
+    reset: Reset,
     now: u64,
 ) -> Result<Action, NoReset> {
-    let second = second.min(now);
+    let reset = reset.by(now);
     let oldest_counted = resets(authority, url).nth(RESETS_PER_PERIOD - 1);
     let signed_at = oldest_counted.and_then(|(_, edit)| Some(authority.event(edit)?.at()));
     let until = signed_at.map_or(0, |at| at.saturating_add(RESET_PERIOD_S));
     if !is_switched(authority) {
         Err(NoReset::NotSwitched)
-    } else if second <= reset_at(authority, url) {
+    } else if reset.began <= reset_at(authority, url) {
         Err(NoReset::Recorded)
     } else if !rules::may(authority, me, Permissions::ROTATE) {
         Err(NoReset::NotPermitted)
     } else if now < until {
         Err(NoReset::TooMany { until })
     } else {
-        let edit = Edit { field: reset_field(url, second), value: Value::Flag(true) };
+        let edit = Edit { field: reset.field(url), value: Value::Flag(true) };
         Ok(Action::Edit { edits: vec![edit] })
     }
 }
 
-/// The seconds of a relay's resets that have not been undone, the newest first.
-pub(super) fn resets(authority: &Authority, url: &str) -> impl Iterator<Item = (u64, EventId)> {
-    let all = authority.editions_in(reset_field(url, u64::MAX)..=reset_field(url, 0));
-    all.filter_map(|edition| match edition {
-        (Field::Extension(_, subject), Value::Flag(true), edit) => {
-            Some((reset_second(&subject), edit))
-        }
-        _ => None,
+/// A relay's resets that count, the newest first. One that is undone after its relay has left the list still does, since nothing
+/// else can tell of that store any more.
+pub(super) fn resets(authority: &Authority, url: &str) -> impl Iterator<Item = (Reset, EventId)> {
+    let oldest = Reset { began: 0, restored_before: u64::MAX };
+    let all = authority.editions_in(Reset::wipe(u64::MAX).field(url)..=oldest.field(url));
+    all.filter_map(move |(field, value, edit)| {
+        let Field::Extension(_, subject) = field else { return None };
+        let edit = match value {
+            Value::Flag(true) => edit,
+            _ => {
+                let (noted, dropped) = (authority.first_edit(field)?, dropped_by(authority, url)?);
+                (noted.id() != edit && !authority.in_past(edit, dropped)).then(|| noted.id())?
+            }
+        };
+        Some((Reset::of(&subject), edit))
     })
 }
 
-fn reset_field(url: &str, second: u64) -> Field {
-    let mut subject: Subject = crypto::hash("folkmoot/1/relay", &[url.as_bytes()]);
-    subject[RELAY_BYTES..].copy_from_slice(&(!second).to_be_bytes());
-    Field::Extension(Extension::RESET, subject)
-}
-
-fn reset_second(subject: &Subject) -> u64 {
-    !number_at(subject, RELAY_BYTES)
+/// The list since which a relay has not been listed.
+fn dropped_by(authority: &Authority, url: &str) -> Option<EventId> {
+    let all = Vec::from_iter(RelayList::history(authority));
+    let last = all.iter().rposition(|(_, list)| list.listed.iter().any(|it| it == url))?;
+    Some(all.get(last + 1)?.0.id())
 }
 
 fn number_at(subject: &Subject, start: usize) -> u64 {
@@ -116,14 +152,13 @@ impl Acceptance {
 }
 
 /// Those that have not been undone, in the order of their spans.
-pub fn acceptances(authority: &Authority) -> impl Iterator<Item = Acceptance> {
+pub fn acceptances(authority: &Authority) -> impl Iterator<Item = (Acceptance, EventId)> {
     let all = Acceptance::field(0, 0)..=Acceptance::field(u64::MAX, u64::MAX);
     authority.editions_in(all).filter_map(|edition| match edition {
-        (Field::Extension(_, subject), &Value::Number(given_at @ 1..), _) => Some(Acceptance {
-            from: number_at(&subject, 0),
-            until: number_at(&subject, 8),
-            given_at,
-        }),
+        (Field::Extension(_, subject), &Value::Number(given_at @ 1..), edit) => {
+            let (from, until) = (number_at(&subject, 0), number_at(&subject, 8));
+            Some((Acceptance { from, until, given_at }, edit))
+        }
         _ => None,
     })
 }
@@ -156,19 +191,19 @@ impl View {
     }
 
     /// The command that does what [`reset`] gives.
-    pub fn reset(&self, url: &str, second: u64, now: u64) -> Result<StaffCommand, NoReset> {
-        reset(self.authority(), self.me(), url, second, now)?;
-        Ok(StaffCommand::Edit(vec![(reset_field(url, second.min(now)), Setting::Flag(true))]))
+    pub fn reset(&self, url: &str, store: Reset, now: u64) -> Result<StaffCommand, NoReset> {
+        reset(self.authority(), self.me(), url, store, now)?;
+        Ok(StaffCommand::Edit(vec![(store.by(now).field(url), Setting::Flag(true))]))
     }
 
     /// The relay that a reset is about, if the owner has ever listed it.
     pub fn relay_of_reset(&self, subject: &Subject) -> Option<String> {
-        let (field, second) = (Field::Extension(Extension::RESET, *subject), reset_second(subject));
+        let field = Field::Extension(Extension::RESET, *subject);
         let mut urls = RelayList::history(self.authority()).flat_map(|(_, list)| list.listed);
-        urls.find(|url| reset_field(url, second) == field)
+        urls.find(|url| Reset::of(subject).field(url) == field)
     }
 
     pub fn acceptances(&self) -> impl Iterator<Item = Acceptance> {
-        acceptances(self.authority())
+        acceptances(self.authority()).map(|(acceptance, _)| acceptance)
     }
 }

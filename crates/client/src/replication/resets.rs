@@ -7,11 +7,11 @@ use crate::core::Core;
 use crate::limits::FIRST_FILL_S;
 use crate::log::custody;
 use crate::log::fold::Fold;
-use crate::log::format::{self, NoReset};
+use crate::log::format::{self, NoReset, Reset};
 use crate::net::{Memory, RelayId};
 
-/// The Unix second in which a listed relay's store began, if a reset should say so and none does.
-pub fn owed(core: &Core, fold: &Fold, relay: RelayId) -> Option<(String, u64)> {
+/// The reset that the log lacks for a listed relay's store.
+pub fn owed(core: &Core, fold: &Fold, relay: RelayId) -> Option<(String, Reset)> {
     let is_stock = !core.net.with_feeds().contains(relay);
     let second = match core.net.memory(relay) {
         Memory::Emptied if is_stock => core.net.lost_before(relay)?,
@@ -29,11 +29,16 @@ pub fn owed(core: &Core, fold: &Fold, relay: RelayId) -> Option<(String, u64)> {
             && second < listed_s + FIRST_FILL_S
             && !super::witnesses::was_filled(&fold.authority, &url)
     };
-    (format::is_switched(&fold.authority)
+    let is_owed = format::is_switched(&fold.authority)
         && format::reset_at(&fold.authority, &url) < second
         && custody::was_in_use(core, &fold.authority, relay, second)
-        && !awaits_first_fill())
-    .then_some((url, second))
+        && !awaits_first_fill();
+    let reset = match is_stock {
+        _ if !is_owed => return None,
+        true => Reset::wipe(second),
+        false => custody::reset_of(core, fold, relay),
+    };
+    (reset.began == second).then_some((url, reset))
 }
 
 /// Whether a relay may be given the start of the log.
@@ -52,8 +57,8 @@ pub fn marking(core: &Core, fold: &Fold, relay: RelayId) -> Marking {
     } else if core.net.memory(relay) == Memory::Unknown && core.net.read().contains(relay) {
         return Marking::Soon;
     }
-    let Some((url, second)) = owed(core, fold, relay) else { return Marking::Allowed };
-    match format::reset(&fold.authority, core.key(), &url, second, core.io.unix_s()) {
+    let Some((url, reset)) = owed(core, fold, relay) else { return Marking::Allowed };
+    match format::reset(&fold.authority, core.key(), &url, reset, core.io.unix_s()) {
         Ok(_) => Marking::Soon,
         Err(NoReset::NotSwitched | NoReset::Recorded) => Marking::Allowed,
         // A steward would have signed it long before a member's refill ends. With none, the log must not die with the last disk.

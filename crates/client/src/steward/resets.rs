@@ -30,9 +30,9 @@ impl Resets {
     ) {
         let (mut edits, mut holds_up_a_refill) = (Vec::new(), false);
         for relay in core.net.open().iter().filter(|_| fold.is_settled()) {
-            if let Some((url, second)) = resets::owed(core, fold, relay)
+            if let Some((url, reset)) = resets::owed(core, fold, relay)
                 && let Ok(Action::Edit { edits: edit }) =
-                    format::reset(&fold.authority, core.key(), &url, second, core.io.unix_s())
+                    format::reset(&fold.authority, core.key(), &url, reset, core.io.unix_s())
             {
                 edits.extend(edit);
                 holds_up_a_refill |= !core.net.with_feeds().contains(relay);

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 pub use self::evidence::{
-    Accepted, Checked, Evidence, Handover, Listing, Relay, State, saved_acks_among,
+    Accepted, Checked, Evidence, Handover, Listed, Listing, Relay, State, saved_acks_among,
 };
 use crate::{Cause, Gap, Gaps, LaterStore};
 
@@ -53,18 +53,13 @@ impl Verdict {
 }
 
 pub fn judge(evidence: &Evidence, seconds: &RangeInclusive<u64>) -> Verdict {
-    let read = read_by_tallies(&evidence.tallies);
-    let mut edges = evidence.edges();
-    edges.extend(read.values().flatten().flat_map(evidence::edges_of));
-    edges.retain(|edge| seconds.contains(edge));
-    edges.extend((!seconds.is_empty()).then_some(*seconds.start()));
-    let lasts = edges.iter().skip(1).map(|edge| edge - 1).chain([*seconds.end()]);
-    let by_relays = edges.iter().zip(lasts).flat_map(|(&from, until)| {
+    let read = read_by_tallies(&evidence.tallies, false);
+    let by_relays = stretches(evidence, &read, seconds).flat_map(|(from, until)| {
         let causes = Date::new(evidence, &read, from).causes();
         causes.into_iter().map(move |cause| Gap { from, until, cause })
     });
-    let by_ids = evidence.tallies.iter().filter(|tally| tally.is_staff).filter_map(|tally| {
-        let (from, until) = tally.lacking()?.into_inner();
+    let by_ids = evidence.tallies.iter().filter_map(|tally| {
+        let (from, until) = tally.shows_loss.clone()?.into_inner();
         let cause = Cause::Missing { signer: tally.signer };
         Gap { from: from.max(evidence.since), until, cause }.within(seconds)
     });
@@ -76,20 +71,40 @@ pub fn judge(evidence: &Evidence, seconds: &RangeInclusive<u64>) -> Verdict {
     }
 }
 
-/// Turns the losses that the owner has accepted into warnings. She cannot have accepted one that came later.
+/// Cuts `seconds` into stretches, each by its first and last, in which the evidence is the same throughout.
+fn stretches(
+    evidence: &Evidence,
+    read: &Read<'_>,
+    seconds: &RangeInclusive<u64>,
+) -> impl Iterator<Item = (u64, u64)> + use<> {
+    let mut edges = evidence.edges();
+    edges.extend(read.values().flatten().flat_map(evidence::edges_of));
+    edges.retain(|edge| seconds.contains(edge));
+    edges.extend((!seconds.is_empty()).then_some(*seconds.start()));
+    let lasts = Vec::from_iter(edges.iter().skip(1).map(|edge| edge - 1).chain([*seconds.end()]));
+    edges.into_iter().zip(lasts)
+}
+
+/// Turns the losses that the owner has accepted into warnings. An acceptance hands what is left to the relays of that moment, as a
+/// move does. So it lasts while those are accounted for, and excuses no later loss.
 pub fn excuse(evidence: &Evidence, mut gaps: Gaps) -> Gaps {
-    for Accepted { seconds, given_at } in &evidence.accepted {
-        let came_later = |relay: &Relay| relay.lost_at() > *given_at;
+    let read = read_by_tallies(&evidence.tallies, true);
+    for Accepted { seconds, heirs } in &evidence.accepted {
+        let is_heir =
+            |url: &String| evidence.lists[heirs.to].relays.iter().any(|it| it.url == *url);
+        let went_later = |url: &String| !is_heir(url) && evidence.relay(url).lost_at() > heirs.at;
         let is_accepted = |cause: &Cause| match cause {
-            Cause::Lost { relays } => {
-                !relays.iter().filter_map(|url| evidence.relays.get(url)).any(came_later)
-            }
-            Cause::Missing { .. } => !evidence.relays.values().all(came_later),
-            _ => false,
+            Cause::Lost { relays } => !relays.iter().any(went_later),
+            other => matches!(other, Cause::Missing { .. }),
         };
-        let accepted = gaps.within(seconds).into_iter().filter(|gap| is_accepted(&gap.cause));
-        gaps.close(seconds, is_accepted);
-        gaps.extend(accepted.map(|gap| Gap { cause: Cause::Accepted, ..gap }));
+        for gap in gaps.within(seconds).into_iter().filter(|gap| is_accepted(&gap.cause)) {
+            for (from, until) in stretches(evidence, &read, &gap.seconds()) {
+                if Date::new(evidence, &read, from).heirs(*heirs).standing != Standing::Lost {
+                    gaps.close(&(from..=until), |cause| *cause == gap.cause);
+                    gaps.extend([Gap { from, until, cause: Cause::Accepted }]);
+                }
+            }
+        }
     }
     gaps
 }
@@ -97,10 +112,11 @@ pub fn excuse(evidence: &Evidence, mut gaps: Gaps) -> Gaps {
 /// For each relay, the dates for which some tally has read it and lacks no id, in order and apart.
 type Read<'a> = BTreeMap<&'a str, Vec<RangeInclusive<u64>>>;
 
-fn read_by_tallies(tallies: &[Checked]) -> Read<'_> {
+fn read_by_tallies(tallies: &[Checked], is_loss_accepted: bool) -> Read<'_> {
     let mut read = Read::new();
     for tally in tallies {
-        for (url, seconds) in &tally.read {
+        let after_loss = tally.read_after_loss.iter().filter(|_| is_loss_accepted);
+        for (url, seconds) in tally.read.iter().chain(after_loss) {
             let (from, until) = seconds.clone().into_inner();
             let parts = match tally.lacking().map(RangeInclusive::into_inner) {
                 None => [Some(from..=until), None],
@@ -202,8 +218,8 @@ impl<'a> Date<'a> {
         // The unaccounted relays: those that may yet answer, and those that never will for this date.
         let (mut silent, mut emptied, mut replaced, mut gone) = (0, 0, BTreeSet::new(), 0);
         let mut lost = BTreeSet::new();
-        for (url, handover) in &list.relays {
-            let relay = self.evidence.relay(url);
+        for Listed { url, since, handover } in &list.relays {
+            let relay = self.evidence.relay(url).after(*since);
             let is_later = relay.began_without(self.date, copied_at);
             let has_answered = matches!(relay.state, State::Answered | State::Emptied);
             if self.is_tallied(url) || (has_answered && !is_later) {

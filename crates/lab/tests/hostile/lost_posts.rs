@@ -13,17 +13,17 @@ use crate::moot::*;
 use crate::moves::{Move, VAULT, urls, with_a_private_channel};
 use crate::witnesses::{Stopped, restart, start, stop, stop_everyone, wipe};
 
-const QUIET: ChannelId = ChannelId([2; 16]);
+pub const QUIET: ChannelId = ChannelId([2; 16]);
 
 /// How far a steward's tallies of a quiet channel may be behind.
 const UNTALLIED_S: u64 = 150;
 
 /// The owner accepts all that was lost up to a little after this Unix second.
-fn accept(moot: &mut Moot, until: u64) {
+pub fn accept(moot: &mut Moot, until: u64) {
     moot.order(OWNER, StaffCommand::accept(0, until + 10, moot.unix_s()));
 }
 
-fn with_a_quiet_channel(relays: usize) -> Moot {
+pub fn with_a_quiet_channel(relays: usize) -> Moot {
     let mut moot = Moot::on(relays, true);
     moot.set(ANN, Field::ChannelName(QUIET), Setting::Text("quiet".into()));
     post(&mut moot, "first");
@@ -31,20 +31,20 @@ fn with_a_quiet_channel(relays: usize) -> Moot {
 }
 
 /// Gives its date.
-fn post(moot: &mut Moot, text: &str) -> u64 {
+pub fn post(moot: &mut Moot, text: &str) -> u64 {
     let date = moot.unix_s();
     moot.post(XAN, text, moot.now().unix_ms);
     moot.wait(60);
     date
 }
 
-fn back_up(moot: &mut Moot) -> (u64, Stopped) {
+pub fn back_up(moot: &mut Moot) -> (u64, Stopped) {
     let backups = (moot.unix_s(), moot.relays.iter().cloned().enumerate().collect());
     moot.wait(60);
     backups
 }
 
-fn restore(moot: &mut Moot, made_s: u64, mut backups: Stopped) {
+pub fn restore(moot: &mut Moot, made_s: u64, mut backups: Stopped) {
     for (relay, backup) in &mut backups {
         stop(moot, [*relay]);
         backup.as_mut().unwrap().restore_backup(made_s, Duration::from_secs(moot.unix_s()));
@@ -53,7 +53,7 @@ fn restore(moot: &mut Moot, made_s: u64, mut backups: Stopped) {
 }
 
 /// What a new device is told.
-fn loss(moot: &mut Moot, channel: ChannelId) -> Option<Gap> {
+pub fn loss(moot: &mut Moot, channel: ChannelId) -> Option<Gap> {
     let device = moot.second_device(YUL);
     moot.wait(10);
     moot.command(device, Command::History { channel, until: None, count: 50 });

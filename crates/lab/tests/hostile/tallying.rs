@@ -30,7 +30,7 @@ fn tallies_on(moot: &mut Moot, relay: usize) -> Vec<(MemberKey, Tally)> {
     events.filter_map(|json| key.open(&Received::parse(json).ok()?).ok()).collect()
 }
 
-fn tallied_ids(moot: &mut Moot, relay: usize) -> usize {
+pub fn tallied_ids(moot: &mut Moot, relay: usize) -> usize {
     BTreeSet::from_iter(tallies_on(moot, relay).into_iter().flat_map(|(_, tally)| tally.ids)).len()
 }
 
@@ -44,7 +44,7 @@ fn add_channels(moot: &mut Moot, count: usize) -> Vec<ChannelId> {
 }
 
 /// Why a new device cannot call the general channel whole.
-fn firm_gaps(moot: &mut Moot) -> Vec<Cause> {
+pub fn firm_gaps(moot: &mut Moot) -> Vec<Cause> {
     let device = moot.second_device(YUL);
     moot.wait(10);
     moot.command(device, Command::History { channel: moot.general(), until: None, count: 50 });
@@ -167,8 +167,7 @@ fn a_refill_copies_what_a_tally_names_though_it_cannot_open_that() {
     let ids = vec![(date, sealed.id.short())];
     let write_key = moot.seal(XAN, "", 0).2.write_key;
     let tallier = tally_key(&mut moot).tallier(&moot.secret_key(MEG), &write_key).unwrap();
-    let tally =
-        tallier.seal(Tally { channel, from: date, until: date, read: vec![], ids }, &mut moot.rng);
+    let tally = tallier.seal(Tally::new(channel, date..=date, vec![], ids), &mut moot.rng);
     for relay in 0..3 {
         [&sealed, &tally].into_iter().for_each(|it| moot.publish_to(relay, &it.frame));
     }

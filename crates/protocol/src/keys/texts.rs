@@ -56,6 +56,11 @@ impl Keyring {
             .ok_or(TextError::Damaged)
     }
 
+    /// How many epochs we have the text keys of. It only grows.
+    pub fn opened_count(&self) -> usize {
+        self.epochs.len()
+    }
+
     /// The secret from which the addresses of channels derive in `epoch`.
     pub fn address(&self, authority: &Authority, epoch: EventId) -> Option<Secret> {
         let known = self.epochs.get(&epoch)?;

@@ -21,7 +21,7 @@ fn tallier() -> Tallier {
 fn tally(length: u64, ids: Vec<(u64, ShortId)>) -> Tally {
     let (from, until) = (START, START + length);
     let read = vec![Read { source: Source::of("wss://relay.example"), from, until }];
-    Tally { channel: ChannelId([6; 16]), from, until, read, ids }
+    Tally::new(ChannelId([6; 16]), from..=until, read, ids)
 }
 
 fn example() -> Tally {

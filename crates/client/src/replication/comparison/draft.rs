@@ -1,18 +1,44 @@
 //! What a comparison learns for tallies: the envelopes that a channel has, and those that most relays got late.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::wire::{Envelope, Received, ShortId, Tag};
 
+use super::slices::Span;
+use super::subject::{Subject, Unknown};
+use crate::core::Core;
 use crate::io::Map;
+use crate::keys::Keys;
 use crate::limits::FOLLOWED_FOR_TALLIES;
+use crate::log::fold::Fold;
 use crate::net::RelaySet;
 
+/// Where a scope's chat is. A draft is given that, so that one of the last minute costs nothing for older epochs.
+#[derive(Debug)]
+pub struct Survey {
+    pub(super) unknown: Unknown,
+    spans: Vec<Span>,
+}
+
+impl Survey {
+    pub fn of(core: &Core, fold: &Fold, keys: &Keys, scope: Scope) -> Self {
+        let subject = Subject::Chat(scope);
+        Self { unknown: subject.unknown(core, fold, keys), spans: subject.spans(fold, keys) }
+    }
+
+    /// Those that were in use in this Unix second or later.
+    pub(super) fn spans_since(&self, second: u64) -> Vec<Span> {
+        self.spans[self.spans.partition_point(|span| span.last_s < second)..].to_vec()
+    }
+}
+
 /// The envelopes of some channels that were fit to copy. A comparison with one fetches all that is listed, and not only what is lacking.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Draft {
     pub channels: Vec<ChannelId>,
+    pub(super) survey: Arc<Survey>,
     /// It ends at the first page by which it has cost this much.
     pub most_bytes: usize,
     found: Map<folkmoot_feeds::ShortId, Entry>,
@@ -26,8 +52,8 @@ struct Entry {
 }
 
 impl Draft {
-    pub fn new(channels: Vec<ChannelId>, most_bytes: usize) -> Self {
-        Self { channels, most_bytes, found: Map::default() }
+    pub fn new(channels: Vec<ChannelId>, survey: Arc<Survey>, most_bytes: usize) -> Self {
+        Self { channels, survey, most_bytes, found: Map::default() }
     }
 
     pub fn count(&self) -> usize {

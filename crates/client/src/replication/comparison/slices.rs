@@ -26,7 +26,7 @@ pub struct Span {
     epochs: Vec<EventId>,
     other_keys: Vec<PublicKey>,
     first_s: u64,
-    last_s: u64,
+    pub last_s: u64,
 }
 
 impl Span {

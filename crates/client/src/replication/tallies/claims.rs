@@ -10,7 +10,7 @@ use crate::core::Core;
 use crate::keys::borrowed::Borrowed;
 use crate::keys::{Keys, address_use, void_epochs};
 use crate::limits::*;
-use crate::log::custody::answers_from;
+use crate::log::custody;
 use crate::log::fold::Fold;
 use crate::net::{Memory, RelayId, RelaySet};
 
@@ -21,11 +21,20 @@ pub fn readable(core: &Core) -> RelaySet {
     listed | ((core.net.former() & core.net.reachable()) - core.net.emptied_former())
 }
 
-/// The first date that a relay can be read for.
-pub fn first_second(core: &Core, fold: &Fold, relay: RelayId) -> u64 {
+/// The dates that a relay can be read for.
+pub fn claimable(core: &Core, fold: &Fold, relay: RelayId, url: &str) -> Vec<Read> {
     let kept_s = core.net.status(relay.into()).first().and_then(|status| status.retention_s);
-    let expired = kept_s.map_or(0, |kept_s| core.io.unix_s().saturating_sub(kept_s));
-    answers_from(core, fold, relay).max(expired)
+    let unexpired = kept_s.map_or(0, |kept_s| core.io.unix_s().saturating_sub(kept_s))..=u64::MAX;
+    let store = custody::store_of(core, fold, relay);
+    let read = |source, dates: RangeInclusive<u64>| {
+        Read { source, from: *dates.start(), until: *dates.end() }.within(&unexpired)
+    };
+    let own = store.answers_for().filter_map(|dates| read(Source::of(url), dates));
+    let accepted = custody::acceptances(&fold.authority).filter_map(|(it, _)| {
+        let last = store.answers_from().checked_sub(1).filter(|_| store.has_kept(it.given_at))?;
+        read(Source::after_loss(url), it.from..=it.until.min(last))
+    });
+    own.chain(accepted).collect()
 }
 
 /// What we know of a scope's epochs. Chat under one that we cannot open would be passed over, or taken for junk.
@@ -80,10 +89,8 @@ impl Sight {
         seconds: &RangeInclusive<u64>,
     ) -> Vec<Read> {
         let urls = core.net.all_urls().filter(|(relay, _)| relays.contains(*relay));
-        let mut claims = Vec::from_iter(urls.filter_map(|(relay, url)| {
-            let from = first_second(core, fold, relay);
-            Read { source: Source::of(&url), from, until: u64::MAX }.within(seconds)
-        }));
+        let all = urls.flat_map(|(relay, url)| claimable(core, fold, relay, &url));
+        let mut claims = Vec::from_iter(all.filter_map(|read| read.within(seconds)));
         for blind in &self.blind {
             let before = blind.start().checked_sub(1).map(|last| 0..=last);
             let after = blind.end().checked_add(1).map(|first| first..=u64::MAX);

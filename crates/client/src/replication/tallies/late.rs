@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use folkmoot_feeds::Priority;
 use folkmoot_pool::Budget;
-use folkmoot_protocol::ids::{ChannelId, MemberKey};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, Scope};
 use folkmoot_protocol::tally::{Tally, is_announcement};
 use folkmoot_protocol::wire::{NostrId, Received, ShortId};
 
-use super::signing::tallier;
+use super::signing::{seal, tallier};
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::keys::opening::{self, Opened};
@@ -35,8 +35,8 @@ struct Spreading {
 pub struct Late {
     /// Those that a majority of the relays has yet to acknowledge.
     spreading: BTreeMap<NostrId, Spreading>,
-    /// Those that have come to us as they were sent, each with its date and when to see which relays have it.
-    arrived: Vec<(ChannelId, NostrId, u64, Duration)>,
+    /// Those that have come to us as they were sent, each with its date, when to see which relays have it, and until when.
+    arrived: Vec<(ChannelId, NostrId, u64, Duration, Duration)>,
     /// The rest, and when to announce them.
     spread: BTreeMap<ChannelId, Tally>,
     due: Duration,
@@ -75,7 +75,7 @@ impl Late {
             core.net.release(*id, deadline);
             false
         });
-        for (channel, id, date, _) in
+        for (channel, id, date, _, last_look) in
             Vec::from_iter(self.arrived.extract_if(.., |it| core.io.due(it.3)))
         {
             // A refill's copies are live too.
@@ -92,12 +92,14 @@ impl Late {
                     date,
                     LATE_FINDS_WAIT + core.crowd_delay(fold, TALLY_EVERY),
                 ));
+            } else if core.io.now < last_look {
+                self.arrived.push((channel, id, date, core.io.now + LATE_FINDS_WAIT, last_look));
+                core.io.due(core.io.now + LATE_FINDS_WAIT);
             }
         }
         for (channel, id, date, wait) in spread {
             self.due = if self.spread.is_empty() { core.io.now + wait } else { self.due };
-            let none =
-                Tally { channel, from: date, until: date, read: Vec::new(), ids: Vec::new() };
+            let none = Tally::new(channel, date..=date, Vec::new(), Vec::new());
             let tally = self.spread.entry(channel).or_insert(none);
             (tally.from, tally.until) = (tally.from.min(date), tally.until.max(date));
             tally.ids.push((date, id.short()));
@@ -109,8 +111,14 @@ impl Late {
         }
     }
 
-    /// Where relays tell no time, a slow clock can date a message before all that an absent follower will ask for.
-    pub fn note_chat(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, incoming: &Incoming) {
+    /// Where relays tell no time, a slow clock can date a message before all that an absent follower will ask for. And a sender can
+    /// repeat one after we have tallied its date, which `is_passed` says of a scope.
+    pub fn note_chat(
+        &mut self,
+        (core, fold, keys): (&mut Core, &Fold, &Keys),
+        incoming: &Incoming,
+        is_passed: impl Fn(Scope) -> bool,
+    ) {
         let (envelope, age_s) =
             (&incoming.event, core.io.unix_s().saturating_sub(incoming.event.created_at));
         if age_s > RESUME_SLACK_S {
@@ -120,10 +128,11 @@ impl Late {
             self.received.push_back(envelope.id.short());
         }
         if incoming.live
-            && age_s > UNCORRECTED_SLACK_S
+            && age_s > MARK_SLACK_S
             && self.arrived.len() < LATE_FINDS
             && let Some(Opened::Message(message)) = opening::open(core, fold, keys, envelope)
             && let Content { channel, author, .. } = message.content
+            && (age_s > UNCORRECTED_SLACK_S || is_passed(channel.scope()))
             && !fold.conversations.contains(channel)
             && fold.authority.is_member(channel.scope(), author)
         {
@@ -132,6 +141,8 @@ impl Late {
                 envelope.id,
                 envelope.created_at,
                 core.io.now + LATE_FINDS_WAIT,
+                // Relays with feeds may be slow to name it, and only we can put our tally right.
+                core.io.now + if age_s > UNCORRECTED_SLACK_S { Duration::ZERO } else { FRESH },
             ));
             core.io.raise(Change::Progress(Part::Replication));
         }
@@ -181,7 +192,7 @@ fn announce(core: &mut Core, fold: &Fold, keys: &Keys, tally: Tally) {
     for part in tally.cut() {
         let (control, now_s) = (&core.address.control, core.io.unix_s());
         let announcement = tallier.announce(part.clone(), control, now_s, &mut core.io.rng);
-        for envelope in [tallier.seal(part, &mut core.io.rng), announcement] {
+        for envelope in [seal(core, &tallier, part), announcement] {
             core.net.post(Priority::Refill, envelope, core.net.all(), core.io.now + COPY_PATIENCE);
         }
     }

@@ -5,6 +5,7 @@
 
 mod claims;
 mod late;
+mod outlook;
 mod planning;
 mod progress;
 mod round;
@@ -20,8 +21,8 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::wire::Envelope;
 use tracing::debug;
 
-use self::claims::Sight;
 use self::late::Late;
+use self::outlook::Outlooks;
 use self::planning::LastChange;
 pub use self::planning::Lot;
 pub use self::progress::Progress;
@@ -35,8 +36,8 @@ use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::net::RelaySet;
 use crate::net::batching::is_throttled;
+use crate::net::{Incoming, RelaySet};
 use crate::record::Key;
 use crate::wake::{Change, Part};
 use crate::{Connection, Event, Outcome, Refusal, Task};
@@ -94,6 +95,7 @@ pub struct Tallies {
     /// What changes of relays have cost. A liar can feign one after another.
     caused: Budget,
     last_change: LastChange,
+    outlooks: Outlooks,
     /// Of this turn: the Unix second of that change, and how many rounds there are.
     changed_s: u64,
     running: usize,
@@ -127,6 +129,15 @@ impl Tallies {
         self.duties
             .values_mut()
             .for_each(|duty| (duty.failures, duty.retry_at) = Default::default());
+    }
+
+    /// For chat from the relays.
+    pub fn note_chat(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, incoming: &Incoming) {
+        let is_passed = |scope: Scope| {
+            let lots = Lot { scope, share: None }..=Lot { scope, share: Some(u8::MAX) };
+            self.progress.range(lots).any(|(_, it)| incoming.event.created_at < it.next_s)
+        };
+        self.late.note_chat((core, fold, keys), incoming, is_passed);
     }
 
     pub fn is_on_duty(&self) -> bool {
@@ -205,8 +216,10 @@ impl Tallies {
         place: Option<u32>,
     ) {
         let asking = self.requests.iter_mut().filter(|request| request.left.contains(&scope));
-        let asked_s =
-            asking.map(|it| *it.until_s.get_or_insert(planning::last_claimable(core))).max();
+        // A request waits the few seconds in which messages can still be saved as they were before a change.
+        let changed_s = Some(self.changed_s).filter(|&it| it <= core.io.unix_s() + UNCITED_S);
+        let until_s = planning::last_claimable(core).max(changed_s.unwrap_or(0));
+        let asked_s = asking.map(|it| *it.until_s.get_or_insert(until_s)).max();
         let is_ours =
             place.is_some() || self.refilled.contains(&scope) || self.lots.contains_key(&scope);
         if asked_s.is_none() && !(is_ours && core.io.due(self.connections.1 + TALLIES_SETTLE)) {
@@ -272,10 +285,20 @@ impl Tallies {
         let until = planning::last_claimable(core);
         let may_heed = core.io.due(self.caused.available_at(TALLIES_CAUSED));
         let is_behind = is_fresh && progress.signed_s <= changed_s;
-        let is_urgent = asked_s.is_some_and(|asked_s| progress.signed_s <= asked_s)
-            || is_behind
-                && may_heed
-                && (duty.heeded_s != changed_s
+        let owed_s = asked_s.filter(|&asked_s| progress.claimed_s <= asked_s);
+        if owed_s.is_some_and(|owed_s| !core.io.due(planning::end_of(core, owed_s))) {
+            return false;
+        }
+        // The next relay may be replaced within seconds, so the moment of a change is tallied as soon as it is over.
+        let heeds = is_behind && may_heed;
+        let is_unclaimed = heeds && progress.claimed_s <= changed_s && until < changed_s;
+        let reaches_present =
+            owed_s > Some(until) || is_unclaimed && core.io.due(planning::end_of(core, changed_s));
+        let is_imminent = is_unclaimed && changed_s <= core.io.unix_s() + DATE_AHEAD_S + 1;
+        let is_urgent = owed_s.is_some()
+            || reaches_present
+            || heeds
+                && (duty.heeded_s != changed_s && !is_imminent
                     || core.io.due(planning::claimable_at(core, changed_s)));
         let goes_on = is_urgent || is_routine && core.io.due(duty.routine_at);
         let may_go_back =
@@ -283,17 +306,20 @@ impl Tallies {
         if !goes_on && !may_go_back {
             return !is_behind && !duty.may_go_back;
         }
-        let (channels, sight) = (lot.channels(fold), Sight::of(core, fold, keys, lot.scope));
-        if planning::is_outdated(fold, progress, &sight, &channels) {
+        let (channels, outlook) =
+            (lot.channels(fold), self.outlooks.of(core, fold, keys, lot.scope));
+        if planning::is_outdated(fold, progress, &outlook.sight, &channels) {
             debug!(?lot, "an old epoch or channel has turned up, so tallying begins again");
             (*progress, duty.has_kept_up) = (Progress::default(), false);
         }
-        let plan = if goes_on && progress.next_s <= until {
+        let last = if reaches_present { core.io.unix_s().saturating_sub(1) } else { until };
+        let plan = if goes_on && progress.next_s <= last {
             duty.heeded_s = changed_s;
             let is_daily = progress.next_s > 0 && progress.signed_s + SILENCES_SIGNED_S <= until;
             Some(Plan {
                 kind: if duty.has_kept_up { Kind::KeepingUp } else { Kind::Returning },
-                seconds: progress.next_s..=until,
+                seconds: progress.next_s..=last,
+                settled: until,
                 sources: claims::readable(core),
                 signs_silences: is_urgent || is_daily,
                 is_asked: false,
@@ -306,13 +332,13 @@ impl Tallies {
         } else {
             let wanted_before = asked_s.map(|_| u64::MAX).or(is_fresh.then_some(changed_s + 1));
             duty.may_go_back = false;
-            planning::going_back(core, fold, (progress, &sight), wanted_before.unwrap_or(0))
+            planning::going_back(core, fold, (progress, &outlook.sight), wanted_before.unwrap_or(0))
         };
         let Some(plan) = plan else { return !is_behind || asked_s.is_some() };
         let plan = Plan { is_asked: asked_s.is_some(), ..plan };
         debug!(?lot, ?plan, "tallying");
         self.running += 1;
-        duty.round = Some(Round::begin(core, comparisons, (lot.scope, channels), sight, plan));
+        duty.round = Some(Round::begin(core, comparisons, (lot.scope, channels), outlook, plan));
         false
     }
 
@@ -333,7 +359,8 @@ impl Tallies {
             let (kind, is_caused) =
                 (round.plan.kind, round.plan.signs_silences && !round.plan.is_asked);
             let progress = self.progress.get(&lot).cloned().unwrap_or_default();
-            let outcome = round.end((core, fold, keys), comparisons, progress);
+            let outcome =
+                round.end((core, fold, keys), (comparisons, &mut self.outlooks), progress);
             if kind == Kind::Back {
                 duty.failures_back = if outcome.is_some() { 0 } else { duty.failures_back + 1 };
                 let waits =
@@ -352,7 +379,7 @@ impl Tallies {
                     continue;
                 };
                 envelopes.extend(
-                    outcome.tallies.into_iter().map(|it| tallier.seal(it, &mut core.io.rng)),
+                    outcome.tallies.into_iter().map(|it| signing::seal(core, &tallier, it)),
                 );
             }
             if is_caused {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use folkmoot_protocol::ids::{ChannelId, Scope};
-use folkmoot_protocol::tally::Source;
+use folkmoot_protocol::tally::{Read, Source};
 
 use super::claims::{self, Sight};
 use super::progress::Progress;
@@ -67,7 +67,7 @@ impl LastChange {
             let lists = Vec::from_iter(RelayList::history(&fold.authority));
             let changes = lists.windows(2).filter(|it| it[0].1.listed != it[1].1.listed);
             // Messages are saved under a list for a while after the next is signed.
-            let relisted = changes.map(|it| it[1].0.at().saturating_add(MARK_SLACK_S));
+            let relisted = changes.map(|it| custody::saves_until(&it[0].1, &it[1].1, it[1].0.at()));
             // A relay can date its store as it likes.
             let latest = replaced.chain(relisted).max().unwrap_or(0);
             *self = Self { stores, second: latest.min(core.io.unix_s() + MARK_SLACK_S) };
@@ -76,15 +76,19 @@ impl LastChange {
     }
 }
 
-/// The newest date that may be claimed. A message of a later one may still be on its way.
+/// The newest date that is tallied for good. A message of a later one may still be on its way.
 pub fn last_claimable(core: &Core) -> u64 {
     core.io.unix_s().saturating_sub(lag_s(core))
 }
 
 /// When a Unix second becomes that.
 pub fn claimable_at(core: &Core, second: u64) -> Duration {
-    core.io.now
-        + Duration::from_millis(((second + lag_s(core)) * 1000).saturating_sub(core.io.unix_ms()))
+    end_of(core, second + lag_s(core) - 1)
+}
+
+/// When a Unix second is over.
+pub fn end_of(core: &Core, second: u64) -> Duration {
+    core.io.now + Duration::from_millis(((second + 1) * 1000).saturating_sub(core.io.unix_ms()))
 }
 
 fn lag_s(core: &Core) -> u64 {
@@ -112,24 +116,40 @@ pub fn going_back(
     (progress, sight): (&Progress, &Sight),
     wanted_before: u64,
 ) -> Option<Plan> {
-    let relays =
-        Vec::from_iter(core.net.urls().map(|(relay, url)| {
-            (relay, Source::of(&url), claims::first_second(core, fold, relay))
-        }));
+    let relays = Vec::from_iter(core.net.urls().map(|(relay, url)| {
+        let sources = [Source::of(&url), Source::after_loss(&url)];
+        (relay, sources, claims::claimable(core, fold, relay, &url))
+    }));
     let readable = claims::readable(core);
     let helpful = |second: u64, read: &BTreeSet<Source>| -> RelaySet {
-        let unread = relays.iter().filter(|(_, source, _)| !read.contains(source));
+        let claim = |all: &[Read]| all.iter().find(|it| it.seconds().contains(&second)).copied();
+        // What was read of a store that has since been given up says nothing of the one that was accepted in its place.
+        let unread = relays.iter().filter(|(_, sources, claimable)| match claim(claimable) {
+            Some(claim) => !read.contains(&claim.source),
+            None => !sources.iter().any(|source| read.contains(source)),
+        });
         let are_enough = unread.clone().count() >= core.saved_acks();
-        let helpful = unread.filter(|it| are_enough && it.2 <= second && readable.contains(it.0));
+        let helpful =
+            unread.filter(|it| are_enough && claim(&it.2).is_some() && readable.contains(it.0));
         helpful.map(|it| it.0).collect()
     };
-    let blind = sight.blind.iter().flat_map(|it| [*it.start(), it.end().saturating_add(1)]);
-    let turns = relays.iter().map(|it| it.2).chain(blind).chain([wanted_before]);
+    let spans = relays.iter().flat_map(|it| &it.2).map(Read::seconds);
+    let edges = spans.chain(sight.blind.iter().cloned());
+    let turns =
+        edges.flat_map(|it| [*it.start(), it.end().saturating_add(1)]).chain([wanted_before]);
     let seconds = progress.newest(turns, |second, read| {
         (second < wanted_before || !read.is_empty())
             && !sight.is_blind_at(second)
             && !helpful(second, read).is_empty()
     })?;
     let sources = helpful(*seconds.end(), &progress.sources_at(*seconds.end()));
-    Some(Plan { kind: Kind::Back, seconds, sources, signs_silences: true, is_asked: false })
+    let settled = *seconds.end();
+    Some(Plan {
+        kind: Kind::Back,
+        seconds,
+        settled,
+        sources,
+        signs_silences: true,
+        is_asked: false,
+    })
 }

@@ -22,6 +22,22 @@ pub struct Findings {
     pub ids: BTreeMap<ChannelId, Vec<(u64, ShortId)>>,
 }
 
+impl Findings {
+    /// Takes out the time after the Unix second `last`, and gives its tallies.
+    pub fn take_after(&mut self, last: u64) -> Vec<Tally> {
+        let (from, until) = self.seconds.clone().into_inner();
+        let later = from.max(last + 1)..=until;
+        let tallies = self.ids.iter().filter(|_| !later.is_empty()).flat_map(|(&channel, ids)| {
+            Tally::new(channel, later.clone(), self.read.clone(), ids.clone()).cut()
+        });
+        let tallies = tallies.collect();
+        self.seconds = from..=until.min(last);
+        self.read = self.read.iter().filter_map(|read| read.within(&self.seconds)).collect();
+        self.ids.values_mut().for_each(|ids| ids.retain(|(date, _)| *date <= last));
+        tallies
+    }
+}
+
 #[derive(Debug, Default, Clone)]
 pub struct Progress {
     /// The first Unix second that no round has come to.
@@ -30,13 +46,15 @@ pub struct Progress {
     pub rotations: u64,
     /// The value of `next_s` when the silences were last signed, or when the first round ended.
     pub signed_s: u64,
+    /// The first second that not every channel has a tally for. It is after `next_s` if the last moments were tallied early.
+    pub claimed_s: u64,
     /// In order, and none touches another of its source.
     read: Vec<Read>,
     /// For each channel, the second since which it has been silent and has had no tally.
     silent_from: Vec<(ChannelId, u64)>,
 }
 
-codec_struct!(Progress { next_s, rotations, signed_s, read, silent_from });
+codec_struct!(Progress { next_s, rotations, signed_s, claimed_s, read, silent_from });
 
 impl Progress {
     /// Those of `channels` that no round has asked about.
@@ -65,7 +83,7 @@ impl Progress {
             let from = silent_from.get(&channel).copied().filter(|_| is_continued).unwrap_or(from);
             self.silent_from.push((channel, if ids.is_empty() { from } else { self.next_s }));
             if !ids.is_empty() {
-                tallies.extend(Tally { channel, from, until, read: self.read.clone(), ids }.cut());
+                tallies.extend(Tally::new(channel, from..=until, self.read.clone(), ids).cut());
             }
         }
         tallies
@@ -77,7 +95,7 @@ impl Progress {
         let (from, until) = seconds.into_inner();
         let mut tallies = self.sign_silences();
         for (channel, ids) in ids {
-            tallies.extend(Tally { channel, from, until, read: read.clone(), ids }.cut());
+            tallies.extend(Tally::new(channel, from..=until, read.clone(), ids).cut());
         }
         self.add(read);
         tallies
@@ -88,9 +106,9 @@ impl Progress {
         for (channel, from) in self.silent_from.iter_mut().filter(|it| it.1 < self.next_s) {
             let (channel, from) = (*channel, std::mem::replace(from, self.next_s));
             let (until, read) = (self.next_s - 1, self.read.clone());
-            tallies.extend(Tally { channel, from, until, read, ids: Vec::new() }.cut());
+            tallies.extend(Tally::new(channel, from..=until, read, Vec::new()).cut());
         }
-        self.signed_s = self.next_s;
+        (self.signed_s, self.claimed_s) = (self.next_s, self.claimed_s.max(self.next_s));
         tallies
     }
 
@@ -184,6 +202,15 @@ mod tests {
         let mut progress = Progress::default();
         progress.go_on(findings(0..=9, &[1], &[5]));
         assert_eq!(claims(&progress.go_back(findings(0..=9, &[2], &[])), HALL), [(2, 0, 9)]);
+    }
+
+    #[test]
+    fn the_last_moments_are_tallied_apart_and_read_again() {
+        let (mut progress, mut found) = (Progress::default(), findings(0..=39, &[1], &[35]));
+        let early = found.take_after(9);
+        assert_eq!([HALL, ATTIC].map(|it| claims(&early, it)), [[(1, 10, 39)]; 2]);
+        assert!(progress.go_on(found).is_empty());
+        assert_eq!((progress.next_s, progress.sources_at(10).len()), (10, 0));
     }
 
     #[test]

@@ -1,11 +1,13 @@
 //! One round of tallying: a comparison that opens all that it lists, and the tallies of what it found.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::tally::Tally;
 
-use super::claims::{self, Sight};
+use super::claims;
+use super::outlook::{Outlook, Outlooks};
 use super::progress::{Findings, Progress};
 use crate::Connection;
 use crate::core::Core;
@@ -29,6 +31,8 @@ pub enum Kind {
 pub struct Plan {
     pub kind: Kind,
     pub seconds: RangeInclusive<u64>,
+    /// More can still come for the seconds after this one, so the next round reads them again.
+    pub settled: u64,
     pub sources: RelaySet,
     pub signs_silences: bool,
     /// The member waits for it, so it is not paced.
@@ -40,7 +44,7 @@ pub struct Round {
     pub plan: Plan,
     scope: Scope,
     ticket: Ticket,
-    sight: Sight,
+    outlook: Arc<Outlook>,
     /// On another a source may have another disk.
     connections: Vec<Connection>,
     rest: Patience,
@@ -61,7 +65,7 @@ impl Round {
         core: &mut Core,
         comparisons: &mut Comparisons,
         (scope, channels): (Scope, Vec<ChannelId>),
-        sight: Sight,
+        outlook: Arc<Outlook>,
         plan: Plan,
     ) -> Self {
         let (most_bytes, is_paced) = match plan.kind {
@@ -69,11 +73,11 @@ impl Round {
             Kind::Back => (ROUND_BYTES, !plan.is_asked),
             Kind::KeepingUp | Kind::Returning => (ROUND_BYTES, false),
         };
-        let draft = Draft::new(channels, most_bytes);
+        let draft = Draft::new(channels, outlook.survey.clone(), most_bytes);
         let ticket = comparisons.draft(core, scope, draft, &plan.seconds, plan.sources, is_paced);
         let connections = core.net.connections().collect();
         let (rest, stragglers) = Default::default();
-        Self { plan, scope, ticket, sight, connections, rest, stragglers }
+        Self { plan, scope, ticket, outlook, connections, rest, stragglers }
     }
 
     pub fn cancel(self, core: &mut Core, comparisons: &mut Comparisons) {
@@ -107,16 +111,17 @@ impl Round {
     pub fn end(
         self,
         (core, fold, keys): (&mut Core, &Fold, &Keys),
-        comparisons: &mut Comparisons,
+        (comparisons, outlooks): (&mut Comparisons, &mut Outlooks),
         mut progress: Progress,
     ) -> Option<Outcome> {
         let (relays, cost) = (self.read(core, comparisons), comparisons.so_far(self.ticket).cost());
         let (draft, since) = comparisons.take_draft(core, self.ticket)?;
-        let (until, sight) = (*self.plan.seconds.end(), Sight::of(core, fold, keys, self.scope));
-        let rotations = sight.opened_before(until + 1);
+        let (until, outlook) =
+            (*self.plan.seconds.end(), outlooks.of(core, fold, keys, self.scope));
+        let sight = &outlook.sight;
         if relays.is_empty()
             || !fold.is_settled()
-            || rotations != self.sight.opened_before(until + 1)
+            || sight.opened_before(until + 1) != self.outlook.sight.opened_before(until + 1)
         {
             return None;
         }
@@ -126,18 +131,25 @@ impl Round {
         };
         let (seconds, ids) = (since..=until, draft.into_ids(is_safe));
         let has_found_any = ids.values().any(|ids| !ids.is_empty());
-        let findings = Findings { read: sight.claims(core, fold, relays, &seconds), seconds, ids };
+        let mut findings =
+            Findings { read: sight.claims(core, fold, relays, &seconds), seconds, ids };
+        let early = findings.take_after(self.plan.settled);
         let mut tallies = match self.plan.kind {
             Kind::Back if findings.read.is_empty() => return None,
             Kind::Back => progress.go_back(findings),
+            _ if findings.seconds.is_empty() => Vec::new(),
             Kind::KeepingUp | Kind::Returning => {
-                progress.rotations = rotations;
+                progress.rotations = sight.opened_before(self.plan.settled + 1);
                 progress.go_on(findings)
             }
         };
         if self.plan.signs_silences {
             tallies.extend(progress.sign_silences());
         }
+        if until > self.plan.settled {
+            progress.claimed_s = until + 1;
+        }
+        tallies.extend(early);
         Some(Outcome { tallies, progress, has_found_any, cost })
     }
 }

@@ -1,7 +1,7 @@
 //! Signing tallies, and seeing them onto a majority of the relays.
 
 use folkmoot_protocol::ids::Scope;
-use folkmoot_protocol::tally::{Tallier, TallyKey};
+use folkmoot_protocol::tally::{Tallier, Tally, TallyKey};
 use folkmoot_protocol::wire::Envelope;
 use tracing::warn;
 
@@ -20,6 +20,12 @@ pub fn tallier(core: &Core, fold: &Fold, keys: &Keys, scope: Scope) -> Option<Ta
     })?;
     let tallier = TallyKey(secret).tallier(&core.me, &text_key.write_key());
     tallier.inspect_err(|error| warn!(%error, "cannot derive the key for tallies")).ok()
+}
+
+pub fn seal(core: &mut Core, tallier: &Tallier, tally: Tally) -> Envelope {
+    let now_s = core.io.unix_s();
+    let kept_s = core.net.kept_from(now_s).map(|from| now_s - from);
+    tallier.seal(Tally { kept_s, ..tally }, &mut core.io.rng)
 }
 
 /// Envelopes on their way to some relays. Only one delivery may run at a time, since they share a count of what is unanswered.

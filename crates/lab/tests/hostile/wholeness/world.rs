@@ -18,8 +18,9 @@ use crate::moot::*;
 use crate::moves::{Move, stop, urls};
 use crate::traffic::{general_address, withhold};
 
-/// For how long the owner is online when she visits: time to refill the relays and to tally them.
-const VISIT_S: u64 = 150;
+/// For how long the owner is online when she visits: time to refill the relays and to tally them, for good or only early.
+pub const VISIT_S: u64 = 150;
+pub const SHORT_VISIT_S: u64 = 15;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Weather {
@@ -50,6 +51,7 @@ pub struct World {
     rng: ChaCha8Rng,
     weather: Weather,
     blindness: Blindness,
+    visit_s: u64,
     stock_share: f64,
     listed: Range<usize>,
     down: BTreeMap<usize, Relay>,
@@ -63,7 +65,7 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, weather: Weather, blindness: Blindness) -> Self {
+    pub fn new(seed: u64, weather: Weather, blindness: Blindness, visit_s: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let count = *[1, 3, 3, 3, 5, 8].choose(&mut rng).unwrap();
         let stock_share = *[0.0, 0.0, 0.4, 1.0].choose(&mut rng).unwrap();
@@ -80,6 +82,7 @@ impl World {
             rng,
             weather,
             blindness,
+            visit_s,
             stock_share,
             listed,
             down,
@@ -185,7 +188,7 @@ impl World {
     fn visit(&mut self) {
         self.story.push(format!("a visit at {}", self.moot.unix_s()));
         self.moot.restart_as_stored(OWNER);
-        self.moot.wait(VISIT_S);
+        self.moot.wait(self.visit_s);
         if self.down.is_empty() {
             self.unsettled.clear();
         }

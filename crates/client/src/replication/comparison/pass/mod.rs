@@ -308,13 +308,13 @@ impl Pass {
         {
             self.chat.unattested = subject.unattested(fold, keys);
         }
-        let mut places = subject.places(core, fold);
-        if let Some(draft) = &job.draft {
-            places = Places { channels: draft.channels.clone(), ..Places::default() };
-        }
+        let mut places = match &job.draft {
+            Some(draft) => Places { channels: draft.channels.clone(), ..Places::default() },
+            None => subject.places(core, fold),
+        };
         // We can leave out strangers only if we know all who may write there.
         places.names_keys =
-            subject.unknown(core, fold, keys) == NOTHING_UNKNOWN && self.chat.unattested.is_empty();
+            job.unknown_now(core, fold, keys) == NOTHING_UNKNOWN && self.chat.unattested.is_empty();
         if let Some(authors) = &mut job.authors {
             let until = self.share.until;
             let Round { batch, .. } = *self.share.round.get_or_insert(Round { batch: 0, until });
@@ -332,7 +332,9 @@ impl Pass {
         let (since, until, is_whole) =
             (job.terms.since, job.terms.until, job.terms.reach == Reach::Whole);
         let dates = Dates { since, until, resumed_at: self.share.until, is_whole };
-        self.slices = Slices::new(places, subject.spans(fold, keys), dates);
+        let surveyed = job.draft.as_ref().map(|draft| draft.survey.spans_since(since));
+        let spans = surveyed.unwrap_or_else(|| subject.spans(fold, keys));
+        self.slices = Slices::new(places, spans, dates);
         Some(Stage::BetweenPages)
     }
 
