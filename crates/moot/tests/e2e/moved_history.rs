@@ -352,10 +352,8 @@ fn a_search_is_whole_without_the_first_relay_once_an_addition_has_filled_the_oth
     olive.say("on the first");
     olive.ok(["relays", "add", added[0].url(), added[1].url()]);
     world.only([]);
-    let mut search = new_device(&world, &olive, "phone").start(["search", "first", "--all"]);
-    let is_whole = search.wait().success();
-    assert!(search.output().contains("on the first"));
-    known_bug("untraced-false-alarms", is_whole);
+    let found = new_device(&world, &olive, "phone").ok(["search", "first", "--all"]);
+    assert!(found.contains("on the first"));
 }
 
 #[test]
