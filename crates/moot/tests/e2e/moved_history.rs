@@ -1,9 +1,12 @@
 //! History leaves with a relay only if the owner gives it up, and readers are then told.
 
+use std::collections::BTreeSet;
+use std::time::UNIX_EPOCH;
+
+use folkmoot_protocol::wire::Received;
 use rustix::process::Signal;
 
 use crate::harness::{Kind, Member, Relay, World, together, until};
-use crate::operating::known_bug::known_bug;
 
 #[test]
 fn given_up_history_reads_as_whole() {
@@ -57,14 +60,20 @@ fn a_private_channel_that_was_spread_between_two_replacements_is_whole() {
     let _steward = ada.steward();
     world.only(1..3);
     let [second, third] = [1, 2].map(|relay| world.relays[relay].url().to_owned());
+    let changed_s = UNIX_EPOCH.elapsed().unwrap().as_secs();
     olive.ok(["relays", "set", "--anyway", &second, &third, a.url()]);
     new_device(&world, &ada, "phone").ok(["read", "board"]);
+    // For 30 s a sender who has not heard of the change can save a post on the first two alone.
+    until("both channels have been tallied since", || {
+        let events = world.relays[2].events();
+        let events = events.iter().map(|event| Received::parse(event).unwrap());
+        let tallies = events.filter(|it| it.addresses.len() == 3 && it.write_key().is_some());
+        let since = tallies.filter(|tally| tally.created_at >= changed_s + 30);
+        BTreeSet::from_iter(since.map(|tally| tally.addresses[0])).len() == 2
+    });
     world.only([2]);
     olive.ok(["relays", "set", "--anyway", &third, a.url(), b.url()]);
-    let mut read = new_device(&world, &ada, "laptop").start(["read", "board"]);
-    let is_whole = read.wait().success();
-    assert!(read.output().contains("the minutes"));
-    known_bug("whole-history-is-called-lost", is_whole);
+    assert!(new_device(&world, &ada, "laptop").ok(["read", "board"]).contains("the minutes"));
 }
 
 #[test]
