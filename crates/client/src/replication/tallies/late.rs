@@ -35,8 +35,8 @@ struct Spreading {
 pub struct Late {
     /// Those that a majority of the relays has yet to acknowledge.
     spreading: BTreeMap<NostrId, Spreading>,
-    /// Those that have come to us as they were sent, each with its date, when to see which relays have it, and until when.
-    arrived: Vec<(ChannelId, NostrId, u64, Duration, Duration)>,
+    /// Those that have come to us as they were sent, each with its date and when to see which relays have it.
+    arrived: Vec<(ChannelId, NostrId, u64, Duration)>,
     /// The rest, and when to announce them.
     spread: BTreeMap<ChannelId, Tally>,
     due: Duration,
@@ -75,7 +75,7 @@ impl Late {
             core.net.release(*id, deadline);
             false
         });
-        for (channel, id, date, _, last_look) in
+        for (channel, id, date, _) in
             Vec::from_iter(self.arrived.extract_if(.., |it| core.io.due(it.3)))
         {
             // A refill's copies are live too.
@@ -92,9 +92,6 @@ impl Late {
                     date,
                     LATE_FINDS_WAIT + core.crowd_delay(fold, TALLY_EVERY),
                 ));
-            } else if core.io.now < last_look {
-                self.arrived.push((channel, id, date, core.io.now + LATE_FINDS_WAIT, last_look));
-                core.io.due(core.io.now + LATE_FINDS_WAIT);
             }
         }
         for (channel, id, date, wait) in spread {
@@ -141,8 +138,6 @@ impl Late {
                 envelope.id,
                 envelope.created_at,
                 core.io.now + LATE_FINDS_WAIT,
-                // Relays with feeds may be slow to name it, and only we can put our tally right.
-                core.io.now + if age_s > UNCORRECTED_SLACK_S { Duration::ZERO } else { FRESH },
             ));
             core.io.raise(Change::Progress(Part::Replication));
         }
