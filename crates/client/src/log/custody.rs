@@ -265,13 +265,16 @@ fn store(
         // We may have seen a stock relay empty a little later than the staff who recorded that.
         && (core.net.with_feeds().contains(id) || says_began > last + RESUME_SLACK_S)
     {
-        // A copy that gives no date may be whole. Before the switch of format no tally shows that, so it is believed.
+        // A copy of a folder may be whole. Before the switch of format no tally shows that, so it is believed.
         let is_earlier = format::switch(authority).is_none_or(|switch| says_began < switch.at());
-        match core.net.restored_before(id) {
-            Some(u64::MAX) if is_earlier => {}
-            Some(u64::MAX) | None => resets.push(Reset::wipe(says_began)),
-            Some(before) => resets.push(Reset { began: says_began, restored_before: before }),
-        }
+        let restored_before = match core.net.restored_before(id) {
+            Some(u64::MAX) if is_earlier => None,
+            Some(u64::MAX) => Some(core.net.copied_before(id).unwrap_or(0)),
+            before => Some(before.unwrap_or(0)),
+        };
+        resets.extend(restored_before.map(|it| Reset { began: says_began, restored_before: it }));
+        let is_a_wipe = |&first: &u64| listed_at < Some(first) && had_company(authority, first);
+        resets.extend(core.net.first_began(id).filter(is_a_wipe).map(Reset::wipe));
     }
     Relay { says_began, ..descent(resets) }
 }

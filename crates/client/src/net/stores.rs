@@ -100,6 +100,16 @@ impl Net {
         Some(store.backed_up_at.map_or(u64::MAX, |at| at.saturating_sub(MARK_SLACK_S)))
     }
 
+    /// The same for a copy of a folder, if its original served on after it was made.
+    pub fn copied_before(&self, relay: RelayId) -> Option<u64> {
+        Some(self.relays.get(&relay)?.store_date?.served_until?.saturating_sub(MARK_SLACK_S))
+    }
+
+    /// When the oldest store that a relay's is a copy of began empty.
+    pub fn first_began(&self, relay: RelayId) -> Option<u64> {
+        self.relays.get(&relay)?.store_date?.first_created_at
+    }
+
     /// The Unix second since which the owner lists a relay, once we have been connected to it.
     pub fn listed_at(&self, relay: RelayId) -> Option<u64> {
         self.relays.get(&relay)?.listed_s

@@ -33,7 +33,7 @@ pub fn owed(core: &Core, fold: &Fold, relay: RelayId) -> Option<(String, Reset)>
         && format::reset_at(&fold.authority, &url) < second
         && custody::was_in_use(core, &fold.authority, relay, second)
         && !awaits_first_fill();
-    let reset = match is_stock {
+    let reset = match is_stock || core.net.returned_at(relay).is_some() {
         _ if !is_owed => return None,
         true => Reset::wipe(second),
         false => custody::reset_of(core, fold, relay),

@@ -102,6 +102,19 @@ fn a_backup_is_believed_with_no_tally_but_hides_no_earlier_wipe() {
 }
 
 #[test]
+fn a_copy_of_a_folder_hides_no_earlier_wipe_before_the_switch_of_format() {
+    let mut moot = Moot::before_the_switch(1, true);
+    let (general, lost) = (moot.general(), post(&mut moot, "lost"));
+    wipe(&mut moot, [0]);
+    moot.wait(120);
+    let (mut stopped, now) = (stop(&mut moot, [0]), Duration::from_secs(moot.unix_s()));
+    stopped[0].1.as_mut().unwrap().restore(now);
+    start(&mut moot, stopped);
+    moot.wait(60);
+    assert!(loss(&mut moot, general).is_some_and(|gap| gap.seconds().contains(&lost)));
+}
+
+#[test]
 fn an_acceptance_outlasts_a_move_and_wipes_in_turn() {
     for is_moved in [true, false] {
         let mut moot = with_a_quiet_channel(3);
