@@ -1,6 +1,6 @@
 // Threads, pins and links to messages.
 
-import { expect, type Member, test } from "./world.ts";
+import { expect, invite, type Member, test } from "./world.ts";
 
 async function choose(member: Member, post: string, item: string) {
   await member.actOn(post, "More");
@@ -19,7 +19,6 @@ test("a thread has its own view, draft and unread mark, and keeps a mention unti
   await bede.actOn("Who is rowing", "Reply in a thread");
   await expect(bede.button("Back to #general")).toBeVisible();
   await expect(bede.box).toHaveValue("");
-  await expect(bede.post("Who is rowing")).toBeVisible();
   await bede.say("I am");
   await bede.say("And you, @Ada ?");
   await expect(bede.post("And you")).toContainText("Saved on");
@@ -45,6 +44,31 @@ test("a thread has its own view, draft and unread mark, and keeps a mention unti
   await bede.button("Back to #general").click();
   await expect(bede.box).toHaveValue("A draft for the channel");
   await bede.inspect("threads-phone");
+});
+
+test("a reply that is sent before its thread has loaded mentions whoever began it", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  await bede.intercept({ toClient: (text, pass) => /"method":"posts".*"thread":"/.test(text) || pass(text) });
+  await ada.say("Who is rowing on Saturday?");
+  await bede.actOn("Who is rowing", "Reply in a thread");
+  await expect(bede.button("Back to #general")).toBeVisible();
+  await bede.say("I am");
+  await expect.poll(() => ada.bot.mentions.map(({ text }) => text)).toEqual(["I am"]);
+  await expect(bede.post("Who is rowing")).toBeHidden();
+});
+
+test("so does one in a thread whose first post this device has never had", async ({ world }) => {
+  const [[ada], bede] = await Promise.all([world.community("Ada"), world.newcomer()]);
+  await ada.bot.call("createChannel", { private: false, change: { name: "log" } });
+  const thread = await ada.bot.say("Who is rowing on Saturday?", "log");
+  await ada.channel("log").click();
+  await expect(ada.post("Who is rowing")).toContainText("Saved on");
+  await bede.bot.call("start", { name: "Bede" });
+  await bede.bot.call("join", { link: await invite(ada.bot) });
+  await expect.poll(() => bede.bot.community).toMatchObject({ membership: "member", hold: null });
+  const channel = ada.bot.channel("log");
+  await bede.bot.call("send", { channel, text: "I am", mentions: [], thread, mentionRoot: true });
+  await expect.poll(() => ada.bot.mentions.map(({ text }) => text)).toEqual(["I am"]);
 });
 
 test("pins and links lead to their message, and a removed member's replies and forged links to nothing", async ({

@@ -164,8 +164,7 @@ function Editor({ channel, feed, reading, onIntent }: Props) {
     const isBeingChanged = () => [...(useStore.getState().seats[community]?.deliveries.values() ?? [])].some(isUnsaved);
     if (editing && said === edited()?.text && !isBeingChanged()) return onIntent(undefined);
     const answered = intent?.kind === "reply" ? intent.post : undefined;
-    // A reply in a thread answers whoever began it.
-    const addressed = [answered, feed.root].flatMap((post) => post?.author ?? []);
+    const addressed = answered ? [answered.author] : [];
     const people = [...stillNamed(named, [...met.values(), ...roles], prose(said)), ...addressed];
     const mentions = [...new Set(people.map(({ key }) => key))].filter((key) => key !== me.key);
     const sentAt = performance.now();
@@ -182,6 +181,7 @@ function Editor({ channel, feed, reading, onIntent }: Props) {
             replyTo: answered?.id,
             mentions,
             thread: feed.thread,
+            mentionRoot: true,
             files,
             unplaced,
           });

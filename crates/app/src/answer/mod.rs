@@ -80,7 +80,16 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
         ChatCall::PickRole { role, on } => {
             return command(Command::PickRole { role: role.0, on }).await;
         }
-        ChatCall::Send { channel, text, reply_to, mentions, thread, files, unplaced } => {
+        ChatCall::Send {
+            channel,
+            text,
+            reply_to,
+            mentions,
+            thread,
+            mention_root,
+            files,
+            unplaced,
+        } => {
             for record in unplaced.iter().flatten() {
                 seat.community.check_packed(&Uploaded::parse(record)?)?;
             }
@@ -91,6 +100,13 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
             }
             let files = &attached;
             let mut mentions = bare(mentions);
+            if let Some(root) = thread.filter(|_| mention_root == Some(true))
+                && let Some(author) = read::root_author(&seat, channel.0, root.0).await?
+                && author != seat.community.latest_view().await?.me()
+                && !mentions.contains(&author)
+            {
+                mentions.push(author);
+            }
             if text.contains('@') {
                 let view = seat.community.latest_view().await?;
                 let former = seat.community.former_members(view.clone()).await?;

@@ -132,6 +132,8 @@ pub enum ChatCall {
         mentions: Vec<Id<MemberKey>>,
         /// The root of the thread to post in.
         thread: Option<Id<MessageId>>,
+        /// Also mentions whoever began that thread.
+        mention_root: Option<bool>,
         /// The `record` of each uploaded file.
         files: Option<Vec<String>>,
         /// Those of them that were given with `later`, and that `place` has not uploaded.
