@@ -43,6 +43,26 @@ test("a backup and a restore say what they hold, and a join or a create asks for
   await expect(laptop.button("Save a new backup")).toBeHidden();
 });
 
+test("a backup whose tab was closed counts only if its file was written", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  let isMade = false;
+  await ada.intercept({
+    toPage(text, pass) {
+      if (JSON.parse(text).result?.file) isMade = true;
+      else pass(text);
+    },
+  });
+  await ada.button(world.site ? "Save a backup" : "Save a new backup").click();
+  await ada.page.getByLabel("Passphrase", { exact: true }).fill(SECRET);
+  await ada.page.getByLabel("Passphrase again").fill(SECRET);
+  await ada.button("Save backup").click();
+  await expect.poll(() => isMade).toBe(true);
+  await ada.page.close();
+  // The account is pushed ahead of the reply.
+  await ada.bot.call("draftKey", {});
+  expect(ada.bot.account).toMatchObject({ backedUp: world.site ? [] : [ada.bot.community?.id] });
+});
+
 test("the token alone neither gets the key nor changes its passphrase", NATIVE, async ({ world }) => {
   const [ada] = await world.community("Ada");
   const answer = await ada.bot.call("backup", { passphrase: "chosen by a thief" });

@@ -241,18 +241,40 @@ test("a community whose files are damaged is fetched again from the list", NATIV
   expect(readFileSync(join(ada.app.home, "damaged", aside, "state.db"), "utf8")).toContain("not a database");
 });
 
-test("a device that is restored while a request waits says so, and drops it once it is withdrawn", async ({
-  world,
-}) => {
+/** Someone whose request to join waits for approval. */
+async function applicant(world: World): Promise<Member> {
   const [[ada], bede] = await Promise.all([world.community("Ada"), world.newcomer()]);
   const { link } = await ada.bot.call("createInvite", { needsApproval: true, withholdsHistory: false });
   await bede.bot.call("start", { name: "Bede" });
   await bede.bot.call("join", { link: link ?? "" });
   await expect(bede.text("Waiting for a moderator to approve")).toBeVisible();
+  return bede;
+}
+
+test("a request is listed before its backup is given, so a restored device never says no", async ({ world }) => {
+  const bede = await applicant(world);
+  await expect.poll(() => bede.bot.community?.caughtUp).toBe(true);
   const file = await bede.backup(SECRET);
-  // The request is listed on the backup's relays only once there is a backup.
-  await expect(() => bede.bot.call("restore", { from: world.relays[0]?.url ?? "" })).toPass();
+  await bede.client.kill();
   const phone = await restore(world, file);
+  const verdict = phone.text(/You asked to join on another device|You are not a member/);
+  await expect(verdict).toContainText("You asked to join");
+});
+
+test("a restored device looks again for a request that was listed late", async ({ world }) => {
+  const bede = await applicant(world);
+  const { file } = await bede.bot.call("backup", { passphrase: SECRET, uncounted: true });
+  const phone = await restore(world, await bede.client.fetch(file));
+  await expect(phone.text("You are not a member")).toBeVisible();
+  await bede.bot.call("countBackup", { file });
+  await expect(phone.text("You asked to join on another device.")).toBeVisible();
+});
+
+test("a device that is restored while a request waits says so, and drops it once it is withdrawn", async ({
+  world,
+}) => {
+  const bede = await applicant(world);
+  const phone = await restore(world, await bede.backup(SECRET));
   await expect(phone.text("You asked to join on another device.")).toBeVisible();
 
   await bede.bot.call("leave", {});

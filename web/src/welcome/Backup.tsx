@@ -76,20 +76,24 @@ export function BackupForm({ beside, onDone }: { beside?: ReactNode; onDone(): v
 
   const handOver = async (isOpen: () => boolean) => {
     const passphrases = checked();
-    const saved = await call("backup", passphrases);
+    const saved = await call("backup", { ...passphrases, uncounted: isSite });
     // The backup is made, and must be handed over whatever becomes of this.
     if (protect && isOpen())
       await call("protect", passphrases).then(
         () => isOpen() || toast("Folkmoot will ask for the backup’s passphrase when it starts."),
         (error) => complain(`No passphrase was set. ${messageOf(error)}`),
       );
-    if (isSite) download(saved.file);
+    if (isSite) {
+      download(saved.file);
+      // Without that, the app only goes on asking for a backup.
+      await call("countBackup", { file: saved.file }).catch(console.warn);
+    }
     const { account } = useStore.getState();
     if (account?.state === "ready") prefer({ keySaved: account.npub });
     if (isOpen()) setSaved(saved);
     else toast(`Your backup is ${isSite ? "among your downloads" : `at ${saved.file}`}.`);
   };
-  // The client counts the backup as saved, so the page must stay to hand it over.
+  // The page must stay to hand it over.
   const save = (isOpen: () => boolean) => {
     const stay = (event: Event) => event.preventDefault();
     addEventListener("beforeunload", stay);

@@ -25,7 +25,7 @@ interface Step {
 /** Most relays answer within a second, and a slow line takes a few. */
 const DEAD_AFTER_MS = 10_000;
 
-function steps(community: Community, isDead: boolean, isAskedElsewhere: boolean): Step[] {
+function steps(community: Community, isDead: boolean, isAskedElsewhere: boolean, isUnchecked: boolean): Step[] {
   const { relays, relaysReached, hold, caughtUp, joining, membership } = community;
   const admitted = membership === "member";
   const reached = hold?.kind !== "offline" && (relaysReached > 0 || caughtUp);
@@ -69,7 +69,7 @@ function steps(community: Community, isDead: boolean, isAskedElsewhere: boolean)
     {
       title: "Checking the community’s records",
       detail: "Your app verifies every role and ban for itself.",
-      done: reached && membership !== "unknown",
+      done: reached && membership !== "unknown" && !(membership === "outside" && isUnchecked),
     },
     { ...answer(), done: admitted },
     { title: "Receiving the key", done: false },
@@ -82,7 +82,8 @@ export function Threshold() {
   const isAskedElsewhere = useStore(
     ({ account }) => account?.state === "ready" && account.askedElsewhere.includes(community.id),
   );
-  const all = steps(community, useSettled(isSilent, DEAD_AFTER_MS, false) && isSilent, isAskedElsewhere);
+  const isUnchecked = useStore(({ account }) => account?.state === "ready" && account.unchecked.includes(community.id));
+  const all = steps(community, useSettled(isSilent, DEAD_AFTER_MS, false) && isSilent, isAskedElsewhere, isUnchecked);
   const current = all.findIndex((step) => !step.done);
   const failed = all[current]?.failed;
   const anotherInvite = (

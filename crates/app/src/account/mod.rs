@@ -49,6 +49,8 @@ pub struct Account {
     pub(crate) pushes: Pushes,
     pushed: Mutex<Option<api::Account>>,
     host: Host,
+    /// The last backup that may not have reached the member: where it is, and the communities in it.
+    uncounted_backup: Mutex<Option<(String, Vec<Address>)>>,
     /// Held through each call, so that two tabs cannot both open one community.
     turn: tokio::sync::Mutex<()>,
 }
@@ -71,6 +73,7 @@ impl Account {
             pushes: Pushes::default(),
             pushed: Mutex::default(),
             host,
+            uncounted_backup: Mutex::default(),
             turn: tokio::sync::Mutex::default(),
         });
         match home {
@@ -175,6 +178,7 @@ impl Account {
                     .collect(),
                 restorable: devices.restorable(&self.relays()).into_iter().map(Id).collect(),
                 asked_elsewhere: devices.asked_elsewhere().into_iter().map(Id).collect(),
+                unchecked: devices.unchecked().into_iter().map(Id).collect(),
                 other_devices: devices.others(),
                 settings: devices.settings(),
             },
@@ -303,6 +307,7 @@ impl Account {
                     self.devices()?.borrow(address.community);
                     outcome = outcome.and(self.join(Link::Address(address)).await.map(drop));
                 }
+                self.devices()?.ask();
                 outcome?;
             }
             AccountCall::Unlock { passphrase, key } => {
@@ -320,8 +325,21 @@ impl Account {
             AccountCall::Protect { passphrase, current } => {
                 self.home_given(current).await?.protect(passphrase).await?;
             }
-            AccountCall::Backup { passphrase, current } => {
-                return Ok(json!(self.backup(self.home_given(current).await?, passphrase).await?));
+            AccountCall::Backup { passphrase, current, uncounted } => {
+                let (saved, addresses) =
+                    self.backup(self.home_given(current).await?, passphrase).await?;
+                match uncounted {
+                    Some(true) => {
+                        *lock(&self.uncounted_backup) = Some((saved.file.clone(), addresses))
+                    }
+                    _ => self.count_backup(addresses).await?,
+                }
+                return Ok(json!(saved));
+            }
+            AccountCall::CountBackup { file } => {
+                let made = lock(&self.uncounted_backup).take_if(|(last, _)| *last == file);
+                let (_, addresses) = made.context("that is not the last backup that was made")?;
+                self.count_backup(addresses).await?;
             }
             AccountCall::DraftKey => {
                 let key = self.home()?.identity().key().secret().derive("folkmoot/1/drafts", &[]);
@@ -367,7 +385,7 @@ impl Account {
         self.home()
     }
 
-    async fn backup(&self, home: Home, passphrase: String) -> Result<BackupSaved> {
+    async fn backup(&self, home: Home, passphrase: String) -> Result<(BackupSaved, Vec<Address>)> {
         ensure!(!passphrase.is_empty(), "a backup needs a passphrase");
         let on_disk = async { anyhow::Ok(self.reread_home().await.map(|()| home.communities())??) };
         let listings = on_disk.await.unwrap_or_else(|error| {
@@ -399,14 +417,20 @@ impl Account {
         blocking(move || {
             let contents = Backup { name: home.name(), key, communities };
             let file = save(home.dir(), &contents)?.display().to_string();
-            // A backup is needed most when the disk is failing.
-            if let Err(error) = home.set_backed_up(addresses) {
-                tracing::warn!("cannot note that a backup was saved: {error}");
-            }
             let communities = contents.communities.into_iter().map(|one| one.name).collect();
-            Ok(BackupSaved { file, communities })
+            Ok((BackupSaved { file, communities }, addresses))
         })
         .await?
+    }
+
+    async fn count_backup(&self, addresses: Vec<Address>) -> Result<()> {
+        let home = self.home()?;
+        // A backup is needed most when the disk is failing.
+        if let Err(error) = blocking(move || home.set_backed_up(addresses)).await? {
+            tracing::warn!("cannot note that a backup was saved: {error}");
+        }
+        self.devices()?.list_requests(self).await;
+        Ok(())
     }
 
     pub async fn close(&self) -> Result<()> {

@@ -65,6 +65,8 @@ pub struct Devices {
     correction_ms: AtomicI64,
     /// The account has been sent to a new device in this run. Its receipt may never come, though it has the account.
     has_granted: AtomicBool,
+    /// A round has ended in this run.
+    has_looked: AtomicBool,
     /// Since when this device has been in each community that another has unlisted.
     disputed: Mutex<BTreeMap<CommunityId, Instant>>,
     /// How often the member had been removed from each community, when she was last seen in it.
@@ -99,6 +101,7 @@ impl Devices {
             wished: Notify::new(),
             correction_ms: AtomicI64::new(0),
             has_granted: AtomicBool::new(false),
+            has_looked: AtomicBool::new(false),
             disputed: Mutex::default(),
             removals: Mutex::default(),
             runs: Mutex::default(),
@@ -195,6 +198,14 @@ impl Devices {
 
     pub fn asked_elsewhere(&self) -> BTreeSet<CommunityId> {
         lock(&self.notes).asked_elsewhere()
+    }
+
+    /// The communities from a backup, until the list has been looked for.
+    pub fn unchecked(&self) -> Vec<CommunityId> {
+        match self.has_looked.load(Ordering::Relaxed) {
+            true => Vec::new(),
+            false => lock(&self.notes).unheard_of(),
+        }
     }
 
     /// It is opened because the list or a backup has it.

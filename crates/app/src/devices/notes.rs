@@ -218,11 +218,24 @@ impl Notes {
 
     /// Whether this device has it only by hearsay, and the list says that she has since withdrawn from it or removed it.
     pub fn is_stale(&self, id: CommunityId) -> bool {
-        let was_listed = self.knows_of(id)
-            || self.account.under::<Value>(&format!("{REQUEST}{id}/")).next().is_some();
         self.borrowed.contains(&id)
-            && was_listed
+            && self.was_listed(id)
             && addresses(&self.account).all(|listed| listed.community != id)
+    }
+
+    fn was_listed(&self, id: CommunityId) -> bool {
+        self.knows_of(id)
+            || self.account.under::<Value>(&format!("{REQUEST}{id}/")).next().is_some()
+    }
+
+    /// The communities from a backup of which the list says nothing. The device that made it may have yet to list its request.
+    pub fn unheard_of(&self) -> Vec<CommunityId> {
+        self.borrowed.iter().copied().filter(|&id| !self.was_listed(id)).collect()
+    }
+
+    /// Whether this device has listed a request that still waits.
+    pub fn is_asking(&self) -> bool {
+        !self.requested.is_empty()
     }
 
     /// Returns whether no backup was known to name this relay.

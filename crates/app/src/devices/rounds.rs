@@ -20,7 +20,7 @@ use futures_util::stream::FuturesUnordered;
 use super::{ACCOUNT, Devices, Wishes, notes};
 use crate::limits::{
     ALONE_ROUND_GAP, ASKED_ROUND_GAP, BECKONED_ROUND_GAP, DEVICES_POLL, FAILED_ROUND_GAP,
-    MARKS_ROUND_GAP, MENTION_ROUND_GAP, READ_MENTION_ROUND_GAP, RELIST_AFTER,
+    LISTING_PATIENCE, MARKS_ROUND_GAP, MENTION_ROUND_GAP, READ_MENTION_ROUND_GAP, RELIST_AFTER,
 };
 use crate::seat::Seat;
 use crate::{Account, lock, now_ms};
@@ -33,7 +33,7 @@ struct Rounds {
     last: Instant,
     /// The relays that a round has tried since the start.
     visited: BTreeSet<String>,
-    /// How long after the last round to repeat it, if a community's relays all failed.
+    /// How long after the last round to repeat it, if a community's relays all failed, or the list may yet tell of a request.
     retry: Option<Duration>,
     /// The entries of the list that a community which is out of reach has been pointed to.
     followed: BTreeSet<(Vec<String>, Option<EventId>)>,
@@ -138,13 +138,18 @@ impl Rounds {
         for (url, communities) in tour {
             visits.push(visit(url, communities));
         }
+        let (has_relays, mut has_answer) = (!visits.is_empty(), false);
         let mut outcome = devices.apply(account).await;
         while let Some(served) = visits.next().await {
+            has_answer |= served.is_some();
             unserved.retain(|id| !served.iter().flatten().any(|served| served == id));
             outcome = outcome.and(devices.apply(account).await);
         }
         let longer = |pause: Duration| (pause * 2).min(ALONE_ROUND_GAP);
-        self.retry = (!unserved.is_empty()).then(|| self.retry.map_or(FAILED_ROUND_GAP, longer));
+        devices.has_looked.fetch_or(has_relays, Ordering::Relaxed);
+        let is_unfinished = !unserved.is_empty()
+            || has_relays && (!has_answer || !lock(&devices.notes).unheard_of().is_empty());
+        self.retry = is_unfinished.then(|| self.retry.map_or(FAILED_ROUND_GAP, longer));
         self.last = Instant::now();
         let served = &visited - &unserved;
         for seat in account.seats().iter().filter(|seat| served.contains(&seat.community.id())) {
@@ -237,6 +242,18 @@ impl Devices {
         is_changed |= self.note_name(&mut lock(&self.notes));
         lock(&self.wishes).is_changed |= is_changed;
         tour
+    }
+
+    /// Gives the relays that a new backup names this device's requests to join, without waiting for a round. Only those tell
+    /// a restored device that she has asked, and this one may be closed as soon as the backup is saved.
+    pub async fn list_requests(&self, account: &Account) {
+        let tour = self.look_around(account).await;
+        lock(&self.notes).note_in_use(now_ms());
+        // As in a round, the relays must not have this device's id before its disk does.
+        if lock(&self.notes).is_asking() && self.store().await.is_ok() {
+            let visits = Vec::from_iter(tour.iter().map(|(url, ids)| self.visit(url, ids)));
+            _ = timeout(LISTING_PATIENCE, join_all(visits)).await;
+        }
     }
 
     /// Has the other devices make a round, if its relays have just been given a name or a device that they cannot know of.

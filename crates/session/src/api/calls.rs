@@ -40,6 +40,12 @@ pub enum AccountCall {
     Backup {
         passphrase: String,
         current: Option<String>,
+        /// The caller has yet to hand the file to the member, so it counts as saved only after `countBackup`.
+        uncounted: Option<bool>,
+    },
+    /// Says that the last `uncounted` backup, which is at `file`, has reached the member.
+    CountBackup {
+        file: String,
     },
     /// Gives 32 bytes that only this account has, for a page to encrypt what it stores.
     DraftKey,

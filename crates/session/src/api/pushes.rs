@@ -102,6 +102,8 @@ pub enum Account {
         /// The communities that another of the member's devices is asking to join.
         #[serde(rename = "askedElsewhere")]
         asked_elsewhere: Vec<Id<CommunityId>>,
+        /// The communities from a backup, until the relays have been asked whether another device is asking to join them.
+        unchecked: Vec<Id<CommunityId>>,
         /// How many other devices have lately used the account.
         #[serde(rename = "otherDevices")]
         other_devices: usize,
