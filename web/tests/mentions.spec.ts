@@ -20,3 +20,16 @@ test("a completed name that has been deleted is not mentioned by a longer one", 
   const [post] = await anabel.bot.call("search", { text: "surprise", limit: 1 });
   expect(post?.mentions.map(({ name }) => name)).toEqual(["Anabel"]);
 });
+
+test("the app says so for as long as older mentions are still coming", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  let areComing = true;
+  await ada.intercept({
+    toPage: (text, pass) => pass(text.replace(/"mentionsComing":\w+/, `"mentionsComing":${areComing}`)),
+  });
+  await expect(ada.text("Older mentions are still coming")).toBeVisible();
+  await ada.inspect("mentions-coming");
+  areComing = false;
+  await ada.bot.call("createChannel", { private: false, change: { name: "log" } });
+  await expect(ada.text("Older mentions are still coming")).toBeHidden();
+});

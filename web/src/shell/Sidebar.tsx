@@ -26,7 +26,7 @@ import { complain, openDialog, setDrawer } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
 import { go, href } from "../state/route";
 import { useStore } from "../state/store";
-import { nowIn } from "../state/time";
+import { nowIn, useSettled } from "../state/time";
 import { IconButton } from "../ui/Button";
 import { Menu, MenuItem } from "../ui/Overlay";
 import { Arms, Name } from "../ui/Person";
@@ -80,6 +80,7 @@ export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: st
           <DirectList current={current} />
         </>
       )}
+      <MentionsComing />
       <BackupOffer />
       {isOnlySteward && (
         <Button className="nav-link only-steward" onPress={() => openDialog(<StewardsDialog />)}>
@@ -100,6 +101,20 @@ export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: st
         </a>
       </div>
     </nav>
+  );
+}
+
+/** A gap in the mentions is often filled within this. */
+const BLINK_MS = 2000;
+
+/** After a long absence only the newest mentions come at once, so the counts above may be too low. */
+function MentionsComing() {
+  const { mentionsComing } = useCommunity();
+  if (!useSettled(mentionsComing, BLINK_MS) || !mentionsComing) return null;
+  return (
+    <p className="note waiting mentions-coming" role="status">
+      Older mentions are still coming, so some may not be counted yet.
+    </p>
   );
 }
 
