@@ -379,7 +379,7 @@ impl Direct {
             let is_all_kept = !self.keeping.is_fetching()
                 && self.choices.are_told(fold)
                 && self.parting.lacks_nothing();
-            if has_choices {
+            if has_choices || fold.conversations.carried.is_some() {
                 self.restoring.drive(core, fold, keys, is_all_kept && fold.is_member());
             }
             self.note_endings(core, fold, is_all_kept && !has_backlog);

@@ -1,7 +1,7 @@
 //! Nobody else can copy a direct conversation, so its members put it back after a change of relays or a wipe.
 
 use folkmoot_client::{Cause, ConversationState, Event, Gaps};
-use folkmoot_protocol::direct::{Pair, Stance, Voucher};
+use folkmoot_protocol::direct::{Choice, Pair, Stance, Voucher};
 use folkmoot_protocol::wire::Received;
 
 use crate::direct::{decide, dm, got, history, state};
@@ -203,6 +203,21 @@ fn block_is_left_behind_by_a_move() {
     visit(&mut moot, YUL);
     assert!(!lacks_choices(&moot, laptop));
     assert_eq!(state(&moot, laptop, MEG), Some(ConversationState::Blocked));
+}
+
+#[test]
+fn a_wiped_relay_is_given_the_note_of_someone_who_has_made_no_choice() {
+    let mut moot = talked(OLD.end, true);
+    Move::new(&mut moot).in_full();
+    moot.wait(60);
+    let address = Choice::address(&moot.secret_key(ANN)).to_string();
+    let has_note = |moot: &Moot| {
+        moot.relays[NEW.start].as_ref().unwrap().events().any(|json| json.contains(&address))
+    };
+    assert!(has_note(&moot));
+    moot.relays[NEW.start].as_mut().unwrap().wipe();
+    moot.wait(60);
+    assert!(has_note(&moot));
 }
 
 #[test]
