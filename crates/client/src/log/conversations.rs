@@ -14,6 +14,7 @@ use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::Tag;
 
 use super::filters;
+use super::purges;
 use super::rules::{self, Act};
 use crate::limits::{CONVERSATIONS_HEARD, CONVERSATIONS_IN_USE, NOTE_AGAIN_MS};
 use crate::log::fold::Fold;
@@ -135,6 +136,12 @@ impl Entry {
 
     pub fn has_ended(&self, authority: &Authority) -> bool {
         !authority.is_member(Scope::Community, self.pair.peer())
+    }
+
+    /// A ban clears up after a spammer, and a pardon that leaves his posts hidden brings no request back either.
+    fn is_taken_back(&self, authority: &Authority) -> bool {
+        let peer = self.pair.peer();
+        authority.is_banned(peer) || self.activity.heard_ms < purges::kept_until(authority, peer)
     }
 
     /// The Unix millisecond since which `author` is blocked here.
@@ -315,8 +322,7 @@ impl View {
         let is_unverified = self.is_withheld(entry) && self.may_precede_its_bar(entry);
         let state = match entry.state() {
             _ if is_unverified => ConversationState::Request,
-            // So that a ban clears up after a spammer.
-            ConversationState::Request if self.authority().is_banned(entry.pair.peer()) => {
+            ConversationState::Request if entry.is_taken_back(self.authority()) => {
                 ConversationState::Closed
             }
             state => state,

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use folkmoot_client::{Act, Command, Event, Hidden, Setting, StaffCommand};
+use folkmoot_client::{Act, Command, ConversationState, Event, Hidden, Setting, StaffCommand};
 use folkmoot_protocol::control::{Extension, Field};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::message::Body;
 use folkmoot_session::audit::{self, Late};
 use folkmoot_session::staff;
 
-use crate::direct::{conversation, dm};
+use crate::direct::{conversation, dm, state};
 use crate::member_roles::view;
 use crate::moot::*;
 
@@ -134,4 +134,19 @@ fn a_bare_unban_brings_back_no_purged_post() {
     let mut moot = spammed_and_purged(Moot::before_the_switch(3, true));
     let (now, unban) = (moot.now_for(ANN), StaffCommand::Unban(vec![moot.key(XAN)]));
     assert!(moot.members[ANN].client.handle_command(now, Command::Staff(unban)).is_err());
+}
+
+#[test]
+fn a_purged_raiders_request_leaves_the_list_and_a_pardon_does_not_bring_it_back() {
+    let mut moot = Moot::on(3, true);
+    dm(&mut moot, XAN, YUL, "spam");
+    assert_eq!(state(&moot, YUL, XAN), Some(ConversationState::Request));
+    purge_xan(&mut moot, MEG);
+    assert_eq!(state(&moot, YUL, XAN), Some(ConversationState::Closed));
+    pardon_xan(&mut moot, false);
+    xan_returns(&mut moot);
+    assert_eq!(state(&moot, YUL, XAN), Some(ConversationState::Closed));
+    dm(&mut moot, XAN, YUL, "sorry");
+    moot.wait(10);
+    assert_eq!(state(&moot, YUL, XAN), Some(ConversationState::Request));
 }
