@@ -1,4 +1,4 @@
-import { MessageCircle, Plus } from "lucide-react";
+import { CircleAlert, MessageCircle, Plus } from "lucide-react";
 import { use, useState } from "react";
 import { PeopleList } from "../people/PeopleList";
 import { CommunityId, useAsk, useCommunity, useSeat } from "../state/community";
@@ -18,6 +18,7 @@ export function DirectList({ current }: { current?: string }) {
   const id = use(CommunityId);
   const all = useSeat((seat) => seat.conversations.all);
   const unread = useSeat((seat) => seat.unread);
+  const isHolding = useSeat((seat) => seat.conversations.heldRequests > 0);
   const recent = all.filter(({ state }) => state === "open").filter((one, i) => i < RECENT || unread.has(one.channel));
   const shown = all.filter((one) => one.channel === current || recent.includes(one));
   return (
@@ -30,6 +31,7 @@ export function DirectList({ current }: { current?: string }) {
           onClick={uncover}
         >
           <MessageCircle /> <span>Direct messages</span>
+          {isHolding && <CircleAlert role="img" aria-label="Some requests are held" />}
           <Count
             of={all.filter(({ state, unverified }) => state === "request" && !unverified).length}
             label="requests"

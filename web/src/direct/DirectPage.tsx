@@ -10,7 +10,7 @@ import { href } from "../state/route";
 import { steadyRows } from "../ui/aim";
 import { Button } from "../ui/Button";
 import { Switch } from "../ui/Form";
-import { moment } from "../ui/format";
+import { count, moment } from "../ui/format";
 import { Paged } from "../ui/Paged";
 import { Arms, Name } from "../ui/Person";
 import { Decisions } from "./Decisions";
@@ -18,7 +18,7 @@ import { NewConversationDialog } from "./DirectList";
 
 export function DirectPage() {
   const ask = useAsk();
-  const { all, takesRequests, mayLackEarlier, withholdsRequests, moreRequests } = useSeat((seat) => seat.conversations);
+  const { all, takesRequests, mayLackEarlier, heldRequests, withholdsRequests, moreRequests } = useSeat((seat) => seat.conversations);
   const { request, doubted, open, blocked } = Object.groupBy(all, ({ state, unverified }) =>
     unverified ? "doubted" : state,
   );
@@ -37,6 +37,12 @@ export function DirectPage() {
           <p className="note waiting" role="status">
             The relays have changed or lost data, so earlier conversations and blocks may be missing until one of your
             earlier devices has been online. If there is none, block again whom you had, and switch requests off and on.
+          </p>
+        )}
+        {heldRequests > 0 && (
+          <p className="note waiting" role="status">
+            Not shown meanwhile: {count(heldRequests, "request")} from members whom you may have blocked.{" "}
+            <Button action={() => ask("takeRequests", { on: true })}>Go on without my earlier blocks</Button>
           </p>
         )}
         {withholdsRequests && (

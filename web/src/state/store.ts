@@ -88,6 +88,7 @@ export function applyPush(push: Push) {
         all: [],
         takesRequests: true,
         mayLackEarlier: false,
+        heldRequests: 0,
         withholdsRequests: false,
         moreRequests: false,
       };

@@ -445,10 +445,12 @@ impl Direct {
         };
         let lacks_choices =
             are_left_behind || self.choices.are_read() && self.choices.may_be_hidden(core, fold);
-        let all = &fold.conversations;
-        if (all.wiped, all.left_until, all.lacks_choices) != (wiped, left_until, lacks_choices) {
+        let closed = || fold.earlier_lists.iter().map(|list| list.closed_s);
+        let lacked_until = if lacks_choices { closed().fold(left_until, u64::max) } else { 0 };
+        let (all, found) = (&fold.conversations, (wiped, left_until, lacks_choices, lacked_until));
+        if (all.wiped, all.left_until, all.lacks_choices, all.lacked_until) != found {
             let all = edit(fold);
-            (all.wiped, all.left_until, all.lacks_choices) = (wiped, left_until, lacks_choices);
+            (all.wiped, all.left_until, all.lacks_choices, all.lacked_until) = found;
             core.io.emit(Event::Conversations);
         }
     }

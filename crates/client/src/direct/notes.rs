@@ -220,8 +220,9 @@ fn judge(
     let is_shut_out = state == ConversationState::Closed && !fold.conversations.takes_requests();
     let Some(channel) = is_wanted.then(|| table.ensure(core, fold, from)).flatten() else { return };
     // By our clock, or backdating would get round it.
-    let is_barred =
-        bar_to_beginning(&fold.authority, (from, core.key()), core.io.unix_s()).is_some();
+    let is_barred = bar_to_beginning(&fold.authority, (from, core.key()), core.io.unix_s())
+        .is_some()
+        || fold.conversations.may_be_blocked(&fold.authority, from);
     table.update(core, fold, channel, |activity| {
         activity.heard_ms = activity.heard_ms.max(notes.last_ms);
         activity.is_deferred = is_shut_out || (is_new && is_barred);
@@ -235,6 +236,9 @@ fn end_deferrals(core: &mut Core, fold: &mut Fold, table: &mut Table) {
     let deferred = fold.conversations.iter().filter(|entry| entry.activity.is_deferred);
     for (channel, peer) in Vec::from_iter(deferred.map(|entry| (entry.channel, entry.pair.peer())))
     {
+        if fold.conversations.may_be_blocked(&fold.authority, peer) {
+            continue;
+        }
         let now = core.io.unix_s();
         let is_new = fold.conversations.get(channel).is_some_and(|entry| entry.choice.is_none());
         match bar_to_beginning(&fold.authority, (peer, core.key()), now).filter(|_| is_new) {

@@ -54,7 +54,7 @@ pub struct Activity {
     pub written_ms: u64,
     /// Our latest note that a majority of the relays has taken.
     pub noted_ms: u64,
-    /// Its first note came while its sender was timed out or locked down, or requests were off. It is not read unasked until that is over.
+    /// Its first note came while its sender was timed out or locked down, might have been blocked, or requests were off. It is not read unasked until that is over.
     pub is_deferred: bool,
     /// The Unix second from which it may have envelopes that we have not kept.
     pub unkept_from: Option<u64>,
@@ -222,6 +222,8 @@ pub struct Conversations {
     pub left_until: u64,
     /// Whether this device may lack some of the choices from before then.
     pub lacks_choices: bool,
+    /// If so, the Unix second by which those were made.
+    pub lacked_until: u64,
     /// The Unix second from which requests have been dropped for lack of room. They are looked for again when there is some.
     pub dropped_from: Option<u64>,
     /// Those whose messages are received though they are not followed.
@@ -269,6 +271,14 @@ impl Conversations {
 
     pub fn takes_requests(&self) -> bool {
         self.requests.is_none_or(|choice| choice.stance != Stance::Blocked)
+    }
+
+    /// Whether the choices that this device lacks may block `peer`. They cannot name someone who was first admitted later.
+    pub fn may_be_blocked(&self, authority: &Authority, peer: MemberKey) -> bool {
+        self.lacks_choices && self.with(peer).is_none_or(|entry| entry.choice.is_none()) && {
+            let admissions = authority.admissions(Scope::Community, peer);
+            admissions.iter().map(|it| it.at()).min().unwrap_or(0) <= self.lacked_until
+        }
     }
 
     pub fn insert(&mut self, pair: Pair, activity: Activity) -> ChannelId {
@@ -333,6 +343,11 @@ impl View {
 
     /// Whether it would be a request, but for a lockdown or its sender's timeout.
     fn is_withheld(&self, entry: &Entry) -> bool {
+        self.is_deferred_request(entry)
+            && !self.conversations.may_be_blocked(self.authority(), entry.pair.peer())
+    }
+
+    fn is_deferred_request(&self, entry: &Entry) -> bool {
         entry.activity.is_deferred
             && entry.state() == ConversationState::Closed
             && !entry.has_ended(self.authority())
@@ -388,6 +403,12 @@ impl View {
     /// Whether some request is not shown until its sender's timeout, or a lockdown, is over.
     pub fn withholds_requests(&self) -> bool {
         self.conversations.iter().any(|it| self.is_withheld(it) && !self.may_precede_its_bar(it))
+    }
+
+    /// How many requests are not shown because the choices that this device lacks may block their senders.
+    pub fn held_requests(&self) -> usize {
+        let deferred = self.conversations.iter().filter(|it| self.is_deferred_request(it));
+        deferred.filter(|it| !self.is_withheld(it)).count()
     }
 
     /// Whether there are more requests than are listed. They come once some of those have been answered.

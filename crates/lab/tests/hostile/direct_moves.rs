@@ -1,6 +1,6 @@
 //! Nobody else can copy a direct conversation, so its members put it back after a change of relays or a wipe.
 
-use folkmoot_client::{Cause, ConversationState, Event, Gaps};
+use folkmoot_client::{Cause, Command, ConversationState, Event, Gaps};
 use folkmoot_protocol::direct::{Choice, Pair, Stance, Voucher};
 use folkmoot_protocol::wire::Received;
 
@@ -71,7 +71,7 @@ fn nothing_is_lost_of_a_conversation_that_goes_on_all_through_a_move() {
         if ticks % 5 == 0 {
             sent += 1;
             let body = folkmoot_protocol::message::Body::text(sent.to_string());
-            moot.command([XAN, YUL][sent % 2], folkmoot_client::Command::Send { channel, body });
+            moot.command([XAN, YUL][sent % 2], Command::Send { channel, body });
         }
     });
     moving.in_full();
@@ -228,7 +228,40 @@ fn new_message_after_a_move_is_never_listed() {
     moot.wait(60);
     let phone = new_device(&mut moot, XAN);
     dm(&mut moot, YUL, XAN, "4");
+    // The phone cannot know whether Xan has blocked Yul.
+    assert_eq!(held_requests(&moot, phone), 1);
+    moot.command(phone, Command::TakeRequests(true));
+    moot.wait(3);
     assert!(got(&moot, phone).contains(&"4"));
+}
+
+fn held_requests(moot: &Moot, device: usize) -> usize {
+    moot.members[device].client.view().held_requests()
+}
+
+#[test]
+fn requests_wait_for_the_blocks_that_a_move_left_behind_unless_their_senders_came_later() {
+    let mut moot = talked(OLD.end, true);
+    stop(&mut moot, [YUL]);
+    Move::new(&mut moot).in_full();
+    moot.wait(600);
+    let (laptop, invite) = (new_device(&mut moot, YUL), moot.invite());
+    let newcomer = moot.arrive(&invite);
+    moot.wait(15);
+    for (sender, text) in [(MEG, "abuse"), (ANN, "a question"), (newcomer, "hello")] {
+        dm(&mut moot, sender, YUL, text);
+    }
+    moot.restart_with_records(laptop);
+    moot.wait(20);
+    let states = |moot: &Moot| [MEG, ANN, newcomer].map(|peer| state(moot, laptop, peer).unwrap());
+    use ConversationState::{Blocked, Closed, Request};
+    // The third is Xan's, who has put his earlier conversation back.
+    assert_eq!((states(&moot), held_requests(&moot, laptop)), ([Closed, Closed, Request], 3));
+    assert!(!moot.members[laptop].client.view().withholds_requests());
+
+    visit(&mut moot, YUL);
+    assert_eq!((states(&moot), held_requests(&moot, laptop)), ([Blocked, Request, Request], 0));
+    assert!(got(&moot, laptop).contains(&"a question") && !got(&moot, laptop).contains(&"abuse"));
 }
 
 #[test]
@@ -328,9 +361,8 @@ fn a_move_carries_the_blocks_and_conversations_of_members_who_are_away() {
     Move::new(&mut moot).in_full();
     let laptop = new_device(&mut moot, YUL);
     dm(&mut moot, MEG, YUL, "abuse");
-    let is_blocked = state(&moot, laptop, MEG) == Some(ConversationState::Blocked);
-    assert!(is_blocked || lacks_choices(&moot, laptop));
-    known_bug("block-is-left-behind-by-a-move", is_blocked);
+    assert!(lacks_choices(&moot, laptop) && got(&moot, laptop).is_empty());
+    assert_eq!(state(&moot, laptop, MEG), Some(ConversationState::Closed));
     visit(&mut moot, YUL);
     assert_eq!(history(&mut moot, laptop, XAN), ["1", "2", "3"]);
     known_bug("dm-left-behind-by-a-move", uncarried(&moot, laptop) != Some(true));

@@ -149,6 +149,11 @@ async fn list(session: &Session<'_>) -> Result<()> {
              earlier devices has been online. If there is none, block again whom you had, and give `moot dms requests on` or `off`",
         );
     }
+    if let held @ 1.. = view.held_requests() {
+        session.doubt(format!(
+            "requests from members whom you may have blocked are not shown ({held} so far). `moot dms requests on` shows them"
+        ));
+    }
     let (mut listed, mut lines) = (Vec::new(), Vec::new());
     for each in view.conversations().iter().filter(|each| each.state != ConversationState::Closed) {
         let unread =

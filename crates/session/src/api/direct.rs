@@ -15,6 +15,8 @@ pub struct Conversations {
     pub takes_requests: bool,
     /// Conversations and blocks from before a change or a wipe of the relays may be on the member's other devices alone.
     pub may_lack_earlier: bool,
+    /// How many requests are not listed meanwhile, since their senders may be blocked. `takeRequests` lists them.
+    pub held_requests: usize,
     /// Some request is not listed until a lockdown, or its sender's timeout, is over.
     pub withholds_requests: bool,
     /// There are more requests than are listed. They come once some of those have been answered.
