@@ -15,6 +15,7 @@ import { Paged } from "../ui/Paged";
 import { Arms, Name } from "../ui/Person";
 import { Decisions } from "./Decisions";
 import { NewConversationDialog } from "./DirectList";
+import { OlderRequests } from "./OlderRequests";
 
 export function DirectPage() {
   const ask = useAsk();
@@ -63,11 +64,7 @@ export function DirectPage() {
             <Rows conversations={doubted} />
           </Section>
         )}
-        {moreRequests && (
-          <p className="note waiting" role="status">
-            There are more requests. They are listed once you have answered or ignored some of these.
-          </p>
-        )}
+        {moreRequests && <OlderRequests />}
         <Section
           title="Conversations"
           about="Staff cannot read them, and the log shows nothing of them."

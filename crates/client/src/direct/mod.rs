@@ -5,6 +5,7 @@ mod choices;
 mod implied;
 pub mod keeping;
 pub mod notes;
+pub(crate) mod older;
 mod parting;
 mod restoring;
 pub mod salvage;
@@ -47,6 +48,7 @@ pub struct Direct {
     pub beckons: beckons::Beckons,
     implied: Implied,
     notes: Notes,
+    pub older: older::Older,
     keeping: Keeping,
     parting: Parting,
     /// Its searches began with every key. One that comes later has an address that they did not ask at.
@@ -229,6 +231,7 @@ impl Direct {
         let event = &incoming.event;
         match incoming.purpose {
             Purpose::KeptDirect | Purpose::KeptChoices => self.restoring.receive(core, incoming),
+            Purpose::OlderRequests => self.older.receive(core, fold, event),
             _ if self.choices.receive(core, fold, &mut self.table, event) => {}
             _ if self.beckons.receive(core, event) => {}
             Purpose::Direct if let Some(channel) = vouching::receive(core, fold, event) => {
@@ -392,6 +395,7 @@ impl Direct {
                 self.vouch(core, fold, keys);
             }
         }
+        self.older.drive(core, fold, keys);
         self.table.drive(core, fold);
         self.drive_parting(core, fold, keys, following.mentions_owed_from());
     }

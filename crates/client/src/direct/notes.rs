@@ -41,6 +41,12 @@ pub fn seal(
     Some(Envelope::under(Some(&to.write_key), &key, KIND, date, &[address], &sealed.ok()?))
 }
 
+pub fn open(core: &Core, event: &Received) -> Option<Note> {
+    let key = KeyRef::of(&event.content, &core.address.control).ok()?;
+    (key.channel == Some(Note::MARK)).then_some(())?;
+    Note::open(&event.content, &core.me, core.address.community, event.pubkey).ok()
+}
+
 /// One account's notes that have yet to be judged.
 #[derive(Debug, Clone, Copy)]
 struct Waiting {
@@ -66,10 +72,7 @@ pub struct Notes {
 impl Notes {
     /// Returns whether it is a note, and no junk as far as we can tell.
     pub fn receive(&mut self, core: &mut Core, fold: &Fold, event: &Received) -> bool {
-        let key = KeyRef::of(&event.content, &core.address.control);
-        let open = || Note::open(&event.content, &core.me, core.address.community, event.pubkey);
-        let is_marked = key.is_ok_and(|key| key.channel == Some(Note::MARK));
-        let Some(Ok(Note { from, sent_ms })) = is_marked.then(open) else { return false };
+        let Some(Note { from, sent_ms }) = open(core, event) else { return false };
         let is_member = |key: &MemberKey| fold.authority.is_member(Scope::Community, *key);
         if self.waiting.len() >= NOTES_WAITING {
             self.waiting.retain(|key, _| is_member(key));
@@ -184,7 +187,7 @@ impl Notes {
     }
 }
 
-fn addresses(core: &Core, fold: &Fold, keys: &Keys) -> Vec<Tag> {
+pub fn addresses(core: &Core, fold: &Fold, keys: &Keys) -> Vec<Tag> {
     let secrets = keys.keyring.addresses(&fold.authority, Scope::Community).into_iter();
     secrets.map(|(_, secret)| Tag::mentions(&secret, core.key())).collect()
 }
@@ -196,7 +199,7 @@ fn dig_page(core: &mut Core, places: &BTreeMap<Tag, u64>, until: Option<u64>) ->
 }
 
 /// Whether an account is a member, or has been one until the Unix second `date`.
-fn may_have_written(fold: &Fold, from: MemberKey, date: u64) -> bool {
+pub fn may_have_written(fold: &Fold, from: MemberKey, date: u64) -> bool {
     let (authority, scope) = (&fold.authority, Scope::Community);
     authority.is_member(scope, from)
         || !authority.admissions(scope, from).is_empty()

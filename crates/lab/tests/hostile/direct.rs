@@ -412,6 +412,51 @@ fn a_crowd_of_requests_is_cut_to_a_hundred_and_pushes_out_no_conversation() {
 }
 
 #[test]
+fn a_request_under_any_crowd_is_found_page_by_page_and_can_be_accepted() {
+    for (feeds, per_second) in [(true, 3), (false, 3), (true, 250)] {
+        let mut moot = Moot::on(3, feeds);
+        stop(&mut moot, [YUL]);
+        dm(&mut moot, XAN, YUL, "honest");
+        let (crowd, invite) = (20..250, moot.invite());
+        moot.set(OWNER, Field::InviteMaxUses(invite.id()), Setting::Number(0));
+        for member in crowd.clone() {
+            let key = moot.secret_key(member);
+            crate::pardons::ask_to_join(&mut moot, &invite, &key, 0);
+        }
+        moot.wait(30);
+        for member in crowd.clone() {
+            let now_ms = moot.now().unix_ms;
+            force_note(&mut moot, member, YUL, now_ms);
+            moot.wait((member % per_second == 0).into());
+        }
+        moot.restart_with_records(YUL);
+        moot.members[YUL].client.audit_sleeping_parts();
+        moot.wait(30);
+        let listed = moot.members[YUL].client.view().conversations();
+        assert!(listed.len() == 100 && state(&moot, YUL, XAN).is_none());
+
+        let (mut senders, mut before) = (Vec::from_iter(listed.iter().map(|it| it.peer)), None);
+        loop {
+            let now = moot.now();
+            let number = moot.members[YUL].client.seek_older_requests(now, before);
+            moot.wait(10);
+            let page = moot.members[YUL].client.take_older_requests(number).unwrap();
+            assert!(!page.is_partial && page.senders.len() < 100 + per_second);
+            senders.extend(page.senders.iter().map(|&(key, _)| key));
+            before = page.next;
+            if before.is_none() {
+                break;
+            }
+        }
+        assert_eq!(senders.last(), Some(&moot.key(XAN)));
+        assert_eq!([senders.len(), BTreeSet::from_iter(&senders).len()], [crowd.len() + 1; 2]);
+        assert_eq!(moot.members[YUL].client.view().conversations(), listed);
+        decide(&mut moot, YUL, XAN, Stance::Open);
+        assert_eq!(history(&mut moot, YUL, XAN), ["honest"]);
+    }
+}
+
+#[test]
 fn a_post_after_requests_are_on_again_is_a_request() {
     let mut moot = Moot::new();
     moot.command(YUL, Command::TakeRequests(false));

@@ -12,6 +12,7 @@ use super::Session;
 
 use super::output::{note, remarks};
 use super::settings::Switch;
+use super::time;
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -22,6 +23,12 @@ pub struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Change {
+    /// List the requests that there is no room for, about 100 at a time
+    Older {
+        /// Only from before this time: 2h (ago), or 2027-01-31T18:00
+        #[arg(long, value_name = "TIME", value_parser = time::moment)]
+        before: Option<time::Moment>,
+    },
     /// Accept a request. Answering it does that too
     Accept { who: String },
     /// Take a conversation or a request off the list, until one of you writes again
@@ -39,6 +46,7 @@ impl Args {
         let accepts = matches!(self.change, Some(Change::Accept { .. }));
         let (who, stance, done) = match self.change {
             None => return list(session).await,
+            Some(Change::Older { before }) => return list_older(session, before).await,
             Some(Change::Requests { switch }) => {
                 let on = switch == Switch::On;
                 crate::owner::caller::act().await;
@@ -178,10 +186,29 @@ async fn list(session: &Session<'_>) -> Result<()> {
         );
     }
     if view.has_more_requests() {
-        session.doubt("there are more requests. They are listed once you have closed or answered some of these");
+        session.doubt("there are more requests. `moot dms older` lists them");
     }
     if !view.takes_requests() {
         note("You get no new requests. `moot dms requests on` changes that.");
     }
     session.answer(listed, lines.join("\n"))
+}
+
+async fn list_older(session: &Session<'_>, before: Option<time::Moment>) -> Result<()> {
+    let is_known = until_all_known(session).await? == Some(true);
+    let page = session.community.older_requests(before.map(time::Moment::unix_s));
+    let page = session.wait(session.patience(), page).await?.transpose()?;
+    if !is_known || page.as_ref().is_none_or(|page| page.is_partial) {
+        session.doubt("too few relays have answered, so some requests may be missing");
+    }
+    let (page, mut listed, mut lines) = (page.unwrap_or_default(), Vec::new(), Vec::new());
+    for (key, second) in page.senders {
+        let label = session.community.describe(key).await?;
+        lines.push(format!("{label} ({})", time::written(second)));
+        listed.push(json!({ "key": key, "label": label, "used_ms": api::to_ms(second) }));
+    }
+    if let Some(next) = page.next {
+        note(format_args!("There may be more: add --before {next}."));
+    }
+    session.answer(json!({ "requests": listed, "next": page.next }), lines.join("\n"))
 }

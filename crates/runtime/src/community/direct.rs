@@ -1,6 +1,6 @@
 //! Direct conversations. Once one has an id, it is written to and read like any channel.
 
-use folkmoot_client::{Command, Conversation, Hold, Membership, Status};
+use folkmoot_client::{Command, Conversation, Hold, Membership, OlderRequests, Status};
 use folkmoot_protocol::direct::Stance;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 use folkmoot_protocol::message::Body;
@@ -48,6 +48,19 @@ impl Community {
     /// All that this home knows of, the last used first.
     pub async fn conversations(&self) -> Result<Vec<Conversation>> {
         Ok(self.view().await?.conversations())
+    }
+
+    /// Fetches a page of the requests from before a Unix second that are not among those, for lack of room. It stores none.
+    pub async fn older_requests(&self, before: Option<u64>) -> Result<OlderRequests> {
+        let handle = &self.0.handle;
+        let number =
+            handle.call(move |client, now| client.seek_older_requests(now, before)).await?;
+        loop {
+            match handle.call(move |client, _| client.take_older_requests(number)).await? {
+                Some(page) => return Ok(page),
+                None => _ = timeout(STATUS_POLL, self.0.dispatch.status_changed.notified()).await,
+            }
+        }
     }
 
     /// Waits until the relays have told of every conversation and block, if they can. Returns whether they have.

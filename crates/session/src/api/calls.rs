@@ -297,6 +297,10 @@ pub enum ReadCall {
         until: u64,
         steps: usize,
     },
+    /// A page of the requests for a direct conversation that `conversations` has no room for. `before` is the last page's `next`.
+    OlderRequests {
+        before: Option<u64>,
+    },
     /// How far the banned have got from silenced to locked out.
     Lockout,
     Invites,

@@ -19,7 +19,7 @@ pub struct Conversations {
     pub held_requests: usize,
     /// Some request is not listed until a lockdown, or its sender's timeout, is over.
     pub withholds_requests: bool,
-    /// There are more requests than are listed. They come once some of those have been answered.
+    /// There are more requests than are listed. `olderRequests` gives them.
     pub more_requests: bool,
 }
 
@@ -36,6 +36,22 @@ pub struct Conversation {
     pub unverified: bool,
     /// The time of its last post or decision, or 0.
     pub used_at: u64,
+}
+
+#[derive(Debug, Serialize, TS)]
+pub struct OlderRequests {
+    /// The latest first.
+    pub requests: Vec<OlderRequest>,
+    /// The time before which there may be more.
+    pub next: Option<u64>,
+    /// Too few relays have answered, so some may be missing.
+    pub partial: bool,
+}
+
+#[derive(Debug, Serialize, TS)]
+pub struct OlderRequest {
+    pub from: Person,
+    pub at: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, TS)]

@@ -74,7 +74,7 @@ mod tests {
             Gap, GapCause, PostMark, Replies, Thread, Pins, News<Post>, NewsCursor, Attached, Pixels, Upload, Uploaded, Download, FilePart, FileServers,
             Filters, FiltersChange,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
-            Conversations, Conversation, ConversationState, Stance, ExportIndex, ExportedChannel, ExportPage, ExportedFile,
+            Conversations, Conversation, ConversationState, OlderRequests, OlderRequest, Stance, ExportIndex, ExportedChannel, ExportPage, ExportedFile,
             AuditEntry, Grant, UndoPlan, RecoveryPlan, Lockout, KeyReach, QueuedWork, VoidAction,
             QueuedItem, WorkKind
         );
