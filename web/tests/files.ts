@@ -32,11 +32,13 @@ export async function photo(page: Page): Promise<Given> {
     pen.fillStyle = "gold";
     pen.arc(400, 500, 200, 0, 7);
     pen.fill();
-    return [...new Uint8Array(await (await canvas.convertToBlob({ type: "image/jpeg", quality: 1 })).arrayBuffer())];
+    const jpeg = await canvas.convertToBlob({ type: "image/jpeg", quality: 1 });
+    // Playwright takes seconds to carry as many numbers.
+    return Array.from(new Uint8Array(await jpeg.arrayBuffer()), (byte) => String.fromCharCode(byte)).join("");
   });
   const exif = Buffer.from(`Exif\0\0MM\0*\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0\x06\0\0\0\0\0\0${PLACE}`, "latin1");
   const start = Buffer.from([0xff, 0xd8, 0xff, 0xe1, 0, exif.length + 2]);
-  return given("harbour.jpg", Buffer.concat([start, exif, Buffer.from(plain.slice(2))]), "image/jpeg");
+  return given("harbour.jpg", Buffer.concat([start, exif, Buffer.from(plain.slice(2), "latin1")]), "image/jpeg");
 }
 
 export const tray = (screen: Screen) => screen.page.getByRole("list", { name: "Attached files" });
@@ -48,13 +50,13 @@ export async function pick(screen: Screen, files: Given[] | string) {
 }
 
 export function hand(screen: Screen, by: "paste" | "drop" | "dragover", { name, mimeType, buffer }: Given) {
-  const give = (box: Element, [by, name, type, bytes]: [string, string, string, number[]]) => {
+  const give = (box: Element, [by, name, type, bytes]: [string, string, string, string]) => {
     const data = new DataTransfer();
-    data.items.add(new File([new Uint8Array(bytes)], name, { type }));
+    data.items.add(new File([Uint8Array.from(bytes, (byte) => byte.charCodeAt(0))], name, { type }));
     const event = new Event(by, { bubbles: true, cancelable: true });
     box.dispatchEvent(Object.assign(event, { clipboardData: data, dataTransfer: data }));
   };
-  return screen.box.evaluate(give, [by, name, mimeType, [...buffer]] as [string, string, string, number[]]);
+  return screen.box.evaluate(give, [by, name, mimeType, buffer.toString("latin1")] as [string, string, string, string]);
 }
 
 export async function saved(button: Locator): Promise<[name: string, contents: Buffer]> {
