@@ -103,6 +103,9 @@ export class BrowserClient implements Client {
     await tab.addInitScript("globalThis.tested = globalThis");
     await tab.goto(`${this.site}icon.svg`);
     const worker = `${this.site}assets/${readdirSync("site/assets").find((name) => /^worker-.*\.js$/.test(name))}`;
+    const send = (text: string) => void tab.evaluate((text) => tested.tellClient(text), text).catch(console.warn);
+    // It listens before the worker can speak.
+    const greeted = Bot.over(Object.assign(line, { send }));
     await tab.evaluate(
       async ([worker, doorName]) => {
         const [door, line] = [new BroadcastChannel(doorName), new BroadcastChannel("bot")];
@@ -114,8 +117,7 @@ export class BrowserClient implements Client {
       },
       [worker, DOOR] as const,
     );
-    const send = (text: string) => void tab.evaluate((text) => tested.tellClient(text), text).catch(console.warn);
-    const bot = await Bot.over(Object.assign(line, { send }));
+    const bot = await greeted;
     await this.page.goto(this.site);
     await this.page.bringToFront();
     return bot;
