@@ -70,6 +70,18 @@ test("offline-file-is-never-sent, closed-tab-loses-post and text-overtakes-an-up
   expect((await saved(bede.button("Download minutes.bin")))[1].equals(minutes.buffer)).toBe(true);
 });
 
+test("a thumbnail that no server gave at first comes by itself", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await pick(ada, [await photo(ada.page)]);
+  await ada.say("From this morning");
+  await expect(ada.post("From this morning")).toContainText("Saved on");
+  await Promise.all(world.relays.map((relay) => relay.kill()));
+  await ada.page.reload();
+  await expect(ada.button("Open harbour.jpg")).toHaveText("No preview");
+  await Promise.all(world.relays.map((relay) => relay.start()));
+  await expectPixels(ada.post("From this morning").locator("img"), [480, 640]);
+});
+
 test("a video that cannot be cleaned waits for its sender's word, and can be taken back", async ({ world }) => {
   const [ada] = await world.community("Ada");
   await pick(ada, [given("film.avi", Buffer.concat([Buffer.from("RIFF\0\0\0\0AVI "), Buffer.alloc(100)]))]);

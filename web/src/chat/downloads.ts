@@ -16,6 +16,8 @@ export interface Place {
 const KEPT_PREVIEWS = 200;
 /** The browser has this long to begin saving a file. */
 const SAVING_MS = 60_000;
+/** The pauses before a thumbnail that has failed is fetched again. */
+const PREVIEW_RETRIES_MS = [1000, 4000, 15_000, 60_000];
 
 export const keyOf = ({ post, index }: Place) => `${post}/${index}`;
 
@@ -31,25 +33,33 @@ export interface Picture {
 /** Fetches while it is `wanted`. */
 export function usePicture({ community, post, index }: Place, part: "preview" | "picture", wanted = true): Picture {
   const key = keyOf({ community, post, index });
-  const [state, setState] = useState<{ blob?: Blob; error?: string; done?: number }>({
+  const [state, setState] = useState<{ blob?: Blob; error?: string; done?: number; failures?: number }>({
     blob: part === "preview" ? previews.get(key) : undefined,
   });
   const [address, setAddress] = useState<string>();
-  const isDue = wanted && !state.blob && !state.error;
+  const { failures = 0 } = state;
+  const pause = failures === 0 ? 0 : part === "preview" ? PREVIEW_RETRIES_MS[failures - 1] : undefined;
+  const isDue = wanted && !state.blob && pause !== undefined;
   useEffect(() => {
     if (!isDue) return;
     const stop = new AbortController();
     const onProgress = part === "picture" ? (done: number) => setState({ done }) : undefined;
-    download(community, { post, index, part }, { signal: stop.signal, onProgress }).then(
-      (blob) => {
-        setState({ blob });
-        if (part === "preview") previews.set(key, blob);
-        if (previews.size > KEPT_PREVIEWS) previews.delete(previews.keys().next().value ?? key);
-      },
-      (error) => stop.signal.aborted || setState({ error: messageOf(error) }),
-    );
-    return () => stop.abort();
-  }, [community, post, index, part, key, isDue]);
+    const fetchIt = () =>
+      download(community, { post, index, part }, { signal: stop.signal, onProgress }).then(
+        (blob) => {
+          // A second copy would revoke the address that the first is being drawn from.
+          setState((now) => (now.blob ? now : { blob }));
+          if (part === "preview") previews.set(key, blob);
+          if (previews.size > KEPT_PREVIEWS) previews.delete(previews.keys().next().value ?? key);
+        },
+        (error) => stop.signal.aborted || setState({ error: messageOf(error), failures: failures + 1 }),
+      );
+    const timer = setTimeout(fetchIt, pause);
+    return () => {
+      clearTimeout(timer);
+      stop.abort();
+    };
+  }, [community, post, index, part, key, isDue, failures, pause]);
   useEffect(() => {
     const made = state.blob && URL.createObjectURL(state.blob);
     setAddress(made);
