@@ -106,3 +106,35 @@ test("every first message is announced", async ({ world }) => {
     await expect.poll(() => to.bot.directs.length).toBe(index);
   }
 });
+
+test("requests that there was no room for are fetched page by page, and can be read", async ({ world }) => {
+  const [ada, bede, cyn] = await world.community("Ada", "Bede", "Cyn");
+  // hostile::direct has the crowd that it takes.
+  const pages = [bede, cyn].map(({ bot }, i) => ({
+    requests: [{ from: bot.community?.me, at: Date.now() }],
+    next: i === 0 ? 1000 : null,
+    partial: false,
+  }));
+  const asked = new Map<number, number | null>();
+  await ada.intercept({
+    toClient(text, pass) {
+      const { id, method, before } = JSON.parse(text);
+      if (method === "olderRequests") asked.set(id, before);
+      pass(text);
+    },
+    toPage(text, pass) {
+      const frame = JSON.parse(text.replace('"moreRequests":false', '"moreRequests":true'));
+      pass(JSON.stringify(asked.has(frame.id) && frame.result ? { ...frame, result: pages.shift() } : frame));
+    },
+  });
+  await entry(ada, "Direct messages").click();
+  for (const name of ["Bede", "Cyn"]) {
+    await ada.button("Show older requests").click();
+    await expect(ada.page.getByRole("main").getByText(name)).toBeVisible();
+  }
+  await expect(ada.text("There are no older ones.")).toBeVisible();
+  expect([...asked.values()]).toEqual([null, 1000]);
+  await inspectBoth(ada, "direct-older");
+  await ada.button("Read").last().click();
+  await expect(ada.box).toHaveAccessibleName("Message @Cyn");
+});

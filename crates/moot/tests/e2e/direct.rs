@@ -12,6 +12,7 @@ fn a_conversation_has_requests_edits_files_and_blocks_and_a_ban_ends_it() {
     ann.ok(["edit", &first, "hello @bo"]);
     let listed = bo.json(["dms"]);
     assert!(listed[0]["state"] == "request" && listed[0]["unread"] == 1, "{listed}");
+    assert_eq!(bo.json(["dms", "older"]), serde_json::json!({ "requests": [], "next": null }));
     assert_eq!(bo.list(["read", "--dm", "ann"], "text"), ["hello @bo"]);
     assert_eq!(bo.json(["read", "--dm", "ann"])[0]["mentions_me"], false);
     bo.fails(["reply", &first, "aside", "--thread"], "have no threads");
