@@ -53,6 +53,8 @@ pub struct Direct {
     parting: Parting,
     /// Its searches began with every key. One that comes later has an address that they did not ask at.
     has_parted_with_keys: bool,
+    /// Somebody has asked for the whole list in this run.
+    is_asked: bool,
     restoring: Restoring,
     vouching: Vouching,
     wipes: Wipes,
@@ -296,6 +298,11 @@ impl Direct {
         self.restoring.load(core, fold, records);
     }
 
+    pub fn ask_for_all(&mut self, core: &mut Core) {
+        self.is_asked = true;
+        core.io.raise(Change::Progress(Part::Direct));
+    }
+
     /// Whether the member's list and notes have been read, so that no conversation or block is yet to be heard of.
     pub fn knows_all(&self) -> bool {
         self.choices.are_read()
@@ -323,15 +330,22 @@ impl Direct {
             !self.choices.are_told(fold) || self.vouching.is_busy() && fold.is_member();
         is_telling && fold.is_settled()
             || self.is_parting()
+            || self.is_asked && self.may_begin_parting(core, fold)
             || self.keeping.is_fetching()
             || self.restoring.is_busy(core)
+    }
+
+    fn may_begin_parting(&self, core: &Core, fold: &Fold) -> bool {
+        self.parting == Parting::NotBegun
+            && !self.choices.are_read()
+            && parting::is_due(core, fold, self.is_asked)
     }
 
     /// Streams have brought all that was sent before the Unix second `since`.
     fn drive_parting(&mut self, core: &mut Core, fold: &mut Fold, keys: &Keys, since: u64) {
         let next = match self.parting {
             _ if fold.is_member() => Parting::NotBegun,
-            Parting::NotBegun if !self.choices.are_read() && parting::has_left(core, fold) => {
+            _ if self.may_begin_parting(core, fold) => {
                 self.has_parted_with_keys = parting::has_keys(core, fold, keys);
                 self.choices.search(core);
                 self.notes.note_unheard(core, fold, keys, since);

@@ -1,4 +1,6 @@
-//! Someone who has left has no streams. So each run searches once for what those would have brought.
+//! Someone who is out has no streams. So each run searches once for what those would have brought.
+//!
+//! After a kick or a ban it does so only when asked, since a wave of bans would otherwise be a wave of searches.
 
 use folkmoot_protocol::ids::Scope;
 
@@ -25,12 +27,12 @@ impl Parting {
     }
 }
 
-/// Whether the member is out, and by their own wish.
-pub fn has_left(core: &Core, fold: &Fold) -> bool {
+/// Whether the member is out, and either by their own wish or `is_asked`.
+pub fn is_due(core: &Core, fold: &Fold, is_asked: bool) -> bool {
     fold.is_settled()
         && !fold.is_member()
         && (fold.authority.removals(Scope::Community, core.key()).iter())
-            .any(|removal| removal.stands && rules::is_leave(removal.event.action()))
+            .any(|removal| removal.stands && (is_asked || rules::is_leave(removal.event.action())))
 }
 
 /// Whether this device has the key of each epoch that began while the member was in, and of the one before the leave.

@@ -247,10 +247,7 @@ fn dms_are_listed_in_full_after_a_kick() {
     bo.ok(["dms"]);
     world.owner.ok(["kick", &bo.key()]);
     bo.start(["members"]).wait();
-    let mut listed = bo.start(["dms"]);
-    let is_whole = listed.wait().success();
-    assert!(listed.output().contains("olive"));
-    crate::operating::known_bug::known_bug("dms-after-a-kick", is_whole);
+    assert!(bo.ok(["dms"]).contains("olive"));
 }
 
 #[test]

@@ -68,9 +68,13 @@ impl Community {
         let is_hopeless = |status: &Status| match (status.membership, &status.hold) {
             (_, Some(Hold::Offline { .. })) => true,
             (Membership::Member | Membership::Unknown, hold) => *hold == Some(Hold::NoKey),
-            (Membership::Left, _) => !status.busy,
+            (
+                Membership::Left | Membership::Kicked | Membership::Banned | Membership::Unbanned,
+                _,
+            ) => !status.busy,
             _ => true,
         };
+        self.0.handle.call(|client, now| client.seek_conversations(now)).await?;
         let status = self.until(|status| status.knows_conversations || is_hopeless(status)).await?;
         timeout(SALVAGE_WAIT, self.until_salvaged()).await.unwrap_or(Ok(()))?;
         Ok(status.knows_conversations)
