@@ -17,3 +17,8 @@
 ## Later
 
 A device now stores that it has dropped requests, and says so: `dms` exits with 4. Once the member has answered some, or their senders are banned, it looks through the notes again. A crowd can still keep the list full, for as long as it outpaces her and the staff.
+
+## How it ended
+
+A listing needs no bound, since the notes are still on the relays. `moot dms older`, `olderRequests` and the app's "Older requests" read the member's mentions back from a date, 1,000 envelopes at a time, until a page has a sender who is not listed.
+Nothing is stored until she opens one. A page ends with a whole second, so a crowd that writes within one second makes one long page. The test is `direct::a_request_under_any_crowd…`.

@@ -15,4 +15,4 @@ A model that tested the fix found that a key which came during the searches made
 
 **Cost.** Each command in a community that the member has left makes two searches, and one for each conversation.
 
-**Still open.** `dms-after-a-kick`: the same after a kick or a ban. The searches would serve there too, but every account in a wave of bans would make them, and that was not tried. `e2e::direct::dms_are_listed_in_full_after_a_kick` is expected to fail.
+**After a kick or a ban** (`dms-after-a-kick`) the same searches are made, but only when a command asks for the list. Otherwise every account in a wave of bans would make them. The test is `e2e::direct::dms_are_listed_in_full_after_a_kick`.

@@ -34,3 +34,4 @@ The test is `old posts say that their reactions` in `holes.spec.ts`.
 ## Later
 
 The status now says that older mentions are still coming: `mentionsComing` in the local API, and `mentions_coming` in `moot status`.
+The app says so under its list of channels, once that has lasted 2 s.

@@ -1,6 +1,6 @@
 # Small cases that the redesigns left or made
 
-Each was noticed by the model that wrote the change beside it, mostly by reading. All are open, and none has a test.
+Each was noticed by the model that wrote the change beside it, mostly by reading. Those that have been fixed are under [How they ended](#how-they-ended).
 
 | Bug | Beside | Cause |
 | --- | --- | --- |
@@ -11,7 +11,7 @@ Each was noticed by the model that wrote the change beside it, mostly by reading
 | `backup-counted-without-a-file` | [The app](../the-app.md) | The client notes the backup when it has made it, and another tab then has nobody to give it to |
 | `purged-raider-stays-listed` | [Pardons](pardon-brings-back-spam.md) | A purge no longer takes direct messages from those who received them, and a request is one |
 
-Two more each failed a browser test once, on a busy machine. Their causes were read, and not proved. Those tests now wait past the race, so none shows them.
+Two more each failed a browser test once, on a busy machine. Their causes were read, and not proved.
 
 | Bug | Cause |
 | --- | --- |
@@ -19,3 +19,13 @@ Two more each failed a browser test once, on a busy machine. Their causes were r
 | `quick-restore-says-not-a-member` | A request is listed on the relays only after a backup names them. A device that looks before that takes itself for alone, and does not look again soon |
 
 An older program that has stopped at [the switch of format](../one-switch-of-format.md) also goes on after a change of owner, until the heir signs an action of the new format. It lacks newer posts until it is upgraded.
+
+## How they ended
+
+| Bug | Fix | Test |
+| --- | --- | --- |
+| `quick-reply-mentions-nobody` | `send` takes `mentionRoot`, and the client finds the author. It fetches a root that it lacks, which holds that connection's calls meanwhile | `threads.spec`, with the thread's pages held back |
+| `quick-restore-says-not-a-member` | A backup lists a waiting request before it is given. A restored device says nothing until its first round has ended, and repeats the round while the list lacks the community | `devices.spec`, once with the first device killed and once with the request listed late |
+| `backup-counted-without-a-file` | The site asks for an `uncounted` backup, and calls `countBackup` after the download has begun | `backup.spec` |
+| `carried-note-returns-late` | The note alone is now reason to look into a relay that has restarted. That costs each member of a community that has moved one search for each restart | `direct_moves::a_wiped_relay_is_given_the_note…` |
+| `purged-raider-stays-listed` | The row was wrong, since a ban already took requests off the list. But a pardon put them back while the purge was kept, and no longer does | `purges::a_purged_raiders_request…` |
