@@ -8,7 +8,11 @@ addresses: Array<string> | null, } | { "method": "unlock", passphrase: string,
 /**
  * A backup's key, if the home's passphrase is forgotten. `passphrase` is then the backup's, and becomes the home's.
  */
-key: string | null, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, } | { "method": "draftKey" } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, 
+key: string | null, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, 
+/**
+ * The caller has yet to hand the file to the member, so it counts as saved only after `countBackup`.
+ */
+uncounted: boolean | null, } | { "method": "countBackup", file: string, } | { "method": "draftKey" } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, 
 /**
  * Even if the relays cannot be told of that, its files cannot be opened, or they hold queued work or the recovery key.
  */
@@ -34,6 +38,10 @@ withoutThreads: boolean | null, } | { "method": "markSeen", channel: string, pos
  */
 thread: string | null, 
 /**
+ * Also mentions whoever began that thread.
+ */
+mentionRoot: boolean | null, 
+/**
  * The `record` of each uploaded file.
  */
 files: Array<string> | null, 
@@ -58,7 +66,7 @@ pager: number | null, limit: number, fetch: boolean, } | { "method": "post", cha
 /**
  * Only the holders of this member role.
  */
-role: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queue" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "filters" } | { "method": "testFilters", text: string, } | { "method": "trust" } | { "method": "fileServers" } | { "method": "recoveryKey" } | { "method": "planRecovery", recoveryKey: string, stolenAfter: string, };
+role: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "olderRequests", before: number | null, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queue" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "filters" } | { "method": "testFilters", text: string, } | { "method": "trust" } | { "method": "fileServers" } | { "method": "recoveryKey" } | { "method": "planRecovery", recoveryKey: string, stolenAfter: string, };
 
 export type StaffCall = { "method": "grant", member: string, role: string, 
 /**
@@ -179,6 +187,10 @@ restorable: Array<string>,
  * The communities that another of the member's devices is asking to join.
  */
 askedElsewhere: Array<string>, 
+/**
+ * The communities from a backup, until the relays have been asked whether another device is asking to join them.
+ */
+unchecked: Array<string>, 
 /**
  * How many other devices have lately used the account.
  */
@@ -765,11 +777,15 @@ all: Array<Conversation>, takesRequests: boolean,
  */
 mayLackEarlier: boolean, 
 /**
+ * How many requests are not listed meanwhile, since their senders may be blocked. `takeRequests` lists them.
+ */
+heldRequests: number, 
+/**
  * Some request is not listed until a lockdown, or its sender's timeout, is over.
  */
 withholdsRequests: boolean, 
 /**
- * There are more requests than are listed. They come once some of those have been answered.
+ * There are more requests than are listed. `olderRequests` gives them.
  */
 moreRequests: boolean, };
 
@@ -792,6 +808,22 @@ unverified: boolean,
 usedAt: number, };
 
 export type ConversationState = "request" | "open" | "closed" | "blocked";
+
+export type OlderRequests = { 
+/**
+ * The latest first.
+ */
+requests: Array<OlderRequest>, 
+/**
+ * The time before which there may be more.
+ */
+next: number | null, 
+/**
+ * Too few relays have answered, so some may be missing.
+ */
+partial: boolean, };
+
+export type OlderRequest = { from: Person, at: number, };
 
 export type Stance = "open" | "closed" | "blocked";
 

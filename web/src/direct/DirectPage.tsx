@@ -19,7 +19,9 @@ import { OlderRequests } from "./OlderRequests";
 
 export function DirectPage() {
   const ask = useAsk();
-  const { all, takesRequests, mayLackEarlier, heldRequests, withholdsRequests, moreRequests } = useSeat((seat) => seat.conversations);
+  const { all, takesRequests, mayLackEarlier, heldRequests, withholdsRequests, moreRequests } = useSeat(
+    (seat) => seat.conversations,
+  );
   const { request, doubted, open, blocked } = Object.groupBy(all, ({ state, unverified }) =>
     unverified ? "doubted" : state,
   );
