@@ -80,8 +80,8 @@ pub const READ_MENTION_ROUND_GAP: Duration = Duration::from_secs(2);
 /// The first wait after a round in which none of a community's relays took the record. Each is twice the last.
 pub const FAILED_ROUND_GAP: Duration = Duration::from_secs(10);
 
-/// How long a backup waits for its relays to take a request to join. Rounds go on with those that have not.
-pub const LISTING_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a backup waits for one of its relays to take a request to join. The next round gives it to the rest.
+pub const LISTING_PATIENCE: Duration = Duration::from_secs(15);
 
 /// How often one visit to a relay writes again because another device has written too. After that the visit has failed.
 pub const WRITES_IN_A_VISIT: usize = 4;

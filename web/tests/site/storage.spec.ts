@@ -222,11 +222,18 @@ for (const hidden of ["date", "document"]) {
   });
 }
 
-const holders = (folder: string, text: string) =>
-  readdirSync(folder, { recursive: true, withFileTypes: true })
-    .filter((file) => file.isFile())
-    .map(({ parentPath, name }) => join(parentPath, name))
-    .filter((path) => existsSync(path) && readFileSync(path, "latin1").replaceAll("\0", "").includes(text));
+/** It begins again if the browser deletes something under it. */
+function holders(folder: string, text: string): string[] {
+  try {
+    return readdirSync(folder, { recursive: true, withFileTypes: true })
+      .filter((file) => file.isFile())
+      .map(({ parentPath, name }) => join(parentPath, name))
+      .filter((path) => readFileSync(path, "latin1").replaceAll("\0", "").includes(text));
+  } catch (error) {
+    if ((error as NodeJS.ErrnoException).code !== "ENOENT" || !existsSync(folder)) throw error;
+    return holders(folder, text);
+  }
+}
 
 test("deleted text leaves the disk, and a passphrase encrypts the rest", async ({ world, site }) => {
   const [[ada, link], folder] = [await site.community(), join(world.folder, "profile")];

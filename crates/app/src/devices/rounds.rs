@@ -252,7 +252,9 @@ impl Devices {
         // As in a round, the relays must not have this device's id before its disk does.
         if lock(&self.notes).is_asking() && self.store().await.is_ok() {
             let visits = Vec::from_iter(tour.iter().map(|(url, ids)| self.visit(url, ids)));
-            _ = timeout(LISTING_PATIENCE, join_all(visits)).await;
+            let mut visits = FuturesUnordered::from_iter(visits);
+            let first = async { while visits.next().await == Some(false) {} };
+            _ = timeout(LISTING_PATIENCE, first).await;
         }
     }
 
