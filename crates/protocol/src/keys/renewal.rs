@@ -44,9 +44,14 @@ impl Renewal {
         ours.filter_map(|(_, wrap)| unwrap(&pad, wrap)).find(|key| key.public() == self.key)
     }
 
-    fn linked(&self, key: &RequestKey) -> Vec<RequestKey> {
+    fn linked_secrets(&self, key: &RequestKey) -> impl Iterator<Item = Secret> {
         let links = self.links.iter().enumerate();
-        links.filter_map(|(place, wrap)| unwrap(&link_pad(key, place), wrap)).collect()
+        links.map(|(place, wrap)| Secret(xor(&link_pad(key, place).0, wrap)))
+    }
+
+    fn linked(&self, key: &RequestKey) -> Vec<RequestKey> {
+        let keys = self.linked_secrets(key).map(|secret| SecretKey::from_secret(&secret));
+        keys.flatten().map(RequestKey).collect()
     }
 }
 
@@ -93,14 +98,14 @@ impl Keyring {
         for (rotation, renewal) in authority.renewals() {
             let Some(key) = self.request_key(renewal.key) else { continue };
             known.push(key);
-            // Later staff need not hold a void rotation.
+            // Later staff need not hold a void rotation. Comparing secrets spares a multiplication for every renewal.
             if authority.event_rank(rotation).is_some() {
-                linked.extend(renewal.linked(key).iter().map(RequestKey::public));
+                linked.extend(renewal.linked_secrets(key).map(|secret| secret.0));
             }
         }
         known.extend(authority.first_request_key().and_then(|first| self.request_key(first)));
         let current = authority.request_key();
-        known.retain(|key| Some(key.public()) == current || !linked.contains(&key.public()));
+        known.retain(|key| Some(key.public()) == current || !linked.contains(&key.0.secret().0));
 
         let (new, ephemeral) = (RequestKey(SecretKey::random(rng)), SecretKey::random(rng));
         let link =
