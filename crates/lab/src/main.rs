@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use moot_lab::heap::Heap;
-use moot_lab::run::{host, launch, merge, prepare};
+use moot_lab::run::{host, launch, merge, prepare, serve};
 use moot_lab::{front, replay, simulate, worker};
 
 #[global_allocator]
@@ -19,6 +19,8 @@ enum Command {
     Run(launch::LaunchArgs),
     /// Build a scenario's history
     Prepare(prepare::PrepareArgs),
+    /// Run relays with a prepared history, for ordinary clients to use
+    Serve(serve::ServeArgs),
     /// Host one relay of a run
     Relay(host::HostArgs),
     /// Run a share of a run's members
@@ -45,6 +47,7 @@ fn execute(command: Command) -> anyhow::Result<bool> {
         Command::Merge(args) => return merge::main(args),
         Command::Simulate(args) => return simulate::main(args, io::stdout().lock()),
         Command::Prepare(args) => block_on(prepare::main(args))?,
+        Command::Serve(args) => block_on(serve::main(args))?,
         Command::Relay(args) => block_on(host::main(args))?,
         Command::Worker(args) => block_on(worker::main(args))?,
         Command::Replay => replay::run(io::stdin().lock(), io::stdout().lock())?,

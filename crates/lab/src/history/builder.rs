@@ -7,36 +7,40 @@ use anyhow::{Context, ensure};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{
-    Action, Admission, ControlEvent, Draft, Edit, Field, Permissions, Rank, SealedText, Value,
+    Action, Admission, ControlEvent, Draft, Edit, Extension, Field, Permissions, Rank, SealedText,
+    Value,
 };
 use folkmoot_protocol::crypto::{self, Secret, SecretKey};
 use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
 use folkmoot_protocol::invite::{Address, Invite};
 use folkmoot_protocol::keys::{
-    self, Forest, Keyring, Piece, PieceName, Prefix, Repairs, ScopeRoster, Tail,
+    self, EpochSecret, Forest, Groundwork, Inheritance, Keyring, Piece, Prefix, Repairs,
+    ScopeRoster, Tail,
 };
 use folkmoot_protocol::limits::{MAX_BATCH, MAX_EDITS};
+use folkmoot_protocol::recovery::Paper;
 use folkmoot_protocol::request::RequestKey;
 use folkmoot_protocol::text;
 use folkmoot_protocol::wire::ControlKey;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::plan::{MemberNo, OWNER, Origin, Plan, Standing, channel_id, member_name};
+use super::schedule::{Change, Schedule};
+use crate::plan::{MemberNo, OWNER, Plan, Standing, channel_id, member_name};
 use crate::scenario::Quorum;
 
-/// Far enough apart that a lying relay can cut the history by date.
-const EPOCH_SECONDS: u64 = 600;
+const NOT_STAFF: &str = "`past_rotations_by` must name staff";
 
 /// Stewards pack the log once this many events or bytes are loose, and move the channels every so many epochs.
 const PACK_AT: (usize, usize) = (128, 40_000);
-const EPOCHS_PER_ADDRESS: u32 = 64;
+const EPOCHS_PER_ADDRESS: usize = 64;
 
 /// Something for the relays, with its publisher and date.
 pub type Dated<T> = (T, MemberNo, u64);
 
 pub struct Epoch {
     pub id: EventId,
+    pub secret: EpochSecret,
     pub at: u64,
     pub log_length: u64,
 }
@@ -53,22 +57,25 @@ pub struct BuiltHistory {
     pub events: Vec<Dated<Arc<ControlEvent>>>,
     pub packs: Vec<Dated<Vec<Arc<ControlEvent>>>>,
     pub pieces: Vec<Dated<(Option<Prefix>, Piece)>>,
+    /// The rotations that their signers attest to, which are all but the owner's.
+    pub attested: Vec<Dated<Arc<ControlEvent>>>,
+    /// Those who were admitted singly, each with the epoch whose secret it was sent.
+    pub welcomed: Vec<Dated<(MemberNo, EventId)>>,
 }
 
 struct HistoryBuilder<'a> {
     plan: &'a Plan,
     built: BuiltHistory,
+    /// The current one.
     request_key: RequestKey,
     forest: Forest,
-    pieces: HashMap<PieceName, Piece>,
     now: u64,
     rng: ChaCha8Rng,
 }
 
 pub fn write(plan: &Plan, until: u64) -> anyhow::Result<BuiltHistory> {
-    let history = &plan.scenario.history;
-    let first_epoch = until - (u64::from(history.epochs) + 1) * EPOCH_SECONDS;
-    let mut builder = HistoryBuilder::found(plan, first_epoch - EPOCH_SECONDS)?;
+    let schedule = Schedule::new(plan, until)?;
+    let mut builder = HistoryBuilder::found(plan, schedule.founded_at)?;
     let with = |wanted: Standing| -> Vec<MemberNo> {
         (0..).zip(&plan.members).filter(|(_, m)| m.standing == wanted).map(|(n, _)| n).collect()
     };
@@ -79,57 +86,48 @@ pub fn write(plan: &Plan, until: u64) -> anyhow::Result<BuiltHistory> {
 
     builder.built.keyring.learn_request_key(&builder.built.authority, builder.request_key.clone());
     builder.describe()?;
-    let admitted = (0..).zip(&plan.members).skip(1).filter(|(_, m)| m.origin != Origin::New);
-    let admitted: Vec<MemberNo> = admitted.map(|(number, _)| number).collect();
-    admitted.chunks(MAX_BATCH).try_for_each(|batch| builder.admit(batch))?;
+    schedule.founders.chunks(MAX_BATCH).try_for_each(|batch| builder.admit(OWNER, batch))?;
     for &admin in &admins {
         builder.grant(OWNER, admin, Rank::ADMIN, Permissions::ADMIN)?;
     }
     for (turn, &moderator) in moderators.iter().enumerate() {
-        builder.grant(
-            in_turn(&seniors, turn),
-            moderator,
-            Rank::MODERATOR,
-            Permissions::MODERATOR,
-        )?;
+        builder.promote(in_turn(&seniors, turn), moderator)?;
     }
 
-    // Each pair of role changes promotes a member and demotes them again, so the staff end up as the scenario says.
-    let mut ordinary = with(Standing::Member);
-    ordinary.retain(|&member| member < plan.scenario.population.members);
-    ordinary.sort_by_key(|&member| plan.members[member as usize].runs);
-    ensure!(history.role_changes == 0 || !ordinary.is_empty(), "there is nobody to promote");
-    let due_by = |all: u32, epoch: u32| match history.epochs {
-        0 => all as usize,
-        epochs => (u64::from(all) * u64::from(epoch) / u64::from(epochs)) as usize,
-    };
-    let (mut bans, mut changes) = (0, 0);
-    for epoch in 0..=history.epochs {
-        let start = first_epoch + u64::from(epoch) * EPOCH_SECONDS;
-        let due = due_by(history.bans, epoch);
-        for left in (1..=due - bans).rev() {
-            builder.now = start - (left as u64).min(EPOCH_SECONDS - 1);
-            let target = builder.key(plan.scenario.population.members + bans as u32);
-            let ban = Action::Ban { targets: vec![target], purge: false, reason: None };
-            builder.sign(in_turn(juniors, bans), ban)?;
-            bans += 1;
-        }
-        builder.now = start;
-        while changes < due_by(history.role_changes.next_multiple_of(2), epoch) {
-            let (by, member) = (in_turn(&seniors, changes / 2), in_turn(&ordinary, changes / 2));
-            match changes % 2 {
-                0 => builder.grant(by, member, Rank::MODERATOR, Permissions::MODERATOR)?,
-                _ => _ = builder.sign(by, Action::Demote { target: builder.key(member) })?,
-            }
-            changes += 1;
-        }
-        let rotator = match &plan.past_rotators[..] {
+    for (epoch, period) in schedule.periods.iter().enumerate() {
+        // Whoever rotates next is the steward on duty until then.
+        let steward = match &plan.past_rotators[..] {
             [] if epoch == 0 => OWNER,
-            [] => in_turn(&seniors, epoch as usize),
-            named => in_turn(named, epoch as usize),
+            [] => in_turn(&seniors, epoch),
+            named => in_turn(named, epoch),
         };
-        let renew = (epoch + 1).is_multiple_of(EPOCHS_PER_ADDRESS);
-        builder.rotate(rotator, renew).context("`past_rotations_by` must name staff")?;
+        for &(at, change) in &period.changes {
+            builder.now = at;
+            match change {
+                Change::Admit(member) => builder.welcome(steward, member)?,
+                Change::Leave(member) => {
+                    let (scope, targets) = (Scope::Community, vec![builder.key(member)]);
+                    let leave = Action::Kick { scope, targets, left: true, reason: None };
+                    builder.sign(steward, leave).context(NOT_STAFF)?;
+                }
+                Change::Ban(member) => {
+                    let targets = vec![builder.key(member)];
+                    let ban = Action::Ban { targets, purge: false, reason: None };
+                    builder.sign(in_turn(juniors, member as usize), ban)?;
+                }
+                Change::Promote(member) => {
+                    builder.promote(in_turn(&seniors, member as usize), member)?
+                }
+                Change::Demote(member) => {
+                    let target = builder.key(member);
+                    builder.sign(in_turn(&seniors, member as usize), Action::Demote { target })?;
+                }
+            }
+        }
+        builder.now = period.rotated_at;
+        let renews_addresses = (epoch + 1).is_multiple_of(EPOCHS_PER_ADDRESS);
+        let renews_key = period.changes.iter().any(|(_, it)| matches!(it, Change::Demote(_)));
+        builder.rotate(steward, renews_addresses, renews_key).context(NOT_STAFF)?;
     }
     let staff = admins.iter().map(|&admin| builder.key(admin)).collect();
     builder.built.invite.address.staff = staff;
@@ -141,7 +139,10 @@ impl<'a> HistoryBuilder<'a> {
         let mut rng = plan.seed().rng("chronicle", 0);
         let control = ControlKey(Secret::random(&mut rng));
         let owner = plan.seed().identity(OWNER).owner_key(&control.salt());
-        let (request_key, epoch) = (RequestKey::of_owner(&owner), keys::genesis(&owner, &mut rng));
+        let request_key = RequestKey::of_owner(&owner);
+        let mut epoch = keys::genesis(&owner, &mut rng).with_attestations();
+        let paper = Paper::from_seed(&plan.seed().bytes("recovery", 0));
+        epoch.header.tail = Some(Tail::Recovery(paper.recovery(&owner, &control.salt())));
         let action = Action::Genesis {
             salt: control.salt(),
             request_key: request_key.public(),
@@ -175,18 +176,12 @@ impl<'a> HistoryBuilder<'a> {
             events: vec![(genesis.clone(), OWNER, now)],
             packs: Vec::new(),
             pieces: Vec::new(),
+            attested: Vec::new(),
+            welcomed: Vec::new(),
         };
         built.authority.insert(genesis.clone())?;
         built.keyring.accept(&built.authority, genesis.id(), &epoch.secret)?;
-        Ok(Self {
-            plan,
-            built,
-            request_key,
-            forest: Forest::default(),
-            pieces: HashMap::new(),
-            now,
-            rng,
-        })
+        Ok(Self { plan, built, request_key, forest: Forest::default(), now, rng })
     }
 
     fn key(&self, member: MemberNo) -> PublicKey {
@@ -209,13 +204,15 @@ impl<'a> HistoryBuilder<'a> {
         Ok(event)
     }
 
-    fn seal(&mut self, context: &[u8], text: &[u8]) -> anyhow::Result<SealedText> {
-        let BuiltHistory { authority, keyring, .. } = &self.built;
-        let epoch = authority.epoch(Scope::Community).context("there is no epoch")?;
-        Ok(keyring.seal_text(epoch, context, text, &mut self.rng)?)
+    fn epoch(&self) -> anyhow::Result<EventId> {
+        self.built.authority.epoch(Scope::Community).context("there is no epoch")
     }
 
-    /// Names, relays, channels and the invite.
+    fn seal(&mut self, context: &[u8], text: &[u8]) -> anyhow::Result<SealedText> {
+        Ok(self.built.keyring.seal_text(self.epoch()?, context, text, &mut self.rng)?)
+    }
+
+    /// Names, relays, channels, the invite and the switch of format.
     fn describe(&mut self) -> anyhow::Result<()> {
         let (population, invite) = (&self.plan.scenario.population, self.built.invite.clone());
         let mut edits = vec![
@@ -245,10 +242,16 @@ impl<'a> HistoryBuilder<'a> {
         for batch in edits.chunks(MAX_EDITS) {
             self.sign(OWNER, Action::Edit { edits: batch.to_vec() })?;
         }
-        Ok(())
+        let switch = Edit { field: Extension::SWITCHED.field(), value: Value::Flag(true) };
+        self.sign(OWNER, Action::Edit { edits: vec![switch] }).map(drop)
     }
 
-    fn admit(&mut self, batch: &[MemberNo]) -> anyhow::Result<()> {
+    fn welcome(&mut self, by: MemberNo, member: MemberNo) -> anyhow::Result<()> {
+        self.built.welcomed.push(((member, self.epoch()?), by, self.now));
+        self.admit(by, &[member]).context(NOT_STAFF)
+    }
+
+    fn admit(&mut self, by: MemberNo, batch: &[MemberNo]) -> anyhow::Result<()> {
         let mut batch = batch.to_vec();
         batch.sort_by_key(|&member| self.key(member));
         let names: Vec<String> = batch.iter().copied().map(member_name).collect();
@@ -266,7 +269,11 @@ impl<'a> HistoryBuilder<'a> {
             members: batch.iter().map(admission).collect(),
             names: Some(self.seal(text::NAMES, &names.to_bytes())?),
         };
-        self.sign(OWNER, action).map(drop)
+        self.sign(by, action).map(drop)
+    }
+
+    fn promote(&mut self, by: MemberNo, to: MemberNo) -> anyhow::Result<()> {
+        self.grant(by, to, Rank::MODERATOR, Permissions::MODERATOR)
     }
 
     fn grant(
@@ -286,42 +293,60 @@ impl<'a> HistoryBuilder<'a> {
         self.sign(by, Action::Grant { to, rank, permissions, role: None, request_key }).map(drop)
     }
 
-    fn rotate(&mut self, by: MemberNo, renew_addresses: bool) -> anyhow::Result<()> {
-        let scope = Scope::Community;
+    /// What [`Keyring::inheritance`] gives after a line of honest rotations. That goes through every epoch to find it out.
+    fn inheritance(&self, renews_addresses: bool) -> anyhow::Result<Inheritance> {
+        let BuiltHistory { authority, keyring, .. } = &self.built;
+        let epoch = self.epoch()?;
+        let text_key = keyring.text_key(epoch).context("the last epoch has no key")?.clone();
+        let address = keyring.address(authority, epoch).filter(|_| !renews_addresses);
+        Ok(Inheritance { address, text_keys: vec![(epoch, text_key)] })
+    }
+
+    fn rotate(
+        &mut self,
+        by: MemberNo,
+        renews_addresses: bool,
+        renews_request_key: bool,
+    ) -> anyhow::Result<()> {
+        let (scope, inheritance) = (Scope::Community, self.inheritance(renews_addresses)?);
         let BuiltHistory { accounts, authority, keyring, .. } = &self.built;
-        let renewal = authority
-            .is_request_key_stale()
-            .then(|| keyring.renew_request_key(authority, &mut self.rng));
-        let mut epoch = self.forest.rotate(
-            &ScopeRoster(authority, scope),
-            &accounts[by as usize].0,
-            &Repairs::default(),
-            &keyring.inheritance(authority, scope, renew_addresses),
-            &mut self.rng,
-        )?;
+        let renewal =
+            renews_request_key.then(|| keyring.renew_request_key(authority, &mut self.rng));
+        let (roster, repairs) = (ScopeRoster(authority, scope), Repairs::default());
+        let groundwork = Groundwork::new(&accounts[by as usize].0, &mut self.rng);
+        let mut groundwork = groundwork.planned(&self.forest, &roster, &repairs);
+        // On every core. It is most of a history's work.
+        groundwork.advance(groundwork.left());
+        let mut epoch =
+            self.forest.rotate_after(groundwork, &roster, &repairs, &inheritance, &mut self.rng)?;
         epoch.header.tail = renewal.as_ref().map(|(renewal, _)| Tail::Renewal(renewal.clone()));
         let rotation = self.sign(by, Action::Rotate { scope, keys: epoch.keys() })?;
 
         let BuiltHistory { accounts, authority, keyring, pieces, packs, .. } = &mut self.built;
         keyring.accept(authority, rotation.id(), &epoch.secret)?;
-        self.pieces.extend(epoch.pieces.iter().map(|(_, piece)| (piece.name(), piece.clone())));
+        let new: HashMap<_, _> =
+            epoch.pieces.iter().map(|(_, piece)| (piece.name(), piece.clone())).collect();
+        let lacking = self.forest.load(&rotation, &ScopeRoster(authority, scope), &new);
+        ensure!(lacking.is_empty(), "a rotation names cohorts that nobody made");
         pieces.extend(
             epoch.pieces.into_iter().map(|(route, piece)| ((Some(route), piece), by, self.now)),
         );
         if let Some((renewal, piece)) = renewal {
-            let key = renewal
+            self.request_key = renewal
                 .open(&accounts[by as usize].0, &piece)
                 .context("the rotator is not staff")?;
-            keyring.learn_request_key(authority, key);
+            keyring.learn_request_key(authority, self.request_key.clone());
             pieces.push(((None, piece), by, self.now));
         }
-        self.forest.load(&rotation, &ScopeRoster(authority, scope), &self.pieces);
         if authority.unpacked_count() >= PACK_AT.0 || authority.unpacked_bytes() >= PACK_AT.1 {
             packs.push((authority.unpacked(), by, self.now));
             self.sign(by, Action::Merge { packed: true })?;
         }
-        let log_length = self.built.events.len() as u64;
-        self.built.epochs.push(Epoch { id: rotation.id(), at: self.now, log_length });
+        if by != OWNER {
+            self.built.attested.push((rotation.clone(), by, self.now));
+        }
+        let (log_length, secret) = (self.built.events.len() as u64, epoch.secret);
+        self.built.epochs.push(Epoch { id: rotation.id(), secret, at: self.now, log_length });
         Ok(())
     }
 }

@@ -2,14 +2,15 @@
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
-use std::path::Path;
 
 use anyhow::Context;
-use folkmoot_protocol::crypto;
+use folkmoot_protocol::attestation::Attestation;
+use folkmoot_protocol::control::Unverified;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing, envelope_tweak, epoch_ref};
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::Envelope;
+use folkmoot_protocol::{crypto, keys};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
@@ -17,7 +18,7 @@ use super::builder::{BuiltHistory, Dated};
 use super::{Folder, Past};
 use crate::plan::{Plan, SendNo, channel_id, member_name};
 
-/// Messages that are held in memory at once.
+/// Envelopes that are held in memory at once.
 const BATCH: usize = 65_536;
 
 pub fn print(
@@ -29,25 +30,38 @@ pub fn print(
     let BuiltHistory { authority, epochs, .. } = built;
     let [payloads, messages] = folder.events();
     let encoder = Encoder { plan, built };
-    let events = encoder.payloads("events", &built.events, |publisher, event, rng| {
-        vec![publisher.control(event, authority.offset(event.id()).unwrap_or(0), rng)]
-    });
-    let packs = encoder.payloads("packs", &built.packs, |publisher, events, rng| {
-        publisher.packs(events, authority, rng)
-    });
-    let pieces = encoder.payloads("pieces", &built.pieces, |publisher, (route, piece), rng| {
-        vec![publisher.piece(piece, route.map(|route| (Scope::Community, route)), rng)]
-    });
-    write_lines(&payloads, [events, packs, pieces].into_iter().map(Ok))?;
+    let mut file = BufWriter::new(File::create(payloads)?);
+    encoder.payloads(&mut file, "events", &built.events, |publisher, event, rng| {
+        Ok(vec![publisher.control(event, authority.offset(event.id()).unwrap_or(0), rng)])
+    })?;
+    encoder.payloads(&mut file, "packs", &built.packs, |publisher, events, rng| {
+        Ok(publisher.packs(events, authority, rng))
+    })?;
+    encoder.payloads(&mut file, "pieces", &built.pieces, |publisher, (route, piece), rng| {
+        Ok(vec![publisher.piece(piece, route.map(|route| (Scope::Community, route)), rng)])
+    })?;
+    encoder.payloads(&mut file, "attestations", &built.attested, |publisher, rotation, rng| {
+        let grant = rotation.under().and_then(|grant| authority.event(grant));
+        let deletable = grant.filter(|grant| Some(grant.signer()) != authority.owner());
+        let attestation = Attestation::new(publisher.key, Unverified::clone(rotation))
+            .with_grants(deletable.into_iter().map(|grant| &***grant));
+        Ok(vec![publisher.attestation(attestation, rng)])
+    })?;
+    encoder.payloads(&mut file, "welcomes", &built.welcomed, |publisher, &(to, epoch), rng| {
+        let to = built.accounts[to as usize].0.public();
+        let secret = built.keyring.secret(epoch).context("the history lacks a key of its own")?;
+        let sealed = keys::deliver(authority.community(), &to, &[(epoch, secret.clone())], rng)?;
+        let sealed = sealed.into_iter().map(|payload| (to, payload.into())).collect();
+        Ok(publisher.deliveries(sealed, false, rng))
+    })?;
+    file.flush()?;
 
     let (count, first_ms) = (u64::from(plan.scenario.history.messages), epochs[0].at * 1000);
     let times: Vec<u64> =
         (0..count).map(|n| first_ms + (until * 1000 - first_ms) * n / count).collect();
-    let batches = times.chunks(BATCH).enumerate().map(|(batch, times)| {
-        let numbered = times.par_iter().enumerate();
-        numbered.map(|(n, &at_ms)| encoder.message((batch * BATCH + n) as SendNo, at_ms)).collect()
-    });
-    write_lines(&messages, batches)?;
+    let mut file = BufWriter::new(File::create(messages)?);
+    write_lines(&mut file, &times, |n, &at_ms| Ok(vec![encoder.message(n as SendNo, at_ms)?]))?;
+    file.flush()?;
 
     Ok(Past {
         basis: Past::basis_of(plan),
@@ -59,15 +73,19 @@ pub fn print(
     })
 }
 
-fn write_lines(
-    path: &Path,
-    batches: impl Iterator<Item = anyhow::Result<Vec<Envelope>>>,
+/// Seals each item, given its place, on every core.
+fn write_lines<T: Sync>(
+    file: &mut impl Write,
+    items: &[T],
+    seal: impl Fn(usize, &T) -> anyhow::Result<Vec<Envelope>> + Sync,
 ) -> anyhow::Result<()> {
-    let mut file = BufWriter::new(File::create(path)?);
-    for batch in batches {
-        batch?.iter().try_for_each(|envelope| writeln!(file, "{}", envelope.json()))?;
+    for (batch, items) in items.chunks(BATCH).enumerate() {
+        let sealed = items.par_iter().enumerate().map(|(n, item)| seal(batch * BATCH + n, item));
+        for envelope in sealed.collect::<anyhow::Result<Vec<_>>>()?.into_iter().flatten() {
+            writeln!(file, "{}", envelope.json())?;
+        }
     }
-    Ok(file.flush()?)
+    Ok(())
 }
 
 struct Encoder<'a> {
@@ -78,17 +96,17 @@ struct Encoder<'a> {
 impl Encoder<'_> {
     fn payloads<T: Sync>(
         &self,
+        file: &mut impl Write,
         purpose: &str,
         items: &[Dated<T>],
-        seal: impl Fn(Publisher<'_>, &T, &mut ChaCha8Rng) -> Vec<Envelope> + Sync,
-    ) -> Vec<Envelope> {
+        seal: impl Fn(Publisher<'_>, &T, &mut ChaCha8Rng) -> anyhow::Result<Vec<Envelope>> + Sync,
+    ) -> anyhow::Result<()> {
         let control = &self.built.invite.address.control;
-        let sealed = items.par_iter().enumerate().flat_map_iter(|(n, (item, by, date))| {
+        write_lines(file, items, |n, (item, by, date)| {
             let publisher =
                 Publisher { control, key: &self.built.accounts[*by as usize].0, date: *date };
             seal(publisher, item, &mut self.plan.seed().rng(purpose, n as u64))
-        });
-        sealed.collect()
+        })
     }
 
     fn message(&self, number: SendNo, at_ms: u64) -> anyhow::Result<Envelope> {

@@ -1,18 +1,23 @@
 //! The community's past, built before the run with real keys and signatures, as its staff would have made it.
 //!
-//! `builder` signs the control log and deals the keys, one event after another. `encoder` then puts all that and the
-//! messages into envelopes, on every core.
+//! `schedule` says what happens when. `builder` signs the control log and deals the keys, one event after another. `encoder`
+//! then puts all that and the messages into envelopes, on every core. `homes` has what members keep of it.
 
 mod builder;
 mod encoder;
+mod homes;
 mod past;
+mod schedule;
+#[cfg(test)]
+mod tests;
 
 use std::path::{Path, PathBuf};
 
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::Unverified;
 
-pub use past::{Logs, Past};
+pub use homes::{Home, Homes};
+pub use past::Past;
 
 use crate::plan::Plan;
 
@@ -28,6 +33,10 @@ impl Folder<'_> {
 
     fn log(self) -> PathBuf {
         self.0.join("log.bin")
+    }
+
+    fn keys(self) -> PathBuf {
+        self.0.join("keys.bin")
     }
 
     /// The Nostr events under the control key, one a line.
@@ -52,5 +61,10 @@ pub fn build(plan: &Plan, until: u64, folder: Folder<'_>) -> anyhow::Result<Past
     let built = builder::write(plan, until)?;
     let log: Vec<Unverified> = built.authority.events().map(|e| Unverified::clone(e)).collect();
     std::fs::write(folder.log(), log.to_bytes())?;
+    let keys: homes::KeysFile = (
+        built.epochs.iter().map(|epoch| (epoch.id, epoch.secret.clone())).collect(),
+        built.pieces.iter().map(|((_, piece), ..)| piece.bytes().into()).collect(),
+    );
+    std::fs::write(folder.keys(), keys.to_bytes())?;
     encoder::print(plan, &built, until, folder)
 }

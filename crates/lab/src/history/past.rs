@@ -1,18 +1,14 @@
 //! What a run needs to know of the history.
 
-use std::sync::Arc;
-
 use anyhow::{Context, ensure};
-use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::codec_struct;
-use folkmoot_protocol::control::Unverified;
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::invite::{Address, Invite};
 
 use super::Folder;
-use crate::plan::{MemberNo, Origin, Plan};
+use crate::plan::{MemberNo, Plan};
 use crate::scenario::{Population, Scenario};
 
 #[derive(Debug, Clone)]
@@ -45,6 +41,7 @@ impl Past {
             population;
         let people = (members, admins, moderators, &plan.past_rotators);
         let counts = (channels, relays, history.epochs, history.bans, history.role_changes);
+        let counts = (counts, history.leaves, history.admitted_singly);
         let messages = &plan.sends[..history.messages as usize];
         let all = format!("{:?}", (seed, people, counts, send_quorum, messages));
         crypto::hash("history", &[all.as_bytes()])
@@ -70,37 +67,5 @@ impl Past {
 
     pub fn save(&self, folder: Folder<'_>) -> std::io::Result<()> {
         std::fs::write(folder.past(), self.to_bytes())
-    }
-}
-
-/// The control log, folded as it stood in each epoch. The folds share nearly all their memory.
-#[derive(Debug)]
-pub struct Logs {
-    empty: Arc<Authority>,
-    newest_first: Vec<Arc<Authority>>,
-}
-
-impl Logs {
-    pub fn load(folder: Folder<'_>, past: &Past) -> anyhow::Result<Self> {
-        let mut authority = Authority::new(past.address().community);
-        let mut logs = Self { empty: Arc::new(authority.clone()), newest_first: Vec::new() };
-        for (length, event) in
-            (1..).zip(Vec::<Unverified>::from_bytes(&std::fs::read(folder.log())?)?)
-        {
-            authority.restore(Arc::new(event.checked_before()))?;
-            if past.log_lengths.contains(&length) {
-                logs.newest_first.insert(0, Arc::new(authority.clone()));
-            }
-        }
-        Ok(logs)
-    }
-
-    /// What a member holds at the start.
-    pub fn of(&self, origin: Origin) -> Arc<Authority> {
-        match origin {
-            Origin::Online => self.newest_first[0].clone(),
-            Origin::Offline { missed_epochs } => self.newest_first[missed_epochs as usize].clone(),
-            Origin::New | Origin::Banned => self.empty.clone(),
-        }
     }
 }

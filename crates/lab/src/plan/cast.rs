@@ -40,8 +40,8 @@ impl<'a> Cast<'a> {
         };
         cast.add_staff();
         cast.add_members();
-        for _ in 0..scenario.history.bans {
-            cast.add(Standing::Member, Origin::Banned, false, None);
+        for _ in 0..scenario.history.bans + scenario.history.leaves {
+            cast.add(Standing::Member, Origin::Gone, false, None);
         }
         cast.draw_groups()?;
         Ok(cast)
@@ -193,7 +193,7 @@ impl<'a> Cast<'a> {
                         .then_some(number)
                 })),
                 (EVERYONE_ELSE, ..) => found.extend(self.all().filter_map(|(number, member)| {
-                    (!self.is_grouped(number) && member.origin != Origin::Banned).then_some(number)
+                    (!self.is_grouped(number) && member.origin != Origin::Gone).then_some(number)
                 })),
                 (NEXT_ROTATOR_NAME, ..) => {}
                 _ => bail!("there is no group or pool named {name}"),

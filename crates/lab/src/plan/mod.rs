@@ -41,7 +41,7 @@ pub type SendNo = u32;
 #[derive(Debug)]
 pub struct Plan {
     pub scenario: Scenario,
-    /// Every account: the members at the start, those banned in the history, and newcomers.
+    /// Every account: the members at the start, those who went in the history, and newcomers.
     pub members: Vec<Member>,
     /// In order of time.
     pub acts: Vec<Act>,
@@ -102,8 +102,8 @@ pub enum Origin {
     Offline { missed_epochs: u32 },
     /// Not a member at the start.
     New,
-    /// Admitted and then banned in the history.
-    Banned,
+    /// Admitted in the history, and then banned or gone by choice.
+    Gone,
 }
 
 #[derive(Debug, Clone)]

@@ -45,7 +45,7 @@ impl Plan {
             let kind = match member.origin {
                 _ if self.is_insider(number) => Kind::Insider,
                 _ if recovers[number as usize] => Kind::Recoverer,
-                Origin::New | Origin::Banned => Kind::Joiner,
+                Origin::New | Origin::Gone => Kind::Joiner,
                 Origin::Offline { .. } => Kind::Returner,
                 Origin::Online if member.stewards => Kind::Staff,
                 Origin::Online if member.active => Kind::Reader,

@@ -86,7 +86,7 @@ impl<'a> Timeline<'a> {
         for (number, member) in (0..).zip(&self.cast.members).skip(self.presence.len()) {
             let presence = Presence {
                 running: member.origin == Origin::Online,
-                admitted: !matches!(member.origin, Origin::New | Origin::Banned),
+                admitted: !matches!(member.origin, Origin::New | Origin::Gone),
                 standing: member.standing,
                 away_until: 0,
             };

@@ -12,7 +12,7 @@ use super::cluster::Host;
 use super::process::{raise_open_files, subcommand};
 use super::program::{RelayProgram, private_address, publish, vouch_as_owner};
 use super::setting::{PlanArgs, RunArgs};
-use super::shortage;
+use super::{serve, shortage};
 use crate::history::{Folder, Past};
 use crate::network::relay_lines;
 use crate::plan::{OWNER, Origin, Plan};
@@ -171,13 +171,9 @@ async fn play(
         troubles: None,
     };
     if args.visitors {
-        let invite = Past::load(Folder(&run.history), plan)?.invite;
-        let owner = hex::encode(plan.seed().identity(OWNER).secret().0);
-        let (invite, address) = (invite.to_string(), invite.address.to_string());
-        println!(
-            "{}",
-            serde_json::json!({ "invite": invite, "address": address, "owner_key": owner, "start_ms": run.start })
-        );
+        let mut credentials = serve::credentials(plan, &Past::load(Folder(&run.history), plan)?);
+        credentials["start_ms"] = run.start.into();
+        println!("{credentials}");
     }
     for (which, listen) in Host::all(&run.relays).zip(&hosted) {
         let mut host = subcommand("relay")?;
@@ -256,7 +252,8 @@ fn threads_needed(plan: &Plan, cores: usize) -> usize {
 /// About three times what it takes on an idle machine.
 fn warm_up_s(plan: &Plan, cores: usize) -> f64 {
     let history = &plan.scenario.history;
-    let log = f64::from(history.bans + history.role_changes) + plan.members.len() as f64 / 5.0;
+    let events = [history.bans, history.leaves, history.admitted_singly, history.role_changes];
+    let log = events.into_iter().map(f64::from).sum::<f64>() + plan.members.len() as f64 / 5.0;
     let online =
         plan.members.iter().filter(|member| member.origin == Origin::Online).count() as f64;
     let unshared = plan.running().filter(|(_, member)| member.unshared).count() as f64;

@@ -8,6 +8,7 @@ pub mod prepare;
 pub mod process;
 mod program;
 pub(crate) mod script;
+pub mod serve;
 pub mod setting;
 mod shortage;
 pub(crate) mod sync;

@@ -6,6 +6,9 @@ use folkmoot_protocol::limits::MAX_RELAYS;
 
 use super::{Channel, Relays, Scenario, Shortage, Step};
 
+/// Each has a place in the plan of every process.
+const MOST_ACCOUNTS: u64 = 100_000_000;
+
 fn share(name: &str, value: f64) -> anyhow::Result<()> {
     ensure!((0.0..=1.0).contains(&value), "`{name}` must be from 0 to 1");
     Ok(())
@@ -22,6 +25,7 @@ impl Scenario {
         times([Some(self.duration_s), Some(self.settle_s), self.warm_up_s])?;
         ensure!(self.duration_s >= 1.0, "`duration_s` must be at least 1");
         self.validate_population().context("in [population]")?;
+        self.validate_history().context("in [history]")?;
         self.validate_network().context("in [network]")?;
         let cap = self.sending.sender_cap_per_s;
         ensure!(cap.is_none_or(|cap| cap > 0.0), "`sender_cap_per_s` must be more than 0");
@@ -68,6 +72,18 @@ impl Scenario {
         ensure!((1..=relays).contains(&population.quorum()), "`send_quorum` cannot be met");
         share("online_fraction", population.online_fraction.peak())?;
         share("active_fraction", population.active_fraction)
+    }
+
+    fn validate_history(&self) -> anyhow::Result<()> {
+        let history = &self.history;
+        let others = [self.population.members - 1, history.bans, history.leaves];
+        let others: u64 = others.into_iter().map(u64::from).sum();
+        ensure!(others < MOST_ACCOUNTS, "the history can have at most {MOST_ACCOUNTS} accounts");
+        ensure!(
+            u64::from(history.admitted_singly) <= others,
+            "`admitted_singly` is more than the {others} who are ever admitted"
+        );
+        Ok(())
     }
 
     fn validate_network(&self) -> anyhow::Result<()> {

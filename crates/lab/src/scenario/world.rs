@@ -52,6 +52,8 @@ impl Population {
 pub struct History {
     pub epochs: u32,
     pub bans: u32,
+    pub leaves: u32,
+    pub admitted_singly: u32,
     pub role_changes: u32,
     pub messages: u32,
     pub past_rotations_by: Who,

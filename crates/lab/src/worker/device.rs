@@ -15,7 +15,8 @@ use folkmoot_runtime::session::timeline::Update;
 use super::Worker;
 use super::witness::Witness;
 use crate::heap::uncharged;
-use crate::plan::{MemberNo, Origin};
+use crate::history::Home;
+use crate::plan::MemberNo;
 
 /// Messages on their way to the disk. It announces posts, and the recorder wants the messages behind them.
 type Unannounced = Arc<Mutex<HashMap<MessageId, Message>>>;
@@ -71,33 +72,42 @@ pub struct Device {
     member: MemberNo,
     /// `None` for a member who shares.
     folder: Option<PathBuf>,
+    /// What a member who shares has in place of that.
     log: Arc<Authority>,
     memory: Memory,
+    is_empty: bool,
 }
 
 impl Device {
-    /// As the member has it at the start: a log, and no keys.
-    pub fn new(worker: Arc<Worker>, member: MemberNo) -> anyhow::Result<Self> {
+    /// As the member has it at the start.
+    pub fn new(worker: Arc<Worker>, member: MemberNo, witness: &Witness) -> anyhow::Result<Self> {
         let unshared = worker.run.plan.members[member as usize].unshared;
         let mut device = Self {
             folder: unshared.then(|| worker.disks.path().join(member.to_string())),
-            log: worker.logs.of(Origin::New),
+            log: worker.homes.empty().log.clone(),
             memory: Memory::default(),
+            is_empty: true,
             worker,
             member,
         };
-        device.restore()?;
+        device.restore(witness)?;
         Ok(device)
     }
 
     /// Goes back to how it was at the start.
-    pub fn restore(&mut self) -> anyhow::Result<()> {
+    pub fn restore(&mut self, witness: &Witness) -> anyhow::Result<()> {
         self.wipe()?;
-        self.log = self.worker.logs.of(self.worker.run.plan.members[self.member as usize].origin);
-        if self.folder.is_some() && !self.is_empty() {
+        let Home { log, keys } = self.worker.homes.of(self.member);
+        self.is_empty = log.genesis().is_none();
+        witness.note(|recorder, _| keys.iter().for_each(|write| recorder.stored(write)));
+        if self.folder.is_none() {
+            self.log = log.clone();
+            keys.iter().for_each(|write| self.memory.write(write.clone()));
+        } else if !self.is_empty {
             uncharged(|| {
                 let (mut sqlite, _) = self.open_sqlite(|_| {})?;
-                self.log.events().for_each(|event| sqlite.write(Write::Control(event.clone())));
+                log.events().for_each(|event| sqlite.write(Write::Control(event.clone())));
+                keys.iter().for_each(|write| sqlite.write(write.clone()));
                 sqlite.commit();
                 sqlite.close()
             })?;
@@ -106,7 +116,8 @@ impl Device {
     }
 
     pub fn wipe(&mut self) -> anyhow::Result<()> {
-        (self.log, self.memory) = (self.worker.logs.of(Origin::New), Memory::default());
+        (self.log, self.memory) = (self.worker.homes.empty().log.clone(), Memory::default());
+        self.is_empty = true;
         if let Some(folder) = self.folder.as_ref().filter(|folder| folder.exists()) {
             std::fs::remove_dir_all(folder)?;
         }
@@ -114,7 +125,7 @@ impl Device {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.log.genesis().is_none()
+        self.is_empty
     }
 
     pub fn open(&mut self, witness: &Witness) -> anyhow::Result<(Store, Saved)> {
@@ -160,11 +171,11 @@ impl Device {
         match store {
             Store::Memory(memory) => {
                 (self.log, self.memory) = (client.view().authority().clone(), memory);
+                self.is_empty = self.log.genesis().is_none();
             }
             Store::Sqlite(sqlite, _) => {
                 sqlite.close()?;
-                // Only says that the disk is no longer empty. The client's own log must not outlive it.
-                self.log = self.worker.logs.of(Origin::Online);
+                self.is_empty = false;
             }
         }
         Ok(())

@@ -31,7 +31,7 @@ use tempfile::TempDir;
 
 use self::conductor::Conductor;
 use self::cues::{Cue, Cues};
-use crate::history::{Folder, Logs};
+use crate::history::{Folder, Homes};
 use crate::insider::Insiders;
 use crate::network::Network;
 use crate::run::usage::{Role, Usage, cpu_under_load};
@@ -77,7 +77,7 @@ struct Worker {
     /// No active member shares anything with a passive one, and so never waits for one.
     readers_apart: bool,
     stage: Arc<Stage>,
-    logs: Logs,
+    homes: Homes,
     shared: Shared,
     network: Arc<Network>,
     sockets: WebSockets,
@@ -146,7 +146,7 @@ pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
         end: run.plan.troubles.last_moment(args.index).unwrap_or(run.plan.end()),
         readers_apart: args.readers > 0,
         stage: Arc::new(Stage::new(script::script(&run, &[]))),
-        logs: Logs::load(Folder(&run.args.history), &run.past)?,
+        homes: Homes::load(Folder(&run.args.history), &run.plan, &run.past, &members)?,
         shared: Shared::default(),
         network: Network::new(run.plan.clone(), run.args.relays.clone()),
         sockets: WebSockets::default(),
