@@ -22,6 +22,7 @@ pub mod limits;
 #[cfg(feature = "model")]
 pub mod model;
 mod pass;
+pub mod push;
 mod record;
 mod verify;
 

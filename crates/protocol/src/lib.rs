@@ -13,6 +13,7 @@ pub mod file;
 pub mod ids;
 pub mod invite;
 
+pub mod bells;
 pub mod keys;
 pub mod limits;
 pub mod message;
