@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use folkmoot_protocol::invite::check_relays;
-use folkmoot_relay::{Carried, Config, FileLimits, Imported, Kafka, Limits, MirrorError, Relay};
+use folkmoot_relay::{
+    Carried, Config, FileLimits, Imported, Kafka, Limits, MirrorError, PushConfig, Relay,
+};
 use folkmoot_runtime::Home;
 use serde_json::json;
 
@@ -64,8 +66,8 @@ pub struct Args {
     /// The relay's public URL, which --carry needs unless clients dial the --listen address. May be repeated
     #[arg(long, value_name = "URL")]
     url: Vec<String>,
-    /// Be one of several processes that serve one URL, and share a log on these Kafka brokers. It takes no files
-    #[arg(long, value_name = "HOST:PORT,…", conflicts_with_all = ["mirror", "retention_days", "file_storage_bytes"])]
+    /// Be one of several processes that serve one URL, and share a log on these Kafka brokers. It takes no files and sends no notifications
+    #[arg(long, value_name = "HOST:PORT,…", conflicts_with_all = ["mirror", "retention_days", "file_storage_bytes", "push_host", "watch_bytes", "push_mock"])]
     kafka: Option<String>,
     /// The topic of that log
     #[arg(long, value_name = "NAME", default_value = "moot-relay", requires = "kafka")]
@@ -74,6 +76,8 @@ pub struct Args {
     limits: LimitArgs,
     #[command(flatten)]
     files: FileArgs,
+    #[command(flatten)]
+    push: PushArgs,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -204,6 +208,41 @@ impl FileArgs {
             retention: unless_zero(self.file_retention_days.unwrap_or(retention)),
         }
     }
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Notifications")]
+struct PushArgs {
+    /// Send notifications only to these push services, such as ntfy.example.org or *.push.example. May be repeated
+    #[arg(long, value_name = "NAME", value_parser = host, default_values = PushConfig::HOSTS)]
+    push_host: Vec<String>,
+    /// Refuse devices' watches beyond this much memory (0: send no notifications)
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    #[arg(default_value_t = PushConfig::WATCH_BYTES as u64)]
+    watch_bytes: u64,
+    /// For tests: send notifications only to a mock service at this loopback address, without TLS
+    #[arg(long, value_name = "ADDR", value_parser = loopback, conflicts_with = "push_host")]
+    push_mock: Option<SocketAddr>,
+}
+
+impl From<PushArgs> for PushConfig {
+    fn from(args: PushArgs) -> Self {
+        let watch_bytes = args.watch_bytes.try_into().unwrap_or(usize::MAX);
+        Self { hosts: args.push_host, watch_bytes, mock: args.push_mock }
+    }
+}
+
+fn host(text: &str) -> anyhow::Result<String> {
+    let text = text.to_ascii_lowercase();
+    let is_name = folkmoot_relay::is_host_name(text.strip_prefix("*.").unwrap_or(&text));
+    ensure!(is_name, "give a host's name with no port, which may begin with `*.`");
+    Ok(text)
+}
+
+fn loopback(text: &str) -> anyhow::Result<SocketAddr> {
+    Some(text.parse::<SocketAddr>()?)
+        .filter(|it| it.ip().is_loopback())
+        .context("it is not on loopback")
 }
 
 fn seconds(text: &str) -> anyhow::Result<Duration> {
@@ -351,6 +390,7 @@ async fn serve(args: Args, options: &Options) -> anyhow::Result<()> {
         carried: args.carry,
         urls: args.url,
         limits: args.limits.into(),
+        push: args.push.into(),
     };
     // A file would be on one process alone.
     if config.kafka.is_some() {

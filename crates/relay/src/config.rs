@@ -9,6 +9,7 @@ use crate::cluster::Kafka;
 use crate::files::FileLimits;
 use crate::filter::Asker;
 use crate::limits::Limits;
+use crate::push::PushConfig;
 use crate::quota::Carried;
 
 #[derive(Debug, Clone)]
@@ -39,6 +40,7 @@ pub struct Config {
     pub kafka: Option<Kafka>,
     pub limits: Limits,
     pub files: FileLimits,
+    pub push: PushConfig,
 }
 
 impl Config {
@@ -68,6 +70,7 @@ impl Config {
             kafka: None,
             limits: Limits::DEFAULT,
             files: FileLimits::DEFAULT,
+            push: PushConfig::default(),
         }
     }
 }

@@ -156,7 +156,8 @@ fn information(shared: &Shared, is_checking: bool) -> String {
         folkmoot_feeds::DEFERRED_OKS_EXTENSION,
     ]
     .into_iter()
-    .chain(takes_files.then_some(files::EXTENSION));
+    .chain(takes_files.then_some(files::EXTENSION))
+    .chain(shared.push.is_on.then_some(folkmoot_feeds::push::EXTENSION));
     let mut document = json!({
         "name": config.name,
         "software": "folkmoot",

@@ -6,6 +6,7 @@
 //! `query` from the store, a slice at a time, unless the shard finds the answer in `memory`.
 //! Envelopes also go into the log of `feeds`, from which shards serve the extension of that name.
 //! A connection that asks for a file is handed to `files`, a Blossom server with a thread of its own.
+//! Rings and gates go to `push`, which notifies devices whose app is closed.
 //!
 //! ```
 //! use folkmoot_relay::{Config, Relay};
@@ -39,6 +40,7 @@ mod metrics;
 mod mirror;
 mod monitor;
 mod notes;
+mod push;
 mod query;
 mod quota;
 mod rate;
@@ -64,6 +66,7 @@ pub use error::Error;
 pub use files::FileLimits;
 pub use limits::Limits;
 pub use mirror::{MirrorError, mirror};
+pub use push::{Order, Push, PushConfig, Subscription, Watches, Worth, is_host_name};
 pub use quota::Carried;
 pub use relay::Relay;
 pub use transfer::{Imported, export, import, keep_name, vouch_for};

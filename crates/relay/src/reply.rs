@@ -66,6 +66,12 @@ impl Frames {
         self.text([br#"["CLOSED","#, name.json(), b",", quoted(why).as_bytes(), b"]"]);
     }
 
+    /// Says whether rings and gates are of any use on this connection.
+    pub fn watched(&mut self, is_watched: bool) {
+        use folkmoot_feeds::push::{UNWATCHED, WATCHED};
+        self.text([if is_watched { WATCHED } else { UNWATCHED }.as_bytes()]);
+    }
+
     pub fn notice(&mut self, why: &Refusal) {
         self.text([br#"["NOTICE","#, quoted(why).as_bytes(), b"]"]);
     }

@@ -55,6 +55,7 @@ impl Exchange<'_> {
         let methods = match target {
             Some(Target::File(_)) => "GET, HEAD, PUT, DELETE, OPTIONS",
             Some(Target::Upload) => "HEAD, PUT, OPTIONS",
+            Some(Target::Push) => "POST, OPTIONS",
             None => "OPTIONS",
         };
         let answer = match (request.method().clone(), target) {
@@ -65,6 +66,13 @@ impl Exchange<'_> {
             (Method::DELETE, Some(Target::File(hash))) => {
                 self.delete(hash, request.headers()).await
             }
+            (Method::POST, Some(Target::Push)) => {
+                Ok(match crate::push::answer(self.shared, self.client, request.into_body()).await {
+                    Ok(()) => respond(StatusCode::NO_CONTENT, "text/plain", ""),
+                    Err(denial) => respond(denial.status(), "text/plain", format!("{denial}\n")),
+                })
+            }
+            (_, Some(Target::Push)) => Err(Denial::Method),
             (Method::PUT, Some(target)) => self.upload(target, request).await,
             (Method::HEAD, Some(Target::Upload)) => self.trial(request.headers()).await,
             _ => Err(Denial::Method),
@@ -170,7 +178,9 @@ impl Exchange<'_> {
             .ok_or(Denial::NotCarried)?;
         let claimed = match target {
             Target::File(hash) => Some(hash),
-            Target::Upload => text(&head.headers, "x-sha-256").and_then(|hash| from_hex(hash).ok()),
+            Target::Upload | Target::Push => {
+                text(&head.headers, "x-sha-256").and_then(|hash| from_hex(hash).ok())
+            }
         };
         claimed.iter().try_for_each(|hash| token.covers(hash))?;
         let size = body.size_hint().exact().ok_or(Denial::NoLength)?;

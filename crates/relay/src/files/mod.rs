@@ -59,12 +59,15 @@ pub const EXTENSION: &str = "blossom";
 pub enum Target {
     Upload,
     File(Hash),
+    /// Not a file, but the only other request with a body.
+    Push,
 }
 
 impl Target {
     pub fn of(path: &str) -> Option<Self> {
         match path.rsplit('/').next()? {
             "upload" => Some(Self::Upload),
+            "push" => Some(Self::Push),
             name => from_hex(name.split('.').next()?).ok().map(Self::File),
         }
     }

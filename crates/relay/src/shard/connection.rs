@@ -67,6 +67,8 @@ pub struct Connection {
     pub hung_up: bool,
     pub event_allowance: Option<Bucket>,
     pub passes: Passes,
+    /// See [`crate::push::Watcher::has_news`].
+    pub told_of_watches: u64,
     pub held: Option<Box<Held>>,
     pub has_requests_in_backlog: bool,
     /// Bytes of its events that are with the writer.
@@ -103,6 +105,7 @@ impl Connection {
             hung_up: false,
             event_allowance: limits.events_per_connection_s.map(allowance),
             passes: Passes::default(),
+            told_of_watches: 0,
             held: None,
             has_requests_in_backlog: false,
             unacknowledged: 0,

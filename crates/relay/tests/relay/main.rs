@@ -17,6 +17,7 @@ mod nips;
 mod one_address;
 mod positions;
 mod proxied;
+mod push;
 mod shares;
 mod transfer;
 mod unlisted;
