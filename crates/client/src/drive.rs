@@ -100,6 +100,9 @@ impl Client {
                 Notice::Withdrawn(name) => _ = self.withdrawals.withdrawn.note(name),
                 Notice::Ended(message) => _ = self.queue.end(&mut self.core, message.into()),
                 Notice::Decided(scope, at) => self.queue.note_decided(&mut self.core, scope, at),
+                Notice::Posted(post, after_ms) => {
+                    self.bells.ring_for_post(&self.core, post, after_ms)
+                }
                 Notice::Found(message) => self.queue.hear_of_copy(message),
                 Notice::Amended(amended) => self.queue.hear_of_amendment(&mut self.core, amended),
                 Notice::Chosen(choice) => self.queue.hear_of_choice(&mut self.core, choice),

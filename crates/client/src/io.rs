@@ -80,6 +80,8 @@ pub enum Notice {
     Ended(MessageId),
     /// This device has asked, with this date, to be in or out of a scope.
     Decided(Scope, u64),
+    /// A post of ours has just been saved. It follows the channel's posts of this Unix millisecond.
+    Posted(std::sync::Arc<folkmoot_protocol::message::Message>, u64),
     /// These three have come from the relays.
     Found(MessageId),
     Amended(Amended),

@@ -14,6 +14,7 @@ const LAYERS: &[&[&str]] = &[
     &["core", "log", "keys"],
     &["sync"],
     &["passes"],
+    &["bells"],
     &["withdrawals"],
     &["replication"],
     &["chat"],

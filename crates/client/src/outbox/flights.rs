@@ -318,6 +318,9 @@ impl Outbox {
                 direct.note_saved(core, &flight.message);
             }
             let message = flight.message.clone();
+            if message.content.body.is_post() {
+                core.io.notify(Notice::Posted(message.clone(), flight.intent.after_ms));
+            }
             let inside = fold.scopes.contains(&fold.scope_of(message.content.channel));
             let hidden = (!inside).then_some(crate::Hidden::AuthorRemoved);
             let arrival = Arrival {
