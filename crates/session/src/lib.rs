@@ -14,6 +14,7 @@
 //! | [`label`] | Checks the name of a community, channel, category or role |
 //! | [`staff`], [`audit`] | Staff work that takes several commands, the audit log, and undoing it |
 //! | [`filters`] | Changes the filters, and applies them to stored posts |
+//! | [`notices`] | What a device whose app is closed shows for a push |
 //! | [`api`] | The calls, answers and pushes of the app's API |
 //! | [`present`] | Turns a view of the community into those answers and pushes |
 //! | [`plan`] | Turns the API's calls into messages and staff commands |
@@ -29,6 +30,7 @@ pub mod label;
 mod limits;
 pub mod link;
 pub mod names;
+pub mod notices;
 pub mod order;
 pub mod plan;
 pub mod present;

@@ -2,6 +2,7 @@
 
 mod read;
 mod staff;
+mod watching;
 
 use std::future::ready;
 use std::sync::Arc;

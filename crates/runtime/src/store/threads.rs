@@ -85,6 +85,14 @@ impl Reader {
         Ok(self.archive.database.query_row(sql, values, |row| row.get(0))?)
     }
 
+    /// The threads that the member has replied in since a Unix millisecond, the latest first.
+    pub fn own_threads(&self, since_ms: u64, limit: usize) -> Result<Vec<(ChannelId, MessageId)>> {
+        let sql = "SELECT channel, thread FROM posts INDEXED BY in_threads WHERE thread NOT NULL AND at_ms > ? AND author = ?
+            GROUP BY channel, thread ORDER BY max(at_ms) DESC LIMIT ?";
+        let thread = |row: &rusqlite::Row<'_>| Ok((ChannelId(row.get(0)?), MessageId(row.get(1)?)));
+        self.rows(sql, params![time(since_ms), self.archive.me.0, limit], thread)
+    }
+
     /// The roots of a channel's threads, the one with the latest reply first.
     pub fn threads(&self, channel: ChannelId, limit: usize) -> Result<Vec<(MessageId, Replies)>> {
         let sql = "SELECT thread FROM posts WHERE channel = ? AND thread NOT NULL GROUP BY thread ORDER BY max(at_ms) DESC";

@@ -342,6 +342,17 @@ pub enum ReadCall {
     TestFilters {
         text: String,
     },
+    /// What to give the relays that notify this device while its app is closed. Any post in a `chosen` channel notifies.
+    Watch {
+        #[serde(default)]
+        muted: Vec<Id<ChannelId>>,
+        #[serde(default)]
+        chosen: Vec<Id<ChannelId>>,
+    },
+    /// What the decrypted payload of such a push, in hex, is about. Null if it is junk.
+    OpenPush {
+        payload: String,
+    },
     Trust,
     FileServers,
     /// The recovery key, if this device founded the community and has yet to forget it.

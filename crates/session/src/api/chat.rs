@@ -157,7 +157,7 @@ pub struct Reaction {
 }
 
 /// A place in a timeline.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, TS)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Cursor {
     pub at: u64,
     pub id: Id<MessageId>,

@@ -11,6 +11,7 @@ mod filters;
 mod gaps;
 mod pushes;
 mod staff;
+mod watching;
 
 pub use calls::*;
 pub use chat::*;
@@ -24,6 +25,7 @@ pub use pushes::*;
 use serde::{Deserialize, Serialize};
 pub use staff::*;
 use ts_rs::TS;
+pub use watching::*;
 
 /// A key or an id, in hex.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,7 +69,7 @@ mod tests {
         #[rustfmt::skip]
         let types = declare!(
             AccountCall, DeviceCall, ChatCall, ReadCall, StaffCall, Failure, Push, Account, Backup, BackedUp,
-            BackupSaved, Preview,
+            BackupSaved, Preview, Watch, Subject,
             Community, Membership, Joining, Hold, HoldKind, Permission, KeyNotice, Layout, Channel, Role, Person,
             MemberRole, MemberRoleChange, RolePick,
             Member, Roster, Group, Trust, Relay, GraceRelay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery, Change,
