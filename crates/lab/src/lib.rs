@@ -13,6 +13,7 @@ pub mod replay;
 pub mod run;
 pub mod scenario;
 pub mod simulate;
+mod sleepers;
 mod strangers;
 pub mod tally;
 pub mod time;

@@ -446,6 +446,29 @@ fn a_frame_that_gives_its_sender_away() {
     });
 }
 
+#[test]
+fn a_ring_that_names_a_member_or_has_more_in_it() {
+    use folkmoot_feeds::push::{self, Peal, Ring, Stamp};
+    let ring = |tape: &mut Tape, note: &[u8], more: &[u8]| {
+        let (bell, stamp) = (push::shared_bell([7; 16]), Stamp { second: 1, tag: [8; 16] });
+        let ring = Ring {
+            stamp,
+            topic: bell,
+            herald: None,
+            peals: vec![Peal { bell, note: note.into() }],
+        };
+        let (to, content) = tape.script.address.control.signal(push::Body::Ring(ring));
+        let (kind, content) = (folkmoot_feeds::EPHEMERAL_KIND, [&content, more].concat());
+        let envelope = Envelope::new(&throwaway(), kind, 0, &to, &content);
+        add(tape, SECOND, SENDER, Observation::Sent(0, Frame::Text(envelope.frame)));
+    };
+    caught(Promise::RelayPrivacy, |tape| ring(tape, &key(READER).public().0, b""));
+    caught(Promise::RelayPrivacy, |tape| ring(tape, b"sealed", b"hello"));
+    let mut tape = TAPE.clone();
+    ring(&mut tape, b"sealed", b"");
+    assert_eq!(tape.judge().promises[&Promise::RelayPrivacy].violated, 0);
+}
+
 /// The sender dies as it presses send, and the reader goes for good at `reader_goes`.
 #[test]
 fn a_pair_is_infinite_unless_the_scenario_kept_the_two_apart() {

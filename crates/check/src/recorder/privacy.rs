@@ -1,8 +1,10 @@
 //! Looks at a frame as a relay would, for anything that it should not learn.
 
+use folkmoot_feeds::Envelope;
+use folkmoot_feeds::push::{self, Body, Signal};
 use folkmoot_protocol::crypto::SecretKey;
-use folkmoot_protocol::ids::ChannelId;
-use folkmoot_protocol::wire::Received;
+use folkmoot_protocol::ids::{ChannelId, PublicKey};
+use folkmoot_protocol::wire::{Received, Tag};
 use memchr::memmem;
 use serde_json::Value;
 
@@ -51,6 +53,9 @@ impl Telltales {
             Some("a member key as its write key")
         } else if event.addresses.iter().any(|address| channel(address.0)) {
             Some("a channel's id")
+        } else if event.addresses.contains(&Tag(push::ADDRESS.0)) && !is_opaque_signal(stage, json)
+        {
+            Some("a ring or a gate that is not opaque")
         } else {
             let in_write_key = || self.in_bytes(&event.write_key()?.0);
             self.in_bytes(json.as_bytes())
@@ -70,6 +75,21 @@ pub fn is_clock_probe(stage: &Stage, json: &str) -> bool {
         && field("content") == ""
         && *field("tags") == serde_json::json!([["expiration", expiry]])
         && signer.is_some_and(|key| stage.account_of(key).is_none())
+}
+
+/// Whether it holds a signal and nothing more, with no member's key in it and no channel's id as a name.
+fn is_opaque_signal(stage: &Stage, json: &str) -> bool {
+    let Ok((_, envelope)) = Envelope::from_json(json) else { return false };
+    let content = &envelope.content;
+    let Some(signal) = Signal::of(&envelope) else { return false };
+    let mut names = vec![signal.community];
+    if let Body::Ring(ring) = &signal.body {
+        names.extend(ring.peals.iter().map(|peal| peal.bell));
+        names.extend((ring.topic != push::DIRECT).then_some(ring.topic));
+    }
+    signal.to_content() == *content
+        && content.array_windows().all(|&key| stage.account_of(PublicKey(key)).is_none())
+        && names.iter().all(|name| stage.channel_of(ChannelId(name.0)).is_none())
 }
 
 fn has_only_opaque_fields(json: &str) -> bool {

@@ -63,7 +63,11 @@ pub fn print(
     write_lines(&mut file, &times, |n, &at_ms| Ok(vec![encoder.message(n as SendNo, at_ms)?]))?;
     file.flush()?;
 
+    let first = built.keyring.text_key(built.authority.community().genesis());
+    let (first, request_key) = first.zip(built.authority.request_key()).expect("it was founded");
     Ok(Past {
+        belfry: folkmoot_protocol::bells::Belfry::new(first),
+        herald: built.invite.address.control.herald(request_key)?,
         basis: Past::basis_of(plan),
         invite: built.invite.clone(),
         members: built.accounts.iter().map(|(key, _)| key.public()).collect(),

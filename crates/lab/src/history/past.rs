@@ -1,10 +1,11 @@
 //! What a run needs to know of the history.
 
 use anyhow::{Context, ensure};
+use folkmoot_protocol::bells::Belfry;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::crypto;
-use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::ids::{MemberKey, PublicKey};
 use folkmoot_protocol::invite::{Address, Invite};
 
 use super::Folder;
@@ -26,9 +27,21 @@ pub struct Past {
     pub log_lengths: Vec<u64>,
     /// The Unix millisecond of each message.
     pub message_times: Vec<u64>,
+    /// What a device needs for a watch.
+    pub belfry: Belfry,
+    pub herald: PublicKey,
 }
 
-codec_struct!(Past { basis, invite, members, epoch_times, log_lengths, message_times });
+codec_struct!(Past {
+    basis,
+    invite,
+    members,
+    epoch_times,
+    log_lengths,
+    message_times,
+    belfry,
+    herald
+});
 
 impl Past {
     pub fn address(&self) -> &Address {

@@ -16,7 +16,7 @@ use super::{Run, RunArgs, process, sync};
 use crate::history::Folder;
 use crate::network::relay_lines;
 use crate::time::{Micros, SECOND, seconds};
-use crate::{front, outage, strangers};
+use crate::{front, outage, sleepers, strangers};
 
 /// The relays outlast the final checks by this much, so that no client sees them go.
 const LINGER: Micros = 2 * SECOND;
@@ -73,9 +73,15 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
     let (fronted, limits) = (front::needed(&run.plan, index), &run.plan.scenario.relay_limits);
     let backend = if fronted { private_address() } else { listen };
     let topic = format!("--kafka-topic=lab-{}-{index}", run.args.start);
-    let log = args.kafka.map_or(vec![], |brokers| vec![format!("--kafka={brokers}"), topic]);
-    let relay = program.process(limits, backend, data, log).await?;
+    let service = sleepers::push_service(&run).await?;
+    let mut options =
+        args.kafka.map_or(vec![], |brokers| vec![format!("--kafka={brokers}"), topic]);
+    options.extend(service.map(|service| format!("--push-mock={service}")));
+    let relay = program.process(limits, backend, data, options).await?;
     relay.start().await?;
+    if let Some(service) = service.filter(|_| !is_back) {
+        sleepers::watch(&run, index, backend, service).await?;
+    }
     let back_at_s = is_back.then(|| seconds(run.clock.now()));
     let mut fronts = if fronted { front::spawn(&run, index, listen, backend)? } else { Vec::new() };
 

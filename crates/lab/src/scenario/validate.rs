@@ -71,6 +71,7 @@ impl Scenario {
         ensure!((1..=MAX_RELAYS).contains(&relays), "`relays` must be from 1 to {MAX_RELAYS}");
         ensure!((1..=relays).contains(&population.quorum()), "`send_quorum` cannot be met");
         share("online_fraction", population.online_fraction.peak())?;
+        share("watched_fraction", population.watched_fraction)?;
         share("active_fraction", population.active_fraction)
     }
 

@@ -15,6 +15,8 @@ pub struct Population {
     pub online_fraction: Curve,
     pub active_fraction: f64,
     #[serde(default)]
+    pub watched_fraction: f64,
+    #[serde(default)]
     pub staff_online: StaffOnline,
     pub send_quorum: Option<Quorum>,
     #[serde(default)]
