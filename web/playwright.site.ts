@@ -8,7 +8,8 @@ export default defineConfig({
   testDir: "tests/site",
   outputDir: "../target/site-tests",
   projects: [
-    { name: "chromium" },
+    // Its push service is Google's, and cannot be replaced.
+    { name: "chromium", testIgnore: "closed.spec.ts" },
     // The tests of `moot app`'s page again, with each member's client in their browser.
     {
       name: "app",
@@ -19,7 +20,7 @@ export default defineConfig({
     },
     {
       name: "firefox",
-      testMatch: ["story.spec.ts", "files.spec.ts"],
+      testMatch: ["story.spec.ts", "files.spec.ts", "closed.spec.ts"],
       // This channel drives a stock Firefox, by WebDriver BiDi. From 1.65 on, Playwright needs a newer one than ESR 153.
       use: {
         browserName: "firefox",

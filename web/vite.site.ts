@@ -31,6 +31,8 @@ const HEADERS = [
   "X-Content-Type-Options: nosniff",
 ];
 
+const alias = { "folkmoot-browser": fileURLToPath(new URL("wasm/folkmoot_browser.js", import.meta.url)) };
+
 /** The page carries its own policy, so that a host need set nothing. `_headers` adds what only a header can say. */
 const policy: Plugin = {
   name: "policy",
@@ -60,7 +62,9 @@ const installable: Plugin = {
     await build({
       configFile: false,
       publicDir: false,
-      define: { BUILD: { version: hash("sha256", JSON.stringify(files)), files } },
+      resolve: { alias },
+      // The module's glue would look for it by this, but is handed it.
+      define: { "import.meta.url": "location.href", BUILD: { version: hash("sha256", JSON.stringify(files)), files } },
       build: {
         outDir: dir,
         emptyOutDir: false,
@@ -81,7 +85,7 @@ export default mergeConfig(app, {
   plugins: [policy, installable],
   resolve: {
     conditions: ["site", ...defaultClientConditions],
-    alias: { "folkmoot-browser": fileURLToPath(new URL("wasm/folkmoot_browser.js", import.meta.url)) },
+    alias,
   },
   worker: { format: "es" },
   build: { outDir: "site" },

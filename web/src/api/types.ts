@@ -66,7 +66,7 @@ pager: number | null, limit: number, fetch: boolean, } | { "method": "post", cha
 /**
  * Only the holders of this member role.
  */
-role: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "olderRequests", before: number | null, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queue" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "filters" } | { "method": "testFilters", text: string, } | { "method": "trust" } | { "method": "fileServers" } | { "method": "recoveryKey" } | { "method": "planRecovery", recoveryKey: string, stolenAfter: string, };
+role: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "olderRequests", before: number | null, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queue" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "filters" } | { "method": "testFilters", text: string, } | { "method": "watch", muted: Array<string>, chosen: Array<string>, } | { "method": "openPush", payload: string, } | { "method": "trust" } | { "method": "fileServers" } | { "method": "recoveryKey" } | { "method": "planRecovery", recoveryKey: string, stolenAfter: string, };
 
 export type StaffCall = { "method": "grant", member: string, role: string, 
 /**
@@ -215,6 +215,22 @@ export type Preview = { community: string,
  * Absent if the link is an address and not an invite.
  */
 name: string | null, relays: Array<string>, };
+
+export type Watch = { 
+/**
+ * The `event` of a request to a relay's `/push`.
+ */
+event: string, 
+/**
+ * While it is the same, a watch that has been made need not be made again.
+ */
+digest: string, 
+/**
+ * For the site's service worker, in hex. It has the member's key, so only a client in a browser gives it, and none under a passphrase.
+ */
+briefing: string | null, };
+
+export type Subject = { "kind": "post", channel: string, thread: string | null, post: Cursor, } | { "kind": "work" };
 
 export type Community = { id: string, name: string, description: string, me: Person, permissions: Array<Permission>, 
 /**

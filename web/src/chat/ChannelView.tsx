@@ -1,4 +1,4 @@
-import { Bell, BellOff, Pin, Search, Settings2, Users } from "lucide-react";
+import { Bell, BellOff, BellRing, Pin, Search, Settings2, Users } from "lucide-react";
 import { use, useCallback, useEffect, useRef, useState } from "react";
 import { onPush } from "../api/connection";
 import type { Channel, Cursor, Post } from "../api/types";
@@ -10,8 +10,9 @@ import { ChannelKeyNotices } from "../shell/KeyNotices";
 import { Topbar } from "../shell/Topbar";
 import { CommunityId, may, useAsk, useSeat } from "../state/community";
 import { complain, openDialog, setPanel, toast, useOverlays } from "../state/overlays";
+import { usePreferences } from "../state/preferences";
 import { href, redirect, threadHref, useRoute } from "../state/route";
-import { isMuted, mute, settingsOf } from "../state/settings";
+import { choose, isChosen, isMuted, mute, settingsOf } from "../state/settings";
 import { useStore } from "../state/store";
 import { nowIn, useLongHidden } from "../state/time";
 import { IconButton } from "../ui/Button";
@@ -102,6 +103,8 @@ export function ChannelView({ channel }: { channel: Channel }) {
   const panel = useOverlays((overlays) => overlays.panel);
   const manages = useSeat(({ community }) => may(community, "channels") || may(community, "moderate"));
   const muted = useStore((store) => isMuted(settingsOf(store), channel.id));
+  const chosen = useStore((store) => isChosen(settingsOf(store), channel.id));
+  const whileClosed = usePreferences(({ notify, whileClosed }) => notify && whileClosed);
   const toggle = (which: NonNullable<typeof panel>) => ({
     "aria-pressed": panel === which,
     onPress: () => setPanel(panel === which ? null : which),
@@ -122,6 +125,14 @@ export function ChannelView({ channel }: { channel: Channel }) {
           aria-pressed={muted}
           onPress={() => mute(channel.id, !muted)}
         />
+        {whileClosed && !muted && (
+          <IconButton
+            icon={BellRing}
+            label="Notify me of every message"
+            aria-pressed={chosen}
+            onPress={() => choose(channel.id, !chosen)}
+          />
+        )}
         <IconButton icon={Pin} label="Pins and threads" {...toggle("kept")} />
         <IconButton icon={Search} label="Search" {...toggle("search")} />
         <IconButton icon={Users} label="Members" {...toggle("members")} />

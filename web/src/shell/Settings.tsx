@@ -1,6 +1,7 @@
 import { Download, MonitorSmartphone } from "lucide-react";
 import { Fragment, useState } from "react";
 import { call } from "../api/connection";
+import { isSite } from "../site/mode";
 import { notificationPermission } from "../state/notifications";
 import { openDialog, toast } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
@@ -12,6 +13,7 @@ import { count } from "../ui/format";
 import { Dialog, FormDialog } from "../ui/Overlay";
 import { BackupDialog, CurrentPassphrase, usePassphrases } from "../welcome/Backup";
 import { LinkDeviceDialog } from "../welcome/Devices";
+import { WhileClosed } from "./WhileClosed";
 
 const THEMES = [
   ["system", "Match my system"],
@@ -129,16 +131,19 @@ function Notifications() {
   };
   const blocked = permission === "denied";
   return (
-    <Switch
-      label="Notifications"
-      help={
-        blocked
-          ? "Your browser blocks them for this page. Its site settings can allow them."
-          : "When someone mentions you or replies to you, in any channel that you have not muted."
-      }
-      isDisabled={blocked}
-      value={wanted && permission === "granted"}
-      onChange={change}
-    />
+    <>
+      <Switch
+        label="Notifications"
+        help={
+          blocked
+            ? "Your browser blocks them for this page. Its site settings can allow them."
+            : "When someone mentions you or replies to you, in any channel that you have not muted."
+        }
+        isDisabled={blocked}
+        value={wanted && permission === "granted"}
+        onChange={change}
+      />
+      {isSite && wanted && permission === "granted" && <WhileClosed />}
+    </>
   );
 }

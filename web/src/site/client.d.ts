@@ -1,8 +1,15 @@
 // What crates/browser exports. It is declared here so that checking types needs no WebAssembly build.
 declare module "folkmoot-browser" {
-  export default function init(): Promise<unknown>;
+  export default function init(options?: { module_or_path: Response }): Promise<unknown>;
   export function open(inherited?: string): Promise<App>;
   export function convertKey(text: string, passphrase: string): string | undefined;
+  export function judgePush(
+    briefing: Uint8Array,
+    memory: Uint8Array,
+    payload: Uint8Array,
+    watcher: string,
+    nowMs: number,
+  ): [verdict: string, memory: Uint8Array<ArrayBuffer>];
 
   export interface App {
     key(): Promise<string>;

@@ -7,6 +7,7 @@ import { followMember } from "../state/settings";
 import { applyPush, setLink, useStore } from "../state/store";
 import type { Breakdown } from "./messages";
 import { keepCopy, returnsToCopy } from "./offline";
+import { keepWatch } from "./push/keep";
 
 const onBreakdown = (breakdown: Breakdown) => useStore.setState({ breakdown });
 
@@ -18,6 +19,7 @@ export async function start() {
   onPush(applyPush);
   onPush(notify);
   followMember();
+  keepWatch();
   keepStorage();
   // Closing the tab may end the client too, so the browser asks first.
   addEventListener("beforeunload", (event) => hasUnstoredWords() && event.preventDefault());

@@ -9,6 +9,10 @@ export type Theme = (typeof THEMES)[number];
 interface Preferences {
   theme: Theme;
   notify: boolean;
+  /** Relays notify this browser while the site is closed. */
+  whileClosed?: boolean;
+  /** They share one push subscription. If unset, that depends on the browser. */
+  oneSubscription?: boolean;
   /** The identity whose backup has been saved or put off. */
   backupSeen?: string;
   /** The identity whose key has been saved from here, though perhaps with no community. */

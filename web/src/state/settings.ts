@@ -8,6 +8,7 @@ import { useStore } from "./store";
 
 const NONE: Record<string, string> = {};
 const muteKey = (channel: string) => `mute/${channel}`;
+const chosenKey = (channel: string) => `notify/${channel}`;
 
 export const settingsOf = ({ account }: { account?: Account }) =>
   account?.state === "ready" ? account.settings : NONE;
@@ -16,6 +17,13 @@ export const isMuted = (settings: Record<string, string | undefined>, channel: s
 
 export const mute = (channel: string, muted: boolean) =>
   call("prefer", { key: muteKey(channel), value: muted ? "on" : null }).catch(complain);
+
+export const isChosen = (settings: Record<string, string | undefined>, channel: string) =>
+  chosenKey(channel) in settings;
+
+/** Whether every post in a channel notifies, wherever notifications come while the site is closed. */
+export const choose = (channel: string, chosen: boolean) =>
+  call("prefer", { key: chosenKey(channel), value: chosen ? "on" : null }).catch(complain);
 
 export function chooseTheme(theme: Theme) {
   prefer({ theme });

@@ -99,7 +99,8 @@ export class Site {
     const [page, { complaints }] = [await profile.newPage(), this.world];
     page.on("pageerror", (error) => {
       // Firefox reports a relay that is down, or a socket that a reload cuts, as if a script had failed.
-      if (!/connection to (the server at )?ws:/.test(error.message)) complaints.push(String(error));
+      if (!/connection to (the server at )?ws:|CORS request did not succeed/.test(error.message))
+        complaints.push(String(error));
     });
     page.on("console", (message) => {
       if (/Content.Security.Policy|Trusted|panicked/.test(message.text())) complaints.push(message.text());
