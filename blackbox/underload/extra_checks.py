@@ -103,7 +103,7 @@ def edits_stay(f):
 
 def mentions(f):
     """Each saved post with each account that it names. That account's app runs on the device of the same name."""
-    return ((m, who) for m in f.saved for who in getattr(m, "mentions", ()))
+    return ((m, who) for m in f.saved if m.channel == ASIDE for who in getattr(m, "mentions", ()))
 
 
 @check

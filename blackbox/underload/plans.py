@@ -7,6 +7,7 @@ from .owners import OWNER_EXTRAS
 
 FIRST_SEED = 12100
 FIRST_SEED_WITH_LOOKUPS = 13000
+FIRST_SEED_WITH_NOTIFICATIONS = 14000
 # Their hand-made clients show no pass, so relays with a full common share would take nothing from them.
 NEED_OPEN_RELAYS = ("former-staff", "hostile-staff", "flooding-staff", "replays")
 
@@ -26,4 +27,5 @@ def choose(seed: int, drawn: list[str], has_brokers: bool) -> list[str]:
             drawn = ["member-roles"]
         case 7 if has_brokers:
             drawn = [*(name for name in drawn if name != "aged"), "cluster"]
+    drawn = drawn + ["notifications"] * (seed >= FIRST_SEED_WITH_NOTIFICATIONS)
     return drawn + lost_oks + ["lookups"] * (seed >= FIRST_SEED_WITH_LOOKUPS)
