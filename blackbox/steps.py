@@ -87,6 +87,13 @@ async def stop_all(devices):
     await asyncio.gather(*(device.stop(signal.SIGTERM) for device in devices))
 
 
+async def next_ok(relay):
+    """A relay that has watches also sends notices."""
+    while (frame := json.loads(await relay.receive()))[0] == "NOTICE":
+        pass
+    return frame
+
+
 async def publish(url, events):
     """Publishes straight to a relay, as anyone may. Returns how many events it accepted."""
 
@@ -94,7 +101,7 @@ async def publish(url, events):
         relay = await ws.connect(url)
         for event in events:
             relay.send(front.dump(["EVENT", event]))
-        accepted = sum([json.loads(await relay.receive())[2] for _ in events])
+        accepted = sum([(await next_ok(relay))[2] for _ in events])
         relay.close()
         return accepted
 

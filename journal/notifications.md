@@ -38,6 +38,7 @@ Senders [ring opaque bells](../docs/reference/notifications.md), four relays wat
 ## What went wrong
 
 - A watcher counted the pushes of each source in one list. An altered client made up ringers until the list forgot a channel's bell, and so rang that without end. Each kind of bell now has its own list, and only strangers are forgotten.
+- A gate's version was the log's frontier. Rival rotations can share that, so watchers kept a loser's key, and dropped every ring until the next control event. The first seeds under load found it. The number of rotations now breaks the tie.
 - The fallback asked for its one subscription while it still held the first watcher's. A browser that gives only one refused, and notifications began a minute late.
 
 ## What is left

@@ -128,9 +128,10 @@ def rings(f: Facts) -> Iterator[Line]:
 
 
 def is_sound_watcher(f: Facts, watch: Line, m: Line) -> bool:
-    """It has kept the watch, has never lied, and has been in reach of the sender and of a steward with a gate."""
+    """It stays listed, has kept the watch, has never lied, and is in reach of the sender and of a steward."""
     start, end = m.t - SETTLE, m.saved + watch.delay + DEADLINE
     is_lost = any(watch.asked <= back and died <= end for _, died, back in f.lost[watch.relay])
+    is_lost = is_lost or any(began <= end and watch.relay not in line.to for began, _, line in f.moves)
     spans = [(dev, start, end) for dev in (m.dev, "ada")]
     is_reached = all(f.is_connected(*span) and watch.relay in f.sound(*span) for span in spans)
     return watch.t < start and is_reached and not is_lost and not meets(f.lying[watch.relay], 0, end)

@@ -17,6 +17,7 @@ import feeds
 import forge
 import front
 import schnorr
+import steps
 import wire
 import ws
 
@@ -115,7 +116,7 @@ class Quotas:
                         batch = [forge.junk([self.address], size, write_secret) for _ in range(BATCH)]
                         for event in batch:
                             socket.send(front.dump(["EVENT", event]))
-                        answers = [json.loads(await asyncio.wait_for(socket.receive(), 3)) for _ in batch]
+                        answers = [await asyncio.wait_for(steps.next_ok(socket), 3) for _ in batch]
                         taken += len(front.dump(batch[0])) * sum(answer[2] for answer in answers)
                         reason = max(answer[3] for answer in answers)
             status = await asyncio.wait_for(health(url), 2)

@@ -60,6 +60,14 @@ impl Gates {
     }
 }
 
+/// It grows with the log. The winner among rival rotations may leave the frontier where a loser has put it, so their number counts too.
+pub fn version(fold: &Fold) -> u64 {
+    let authority = &*fold.authority;
+    let cited =
+        authority.rotations(Scope::Community).filter(|it| authority.is_cited(it.event.id()));
+    authority.frontier() << u16::BITS | u64::from(u16::try_from(cited.count()).unwrap_or(u16::MAX))
+}
+
 pub fn live_invites(core: &Core, fold: &Fold) -> Vec<InviteMark> {
     let live = invites::live_keys(&fold.authority, core.io.unix_s());
     live.take(MAX_LISTED).map(invite_mark).collect()
@@ -75,7 +83,7 @@ fn gate(core: &Core, fold: &Fold, keys: &Keys) -> Option<(PublicKey, Gate)> {
     let previous = rotations.map(|it| (it.event.id(), it.verdict.counts()));
     let previous = previous.filter(|&(id, counts)| counts && id != epoch).map(|it| it.0).next();
     let gate = Gate {
-        version: authority.frontier(),
+        version: version(fold),
         write_key: keys.keyring.write_key(epoch)?.into(),
         previous: previous.and_then(|it| keys.keyring.write_key(it)).map(Into::into),
         invites: live_invites(core, fold),

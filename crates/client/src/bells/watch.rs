@@ -10,7 +10,7 @@ use folkmoot_protocol::roles::Crowd;
 use folkmoot_protocol::wire::{EPHEMERAL_KIND, Envelope};
 
 use super::belfry;
-use super::gates::live_invites;
+use super::gates::{live_invites, version};
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::log::fold::Fold;
@@ -102,7 +102,7 @@ pub fn watch(core: &Core, fold: &Fold, keys: &Keys, wants: &Wants) -> Result<Wat
     let digest = crypto::hash("folkmoot/1/watch", &[&control.signal(Body::Watch(watch.clone())).1]);
     // Without the current key, any gate knows better.
     let has_current = authority.epoch(Scope::Community).and_then(|it| keys.keyring.text_key(it));
-    watch.version = has_current.map_or(0, |_| authority.frontier());
+    watch.version = has_current.map_or(0, |_| version(fold));
     let (to, content) = control.signal(Body::Watch(watch.clone()));
     let envelope = Envelope::under(Some(&write_key), &ringer.key, EPHEMERAL_KIND, 0, &to, &content);
     Ok(Watching { envelope, digest, watch, opener, made_ms: core.io.unix_ms() })

@@ -6,7 +6,7 @@ use std::time::Duration;
 use folkmoot_client::{
     Command, InviteTerms, Outcome, Setting, StaffCommand, Succession, Theft, Wants,
 };
-use folkmoot_feeds::push::{Body as Signalled, DIRECT, Gate, Peal, Ring, Sounding, Stamp};
+use folkmoot_feeds::push::{Body as Signalled, DIRECT, Gate, Peal, Ring, Signal, Sounding, Stamp};
 use folkmoot_protocol::bells::{Cause, Note, Ringer};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::crypto::{self, SecretKey};
@@ -213,6 +213,28 @@ fn the_banned_ring_nobody_whoever_rotated_and_however_often_the_herald_has_chang
     assert_eq!((town.titles(phone).len(), town.phones[phone].pushes), (0, 1));
     mention_yul(&mut town, OWNER);
     assert_eq!(town.titles(phone), ["m0 mentioned you in #general"]);
+}
+
+#[test]
+fn watchers_follow_the_winner_among_rival_rotations_whichever_they_hear_of_first() {
+    let (mut town, phone) = asleep();
+    [OWNER, ANN].into_iter().for_each(|by| mention_yul(&mut town, by));
+    town.titles(phone);
+    town.signals.clear();
+    for by in [ANN, OWNER] {
+        town.moot.command(by, Command::Staff(StaffCommand::Rotate(Scope::Community)));
+    }
+    town.wait(1);
+    let gates = town.signals.iter().filter_map(|(_, it)| match Signal::of(it)?.body {
+        Signalled::Gate(gate) => Some(gate),
+        _ => None,
+    });
+    let winner = newest_write_key(&town, MEG).public().into();
+    let (right, wrong): (Vec<_>, Vec<_>) = gates.partition(|gate| gate.write_key == winner);
+    let [right, wrong] = [right, wrong].map(|gates| gates.iter().map(|it| it.version).max());
+    assert!(right > wrong && wrong.is_some(), "{right:?} {wrong:?}");
+    mention_yul(&mut town, MEG);
+    assert_eq!(town.titles(phone), BY_MEG);
 }
 
 #[test]
