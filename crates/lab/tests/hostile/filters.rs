@@ -33,7 +33,7 @@ fn block(moot: &mut Moot, by: usize, word: &str) {
     change(moot, by, FiltersChange { add_words: Some(vec![word.into()]), ..<_>::default() });
 }
 
-fn block_the_scam(moot: &mut Moot) {
+pub fn block_the_scam(moot: &mut Moot) {
     let add_domains = Some(vec!["scam.example".into()]);
     change(moot, MEG, FiltersChange { add_domains, ..<_>::default() });
 }

@@ -19,7 +19,8 @@ use folkmoot_relay::Watches;
 use folkmoot_session::api::Subject;
 
 use crate::direct::{conversation, decide, dm};
-use crate::member_roles::{audited, channel, give, role};
+use crate::filters::{SCAM, block_the_scam};
+use crate::member_roles::{audited, channel, give, refusal, role};
 use crate::moot::*;
 use crate::moves::{Move, NEW, OLD, stop};
 use crate::phones::{DELAYS_S, Town};
@@ -310,6 +311,17 @@ fn no_member_sounds_a_phone_more_than_three_times_in_a_night() {
     assert!(BTreeSet::from_iter(notices.iter().map(|it| &it.tag)).len() <= 3);
     assert!(notices.iter().all(|it| !it.title.starts_with("Everyone")));
     assert!(town.phones[phone].pushes < 25 && town.phones[phone].cut_off.is_empty());
+}
+
+#[test]
+fn a_filtered_post_rings_nobody() {
+    let (mut town, phone) = asleep();
+    block_the_scam(&mut town.moot);
+    let (channel, mentions) = (town.moot.general(), vec![town.moot.key(YUL)]);
+    let body = Body::Post { text: SCAM.into(), reply_to: None, mentions };
+    refusal(&mut town.moot, XAN, Command::Send { channel, body });
+    town.wait(60);
+    assert_eq!((town.rings().count(), town.phones[phone].pushes), (0, 0));
 }
 
 #[test]
