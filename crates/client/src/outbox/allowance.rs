@@ -56,8 +56,9 @@ impl Allowance {
     /// It has a short hash of each text, which should not outlast its use.
     pub fn drive(&mut self, core: &mut Core) {
         let Some(newest) = self.ledger.0.iter().map(|it| it.at).max() else { return };
-        let left = newest.saturating_add(PACE_WINDOW_S).saturating_sub(core.io.unix_s());
-        if core.io.due_lazily(core.io.now + Duration::from_secs(left.min(PACE_WINDOW_S))) {
+        let ends = Duration::from_secs(newest.saturating_add(PACE_WINDOW_S));
+        let left = ends.saturating_sub(Duration::from_millis(core.io.unix_ms()));
+        if core.io.due_lazily(core.io.now + left.min(Duration::from_secs(PACE_WINDOW_S))) {
             *self = Self::default();
             core.io.delete(Key::Allowance);
         }
