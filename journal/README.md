@@ -38,6 +38,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [How often channel addresses move](channel-addresses.md)
 - [Refilling a relay](refilling-a-relay.md), [refilling each one apart](refilling-each-relay-apart.md), and [checking new relays](checking-new-relays.md)
 - [One verdict on whether an answer is whole](one-verdict.md), [making tallies](making-tallies.md), and [comparing an old scope](comparing-an-old-scope.md)
+- [A verdict that is right both ways](a-verdict-right-both-ways.md), [what tallies did not replace](what-tallies-did-not-replace.md), and [notes of files](file-notes.md)
 - [Giving back a lost past](giving-back-a-lost-past.md)
 - [What a move owes](what-a-move-owes.md), and [unfinished moves](unfinished-moves.md)
 - [Relays that push on a tick](relays-that-push-on-a-tick.md)
@@ -48,6 +49,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Its side of feeds](the-relays-side-of-feeds.md), [fan-out](relay-fan-out.md), [queries from memory](relay-queries-from-memory.md), [the storage engine](relay-storage-engine.md), [envelopes in a log](envelopes-in-a-log.md), and [what a relay costs](what-a-relay-costs.md)
 - [Sharing its disk](sharing-a-relays-disk.md): quotas, passes, retention and backups
 - [A store proves that it is whole](a-store-proves-itself.md)
+- [Notes outside the folder](notes-outside-the-folder.md), and [asking the owner](the-owner-is-asked.md) after most relays lost data
 - [A relay on several machines](a-relay-on-several-machines.md)
 
 ## The client, the command line and the app
@@ -58,6 +60,8 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Direct messages](direct-messages.md)
 - [A third verdict](a-third-verdict.md): a post in doubt is marked
 - [One queue](one-queue.md) for all of a member's work
+- [Work that has waited](work-that-has-waited.md), and [what a disk loses and keeps](what-a-disk-loses-and-keeps.md)
+- [Filters](filters.md), and [notifications to a closed app](notifications.md)
 - [Listing a post after what its author had seen](order-follows-causes.md)
 - [Waking the parts of the client, and their layers](waking-and-layers.md), and [what a delivery costs](what-a-delivery-costs.md)
 - [Driving the client](driving-the-client.md), and [one owner for a home](one-owner-for-a-home.md)
