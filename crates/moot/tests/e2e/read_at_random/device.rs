@@ -3,13 +3,15 @@
 use std::ffi::OsString;
 use std::fs;
 use std::net::TcpStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rusqlite::{Connection, OpenFlags};
 use serde_json::{Value, json};
 use tungstenite::WebSocket;
 use tungstenite::stream::MaybeTlsStream;
 
+use super::said::Said;
 use crate::harness::{DEADLINE, MOOT, Member, Running, World, eventually, until};
 
 struct App {
@@ -126,11 +128,22 @@ impl Device {
         self.earlier_program.is_some()
     }
 
-    pub fn upgrade(&mut self) {
+    fn folder(&self) -> PathBuf {
+        self.member.home.join("communities").join(self.community.as_str().unwrap())
+    }
+
+    /// How many of its stored posts have had their first text erased.
+    pub fn erased_posts(&self) -> usize {
+        let archive = self.folder().join("messages.db");
+        let archive = Connection::open_with_flags(archive, OpenFlags::SQLITE_OPEN_READ_ONLY);
+        let sql = "SELECT count(*) FROM posts WHERE erased";
+        archive.unwrap().query_row(sql, [], |row| row.get(0)).unwrap()
+    }
+
+    pub fn upgrade(&mut self, said: &Said) {
         self.kill();
         if self.earlier_program.take().is_none() && std::env::var_os("READ_PROGRAM").is_none() {
-            let communities = self.member.home.join("communities");
-            make_archive_old(&communities.join(self.community.as_str().unwrap()));
+            make_archive_old(&self.folder(), said);
         }
     }
 }
@@ -150,19 +163,28 @@ impl App {
 }
 
 /// Leaves an archive as version 0.1.0 could: it lacks posts and edits, and says that it has all that was saved until now.
-fn make_archive_old(folder: &Path) {
+fn make_archive_old(folder: &Path, said: &Said) {
     let (present, old) = (folder.join("messages.db"), folder.join("old.db"));
-    let database = rusqlite::Connection::open(&old).unwrap();
+    let database = Connection::open(&old).unwrap();
     database.execute_batch(include_str!("archive-0.1.0.sql")).unwrap();
     database.execute("ATTACH ? AS present", [present.to_str()]).unwrap();
+    // That version erased a text only when its author deleted it.
+    database.execute("CREATE TEMP TABLE posts AS SELECT * FROM present.posts", []).unwrap();
+    for post in &said.posts {
+        let unerase = "UPDATE temp.posts SET text = ? WHERE lower(hex(id)) = ? AND NOT deleted";
+        database.execute(unerase, [post.first_text(), &post.id]).unwrap();
+    }
     let kept = "serial % 3 OR id IN (SELECT id FROM present.unseen WHERE is_mention)";
-    for (table, rows) in
-        [("posts", kept), ("amendments", "kind != 'edit'"), ("unseen", "1"), ("marks", "1")]
-    {
+    for (from, table, rows) in [
+        ("temp", "posts", kept),
+        ("present", "amendments", "kind != 'edit'"),
+        ("present", "unseen", "1"),
+        ("present", "marks", "1"),
+    ] {
         let columns = "SELECT group_concat(name) FROM pragma_table_info(?, 'main')";
         let columns: String = database.query_row(columns, [table], |row| row.get(0)).unwrap();
         let copy =
-            format!("INSERT INTO main.{table} SELECT {columns} FROM present.{table} WHERE {rows}");
+            format!("INSERT INTO main.{table} SELECT {columns} FROM {from}.{table} WHERE {rows}");
         database.execute(&copy, []).unwrap();
     }
     let claims = "INSERT INTO main.gaps SELECT DISTINCT channel, unixepoch() - 1, NULL, x'00' FROM present.posts;

@@ -212,7 +212,9 @@ impl Judge<'_> {
                 Some(_) if !post.is_shown() => "is shown, though it was deleted or purged",
                 // No date can be trusted to be from before a lockdown, so what plain members have done waits for its end.
                 Some(_) if self.said.is_locked_down => continue,
-                Some(given) if given["text"] != post.text => "lacks an edit",
+                Some(given) if given["text"] != post.text => {
+                    return Err(format!("{:?} is given as {}", post.text, given["text"]));
+                }
                 Some(_) if !answer.is_whole() => continue,
                 Some(given) if post.has_reaction == list(&given["reactions"]).is_empty() => {
                     "has the wrong reactions"

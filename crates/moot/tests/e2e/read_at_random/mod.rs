@@ -22,7 +22,7 @@ use serde_json::Value;
 
 use self::device::Device;
 use self::judge::{Judge, Read};
-use self::said::{Place, Post, Said, WORD};
+use self::said::{EDIT, Place, Post, Said, WORD};
 use crate::harness::{Kind, Member, World, together, until};
 
 const RELAYS: usize = 3;
@@ -216,7 +216,7 @@ impl Play {
                 vec!["react", &post.id, "👍"]
             }
             Step::Edit => {
-                post.text += " again";
+                post.text += EDIT;
                 vec!["edit", &post.id, &post.text]
             }
             _ => {
@@ -256,7 +256,7 @@ impl Play {
             Step::Follow => self.bo.follow(&self.said.channel(place)),
             Step::Unfollow => self.bo.unfollow(),
             Step::Kill => self.bo.kill(),
-            Step::Upgrade => self.bo.upgrade(),
+            Step::Upgrade => self.bo.upgrade(&self.said),
             Step::Outage => {
                 let count = *[1, 1, 2, 3].choose(&mut self.rng).unwrap();
                 self.down = (0..RELAYS).choose_multiple(&mut self.rng, count);
@@ -330,4 +330,18 @@ fn every_read_is_whole_or_says_that_it_is_not_and_is_whole_once_the_relays_are_b
     for seeds in seeds.chunks(SEEDS_AT_ONCE) {
         together(seeds, |&seed| Play::new(seed).play());
     }
+}
+
+#[test]
+fn an_undo_shows_the_posts_that_were_purged_before_an_upgrade() {
+    let mut play = Play::new(0);
+    play.judge().read(Read::Channel, Place::General, None);
+    play.take(Step::Purge);
+    until("both of Cy's posts are erased", || {
+        play.judge().read(Read::Channel, Place::General, None);
+        play.bo.erased_posts() == 2
+    });
+    play.take(Step::Upgrade);
+    play.take(Step::Purge);
+    play.judge().reads_all_whole();
 }

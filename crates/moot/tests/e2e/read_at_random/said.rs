@@ -8,6 +8,8 @@ use crate::harness::Member;
 
 /// Every post has this in it.
 pub const WORD: &str = "kraken";
+/// What each edit adds.
+pub const EDIT: &str = " again";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Place {
@@ -51,6 +53,10 @@ impl Post {
 
     pub fn link(&self) -> String {
         self.link.clone().expect("it is no filler")
+    }
+
+    pub fn first_text(&self) -> &str {
+        self.text.trim_end_matches(EDIT)
     }
 
     pub fn is_shown(&self) -> bool {
