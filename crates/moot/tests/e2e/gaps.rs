@@ -121,6 +121,7 @@ fn what_was_read_while_the_relays_ran_on_temporary_folders_is_read_again() {
     world.only([]);
     std::fs::rename(&folder, &aside).unwrap();
     world.only([0]);
+    olive.ok(["relays", "go-on"]);
     let _steward = olive.steward();
     until("the relay is refilled", || bo.start(["members"]).wait().success());
     crate::shown::talk_on(&olive);

@@ -477,6 +477,8 @@ fn keyless_steward_refills_no_files() {
     world.relays[1].restore(&[]);
     until("both files are back", || world.relays.iter().all(|relay| relay.files() == 2));
 
+    // Two of the three were wiped while she was away, and the staff who refilled them cannot speak for her other devices.
+    olive.ok(["relays", "go-on"]);
     olive.ok(["delete", &early]);
     until("its author has deleted her copy too", || {
         olive.start(["status"]).wait();
