@@ -732,10 +732,11 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 ## Others
 
 - [Small cases that the redesigns left or made](left-by-the-redesigns.md)
+- [The site's test of files failed once (not traced)](files-test-failed-once.md)
 - [A relay took others' files for its own](others-files-in-a-relays-folder.md)
 - [A pardon brought purged spam back, and a purge took its victim's evidence](pardon-brings-back-spam.md)
 - [Relays that seemed rolled back stopped a member's sends until she restarted](rewound-majority-stops-sends.md)
-- [A running app's count of actions fell by one (open)](own-public-action-is-suspended.md)
+- [A running app's count of actions fell by one](own-public-action-is-suspended.md)
 - [Four seeds of the simulator](four-simulator-seeds.md)
 - [Five limits that the threat model only described](limits-on-staff-keys-and-invites.md)
 - [A relay's limit held sends with no explanation](stock-limits-are-not-read.md)
