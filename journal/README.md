@@ -93,7 +93,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 ## Bugs and attacks
 
 - [Every bug, one to a file](bugs/README.md)
-- [Eight bugs that were said to have no fix](bugs-said-to-have-no-fix.md), and [31 more](bugs-said-to-have-no-fix-again.md), of which 14 have one
+- [Eight bugs that were said to have no fix](bugs-said-to-have-no-fix.md), and [31 more](bugs-said-to-have-no-fix-again.md), of which 14 have one, and [those that the fixes left](bugs-said-to-have-no-fix-a-third-time.md)
 - Attacks on [one owner and one queue](attacks-on-one-owner-and-one-queue.md), [the encrypted store](attacks-on-the-encrypted-store.md) and [tallies](attacks-on-tallies.md)
 - [A moderator's bad day](attacks-bad-day.md)
 - [Attacks on attestations, loans and audits](attacks-on-attestations-and-audits.md)

@@ -554,7 +554,7 @@ Tests that only lost their mark, gained cases or followed a new signature are no
 
 ### What the weaker tests hide
 
-In each case a0c9632e did better.
+In each case a0c9632e did better. The first table is as of that review, and the second as of 12bd8629.
 
 | Regression | Steps | a0c9632e | Now | What would restore it |
 | --- | --- | --- | --- | --- |
@@ -565,8 +565,19 @@ In each case a0c9632e did better.
 | A device on 0fc936e misses conversations | Begin one on an upgraded device, before the switch | Listed on both | The old device's `dms` is empty, with exit code 0 | Send the short opening until the switch, or list it |
 | A newcomer misses posts | A greeter on an earlier release admits her without history, and someone posts before the rotation | Senders waited 15 s | She never gets the post | Keep the wait until the switch, or list it |
 
-The banned member's post now goes. `Reader::judge` passes it on again as hidden, and `Archive::silence` takes it out of every reading, as it does after a timeout or a lockdown.
-If the program restarts while the ban waits, no verdict comes, and the post is judged by its date alone.
+| Regression | Restored? | Test |
+| --- | --- | --- |
+| A false loss after a folder is moved | Yes, on one machine. On another it takes `moot relay moved` | `notes::tests::a_whole_folder_keeps_its_name`, `e2e::operating::a_folder_from_another_machine` |
+| A false loss after three wipes 12 s apart | Yes | `false_losses::relays_that_are_wiped_in_turn`. `relays_that_come_back_empty_are_refilled` still waits for a tally, and `late_writes` still excuses any `Lost` |
+| A false loss after two of three are restored | No, and [it cannot be](bugs-said-to-have-no-fix-a-third-time.md#other-arguments). The old assertion required a guess | |
+| A banned member's post stays | Yes. If the program restarts while the ban waits, the post is judged by its date, as history is | `overtaking` requires the last verdict, and `store::tests::marked` that the post goes |
+| A post waits for its author | Yes | `waited_work::a_post_and_a_deletion_go_after_a_crash`. The simulator resumes nothing |
+| An answer precedes its question | Before the switch, yes. After it, not in the API's pages | `order::before_the_switch_the_dates_alone` |
+| A device on 0fc936e misses conversations | No. It is an upgrade step | None |
+| A newcomer misses posts | No. It is an upgrade step | None. The new test of a greeter before the switch runs this release, and passed before too |
+
+The rolled-back disk has its test again, and [the two browser waits](#three-browser-tests-that-wait-longer) are out. The other weaker tests are as they were:
+the repeats in `moved_addresses`, the marked posts that `shown` leaves out, SIGTSTP in `commands_share_a_home`, and the pause of 2 s.
 
 ### The rows that left the README
 
@@ -605,3 +616,59 @@ The two weaker ones break the rule against retiming a test: fix both races, and 
 | `interrupted.spec` waits for the second post before it points at the first | As strict | The post moved the row from under the pointer |
 | `threads.spec` waits for the thread's first post before replying | **Weaker** | It steps round `quick-reply-mentions-nobody`, which no test shows now |
 | `devices.spec` waits until a relay has the list before restoring | **Weaker** | It steps round `quick-restore-says-not-a-member`, which no test shows now. Its wait is a `restore` on the first device, which also forces another round there |
+
+## Changes after 6cceb3f4
+
+A model that wrote none of these changes read every change to an existing test, harness, checker or story up to 12bd8629, and ran nothing.
+Tests that only gained cases or followed a new signature are not listed. No existing scenario, limit or seed changed, and one test was deleted.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| In `hostile` the owner confirms when she is asked | Follows a changed promise, and **weaker in its bound** | It does so once any one relay has ever lost data. So a needless question after a minority's wipe now passes in every older test. `going_on::nor_is_one_whose_relays_were_only_off` alone guards against that, on eight relays. It should take a majority |
+| Under load she confirms after `all-wiped` | Follows a changed promise | A question before that calamity still fails. Any after it passes |
+| Eleven tests in `e2e` give `relays go-on` after most relays lose data | Follows a changed promise | No assertion changed. Two were changed after they failed, and the hold is right in both: she was away while most relays were emptied. But `a_loss_outlasts_a_relay_that_is_dropped_as_soon_as_it_is_restored` now has her vouch first, so it no longer plays a drop that comes before that |
+| `a_backup_of_a_busy_relay` and `a_channel_whose_name` give it in place of a steward and a wait | Stricter | The member's next command must succeed |
+| `a_private_channel_that_was_spread_between_two_replacements` is a plain assertion, and waits for a tally between them | **Weaker** | The expected failure turned because its story changed. Two replacements within 30 s still read as lost, as the README says, and no test shows that now. Keep that case as an expected failure in `hostile`, where time is exact |
+| `a_former_members_keys_open_no_later_trace` is replaced, and requires that posts add no trace | Follows a changed promise, and **loses an expected failure** | It posts twice, with restarts, and with the owner away too. What is left of `private-traces` has no test. Nor is it asserted there that a silent member leaves the same traces |
+| Three more tests in `traces` delete standing traces, or flood their address | As strict | The standing trace would otherwise mark the page in both branches. The one that required no trace under the old key now requires no new one |
+| `an_older_programs_message_marks_no_page_if_its_rotator_is_purged_or_older_too` is deleted | Accepted | It held only expected failures, for a program without attestations in a community that was founded with them. 8d005a7 has none and refuses the checksum of 0cd9c06, which has both. So it takes a link that no release writes |
+| In an older community an acceptance ends the doubt about a made-up rotation, where a purge did | Follows a changed promise | It requires the mark after the purge, and none after the acceptance, also for a later forgery. The price is a switch of format and one more command |
+| `new_message_after_a_move_is_never_listed` expects the post to be held, and asks for it | Follows a changed promise | The old assertion stands after that. The price is that a new device holds even a known peer's post until an earlier device returns |
+| `a_move_carries_the_blocks` requires that the blocked sender is not listed, where it hoped for `Blocked` | As strict | It also requires that no post is received |
+| `queue_at_random` counts held work that has vanished as cancelled | Accepted, but wider than its reason | It was changed after the new seed 215 failed, and the model was wrong: an edit does cancel the held ones before it. The line takes any kind of work, though, and should take only edits and reactions. The device must still report the refusal |
+| `queue_at_random` has a sixth episode, and allows a post to be held only in a copied home or after a leave | Stricter | The first five draw the same numbers |
+| `read_at_random` gives its made-up old archive each post's first text | As strict | It was changed after seed 2 failed. The old copying made a blank post that 0.1.0 could not have written, and a new test plays that order. The judge's condition is the same |
+| The simulator resumes no held post, and gives `Restore` for `Unban` | Stricter | The second signs the same event as before |
+| Expected failures are plain assertions in `lost_stores`, `silent_losses`, `successions`, `unattested`, `e2e::direct`, `moved_files`, `moved_history`, `operating`, `runtime/tests/files.rs` and the story `mention-of-an-unreadable-post` | Stricter | The stories are the same or longer. `a_false_receipt` and `keyless_steward` now post files with notes, so no test shows what is left for earlier files |
+| `the_latest_reset_counts` undoes by entry | Follows a changed promise | It also requires that an undo of the signer leaves the reset |
+| `overtaking` requires the post's last verdict | Stricter | |
+| `at_rest::assert_encrypted` allows SQLite's header in `state.db` | As strict | That file must have no schema, and the other words must still be in no file |
+| `scripts/roll-back` deletes the relay's notes, and harnesses give each relay its own | As strict | The tests of silent rollbacks still play one. The browser tests' relays have no home, and so no notes |
+| The simulated relay's copies tell their past | As strict | Ours does |
+| The lab's members start with their keys | A changed workload | They had a log and no keys. A start costs less, so times from before and after 5c8ecef8 do not compare |
+| Under load, seeds from 14000 on add notifications | A changed workload | That includes 14021 and 14032, which [had failed](#changes-that-came-with-the-last-fixes-1). No test in CI plays them |
+| The black box passes over file notes | **Weaker for the new envelope** | It tells them by their shape, and then does not open them. So no check of messages asks whether a note is under a key that the banned hold |
+| `prompt_mention` and `mention_kept` take only posts in one channel, and hand-made publishers pass over notices | As strict | No other post had mentions before |
+| `threads.spec` and `devices.spec` lose their waits | Stricter | Each race now has tests of its own |
+| `actOn` points again for up to 60 s, and `holders` scans again | As strict | The click is still made once. A scan that met a deleted file used to skip it |
+| `inspect` runs axe in the page, a photo crosses as a string, and the bot listens before its worker starts | As strict | The same rules and bytes. The app has no frames from other origins |
+| `site.ts` ignores Firefox's "CORS request did not succeed" | As strict | Firefox says that of a relay that is down, and has other words for a missing header |
+| Two tests name their `unlogged` files as the relay does, and `nips` expects `push` | As strict | Other names are now strays |
+
+### The rows that left the README in fe2262d3
+
+Each was compared with its test, and the doubtful ones with the code. All have a test of their fix, or are [assumptions that hold](bugs-said-to-have-no-fix-a-third-time.md), except these.
+Many of the new tests were never run without their fixes.
+
+| Row | What is left |
+| --- | --- |
+| `emptied-relays-answer-is-final` | Nothing was fixed, and [its argument fails](bugs-said-to-have-no-fix-a-third-time.md#those-that-fail) in two of its three cases |
+| `move-drops-private-files`, `keyless-steward-refills-no-files` | Fixed only for files that are posted from now on |
+| `stale-owner-vouches`, `damaged-log-drops-queued-posts` | Narrowed, to 30 s and to half a second |
+| `offline-reactions-go-by-dates` | It still does if the relays do not answer its search in 60 s (`working.rs`). No test plays a conversation |
+| `full-disk-resends-a-saved-post` | The search passes over a key that has not come within 10 s, and the post then counts as checked (`queue/reading.rs`) |
+| `old-greeter-newcomer-misses-posts`, `old-device-misses-conversations`, `old-close-new-answer` | Not fixed, and no test. The changelog has their upgrade steps |
+| `search-lacks-the-newest-post` | Fixed, with no test. `Community::unsearched` does not count the last seconds, so only a search that fetches gains |
+| `erased-text-outlasts-a-kill` | No test shows that the log is emptied sooner |
+| `join-is-run-again` | No test for `use`, `recover`, `relays retire` or `relays rescue` |
+| `gaps-in-reactions-and-mentions` | The mentions are as late as before. The app says so, which its test shows with a rewritten push |
