@@ -63,13 +63,14 @@ fn a_private_channel_that_was_spread_between_two_replacements_is_whole() {
     let changed_s = UNIX_EPOCH.elapsed().unwrap().as_secs();
     olive.ok(["relays", "set", "--anyway", &second, &third, a.url()]);
     new_device(&world, &ada, "phone").ok(["read", "board"]);
+    let public = world.public_tally_addresses(&olive);
     // For 30 s a sender who has not heard of the change can save a post on the first two alone.
     until("both channels have been tallied since", || {
         let events = world.relays[2].events();
         let events = events.iter().map(|event| Received::parse(event).unwrap());
         let tallies = events.filter(|it| it.addresses.len() == 3 && it.write_key().is_some());
         let since = tallies.filter(|tally| tally.created_at >= changed_s + 30);
-        BTreeSet::from_iter(since.map(|tally| tally.addresses[0])).len() == 2
+        BTreeSet::from_iter(since.map(|tally| public.contains(&tally.addresses[2]))).len() == 2
     });
     world.only([2]);
     olive.ok(["relays", "set", "--anyway", &third, a.url(), b.url()]);

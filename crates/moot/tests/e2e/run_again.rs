@@ -223,7 +223,7 @@ fn start_as_a_job<'a>(member: &Member, arguments: impl IntoIterator<Item = &'a s
     member.start_with(job, arguments)
 }
 
-/// The owner's change waits for a member of a private channel, so it cannot end before it is suspended.
+/// The owner's change waits for a member of a private channel, which leaves 20 s or more to suspend it.
 fn with_a_file_in_a_den(world: &World) -> Member {
     let [ada] = world.admit(["ada"]);
     world.owner.ok(["grant", "ada", "admin"]);

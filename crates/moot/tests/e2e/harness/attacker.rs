@@ -8,7 +8,8 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::keys::Keyring;
 use folkmoot_protocol::message::{Body, Decrypted, KeyRef};
-use folkmoot_protocol::wire::Received;
+use folkmoot_protocol::tally::TallyKey;
+use folkmoot_protocol::wire::{Received, Tag};
 use folkmoot_runtime::{Home, Sqlite};
 
 use super::{Member, World};
@@ -31,6 +32,13 @@ impl World {
     pub fn write_key_of(&self, member: &Member) -> SecretKey {
         let (_, saved, keyring) = stored(member);
         keyring.text_key(saved.log.epoch(Scope::Community).unwrap()).unwrap().write_key()
+    }
+
+    /// Where the tallies of the public channels are, by `member`'s keys.
+    pub fn public_tally_addresses(&self, member: &Member) -> Vec<Tag> {
+        let (_, saved, keyring) = stored(member);
+        let secrets = keyring.addresses(&saved.log, Scope::Community).into_iter();
+        secrets.map(|(_, secret)| TallyKey(secret).shared_address()).collect()
     }
 
     /// The texts of the posts that `member`'s keys open.
