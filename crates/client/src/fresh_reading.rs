@@ -26,7 +26,10 @@ impl Client {
 
     /// Nothing once a quorum has answered. A line that has turned out to be dead says nothing of its relay, which is tried again.
     pub fn go_on_reading(&mut self, now: Now, reading: FreshReading) -> Option<FreshReading> {
-        if self.core.has_quorum_since(reading.began) {
+        // Relays that have lost their data show no rotation until they are refilled, and that may wait for this very caller.
+        let shows_loss = !self.core.has_witnesses()
+            && self.core.net.read_since(reading.began).len() >= self.core.net.quorum();
+        if shows_loss || self.core.has_quorum_since(reading.began) {
             None
         } else if self.core.net.open().len() < reading.connected {
             Some(FreshReading { began: reading.began, ..self.read_afresh(now) })

@@ -373,6 +373,17 @@ fn after_a_wipe_the_owner_is_asked_and_one_command_brings_the_community_back() {
 }
 
 #[test]
+fn the_owner_can_confirm_while_her_steward_waits_for_that() {
+    let mut world = World::on(Kind::Ours, 3);
+    let [ana] = world.admit(["ana"]);
+    world.relays.iter_mut().for_each(|relay| relay.restore(&[]));
+    let steward = world.owner.start(["steward"]);
+    steward.prints("moot relays go-on");
+    world.owner.ok(["relays", "go-on"]);
+    ana.say("afterwards");
+}
+
+#[test]
 fn a_folder_from_another_machine_keeps_its_name_on_the_operators_word() {
     let mut world = World::on(Kind::Ours, 1);
     let [ana] = world.admit(["ana"]);
