@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use folkmoot_client::{GraceRelay, Refusal};
+use folkmoot_client::{GraceRelay, Hold, Refusal};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_session::status::{COPY_UNFINISHED, RESCUE_RISK, still_owed};
 use tokio::time::timeout;
@@ -281,6 +281,9 @@ async fn fill<T>(
             Vec::from_iter(failing.iter().map(|relay| relay.url.as_str())).join(", ")
         );
         if !is_copying {
+            if let Some(hold @ Hold::Unconfirmed) = status.hold {
+                bail!("the change is unfinished: {hold}, and give the change again");
+            }
             let lost = status.relays.iter().filter(|relay| !relay.connected);
             bail!(
                 "the change is unfinished; give it again when the relays are in reach ({}). \
