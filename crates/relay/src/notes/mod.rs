@@ -72,6 +72,21 @@ fn read<T: DeserializeOwned>(folder: &Path, name: &str) -> Option<T> {
     Slot::read(folder, name).inspect_err(warn).ok()?
 }
 
+/// Notes inside `data` would go back with it, and then call an old state whole. A service's account often has its home there.
+pub fn is_apart(folder: &Path, data: &Path) -> bool {
+    let folder = std::path::absolute(folder).unwrap_or_else(|_| folder.into());
+    let nearest = folder.ancestors().find_map(|it| it.canonicalize().ok());
+    let is_inside =
+        nearest.zip(data.canonicalize().ok()).is_some_and(|(it, data)| it.starts_with(data));
+    if is_inside {
+        tracing::warn!(
+            "keeping no notes, since {} is inside --data; give --notes",
+            folder.display()
+        );
+    }
+    !is_inside
+}
+
 pub fn examine(folder: &Path, address: SocketAddr, tables: &Tables) -> Result<Finding, Error> {
     let Some(run) = tables.last_run()? else { return Ok(Finding::Unknown) };
     let (name, address) = (of_store(run.store()), address.to_string());

@@ -172,6 +172,24 @@ fn notes_that_are_put_back_with_the_folder_prove_nothing() {
 }
 
 #[test]
+fn nor_do_notes_inside_the_folder() {
+    let machine = Machine::new();
+    let serve = || {
+        let (listen, notes) = (machine.address, Some(machine.path("data/.local/state")));
+        let config = Config { listen, notes, ..Config::new(machine.path("data")) };
+        let relay = Relay::start(config).unwrap();
+        save(&relay);
+        store_of(&relay)
+    };
+    assert_eq!(serve(), machine.first);
+    run("mv", "-T", [&machine.path("data"), &machine.path("aside")]);
+    serve();
+    run("mv", "-T", [&machine.path("data"), &machine.path("other")]);
+    run("mv", "-T", [&machine.path("aside"), &machine.path("data")]);
+    assert_ne!(serve()["id"], machine.first["id"]);
+}
+
+#[test]
 fn deleting_the_manifest_gives_a_new_name_in_spite_of_the_note() {
     let machine = Machine::new();
     fs::remove_file(machine.path("data/manifest")).unwrap();
