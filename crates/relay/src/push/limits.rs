@@ -70,6 +70,8 @@ pub const VISITS_PER_CLIENT_S: f64 = 50_000.0;
 pub const VISITS_PER_CLIENT_AT_ONCE: f64 = 500_000.0;
 /// Checking a signature counts as so many of those.
 pub const SIGNATURE_COST: usize = 200;
+/// And a push for a member's own bell as so many. One address then causes 50 a second, which leaves the line room for others.
+pub const OWN_PUSH_COST: usize = 1_000;
 
 /// Requests under way to one of the listed hosts: for a member's own bell, and for shared ones, which must not hold those up.
 pub const OWN_REQUESTS: usize = 16;

@@ -267,6 +267,9 @@ impl Watches {
                     && served.insert(token)
                     && budget.queue(id, source, lane, now)
                 {
+                    if matches!(lane, Lane::Peer | Lane::Stranger) {
+                        visits += OWN_PUSH_COST;
+                    }
                     self.serial += 1;
                     let waiting = Waiting { token, id, lane, sounding: sounding.clone() };
                     self.waiting.insert((now + order.delay, self.serial), waiting);

@@ -4,13 +4,14 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
 
 use base64_simd::URL_SAFE_NO_PAD as BASE64;
 use folkmoot_feeds::push::{
     ADDRESS, Body, Gate, Peal, Ring, Signal, Sounding, Stamp, Watch, own_bell, shared_bell,
 };
 use folkmoot_feeds::{Address, Envelope, Key, WriteProof};
-use folkmoot_relay::{Carried, Config, Limits, PushConfig, Relay};
+use folkmoot_relay::{Carried, Config, Limits, Order, PushConfig, Relay, Subscription, Watches};
 use ring::signature::{ECDSA_P256_SHA256_FIXED, UnparsedPublicKey};
 use serde_json::{Value, json};
 
@@ -266,6 +267,20 @@ fn one_ring_reaches_a_crowd() {
     }
     publish(&mut Client::connect(&relay.url()), &ring(EPOCH, peal(crowd(), 0)));
     wait_until("all have it", || metric(&relay.url(), "pushes_total") == u64::from(CROWD));
+}
+
+/// An address may spend 50,000 a second.
+#[test]
+fn a_ring_for_many_watches_of_one_member_uses_up_its_senders_second_and_one_for_a_crowd_does_not() {
+    let opened = |json: &str| Envelope::from_json(json).unwrap().1;
+    let (mut watches, at) = (Watches::default(), Duration::from_secs(now()));
+    let watch = opened(Service::start().watch(BO, 0, "/bo", 0)["event"].as_str().unwrap());
+    let order = Order::new(&watch, Subscription::default(), Duration::ZERO, at).unwrap();
+    (0..50).for_each(|token| watches.watch([token; 16], order.clone()));
+    let rings = [ring_for(BO, EPOCH, 0), ring(EPOCH, peal(crowd(), 0))];
+    let rings = rings.map(|ring| opened(&ring.to_string()));
+    let [own, shared] = rings.map(|ring| watches.take(&ring, Signal::of(&ring).unwrap(), at));
+    assert!(own >= 50_000 && shared <= 50, "{own} {shared}");
 }
 
 #[test]
