@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use folkmoot_relay::{Config, Relay};
+use folkmoot_relay::{Config, PushConfig, Relay};
 use folkmoot_runtime::client::{Command, InviteTerms, Membership, StaffCommand, Status};
 use folkmoot_runtime::protocol::control::{Action, Permissions, Rank};
 use folkmoot_runtime::protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
@@ -17,6 +17,7 @@ use folkmoot_runtime::{Community, Duty, Home, Identity, Result};
 use futures_util::{StreamExt, stream};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
@@ -265,4 +266,55 @@ async fn the_very_next_post_waits_for_a_rotation_that_another_user_has_queued() 
         app.close().await
     };
     timeout(Duration::from_secs(120), story).await.unwrap().unwrap();
+}
+
+/// Has the relay notify the member at `service`.
+async fn watch(member: &Community, relay: &Relay, service: &TcpListener) -> anyhow::Result<()> {
+    // The generator of P-256, whose secret is 1.
+    const POINT: &str =
+        "BGsX0fLhLEJH-Lzm5WOkQPJ3A32BLeszoPShOUXYmMKWT-NC4v4af5uO5-tKfA-eFivOM1drMV7Oy7ZAaDe_UfU";
+    let (_, watching) = member.watch(Vec::new(), Vec::new()).await?;
+    let subscription = serde_json::json!({
+        "endpoint": format!("http://{}/", service.local_addr()?), "p256dh": POINT, "auth": "A".repeat(22),
+        "vapidPublic": POINT, "vapidSecret": "A".repeat(42) + "E",
+    });
+    let call = serde_json::json!({
+        "call": "watch", "token": "0".repeat(32), "delay": 0, "subscription": subscription, "event": watching.envelope.json(),
+    });
+    let (call, mut line) = (call.to_string(), TcpStream::connect(relay.address()).await?);
+    let request = format!("POST /push HTTP/1.1\r\nContent-Length: {}\r\n\r\n{call}", call.len());
+    line.write_all(request.as_bytes()).await?;
+    let mut status = [0; 12];
+    line.read_exact(&mut status).await?;
+    assert_eq!(&status, b"HTTP/1.1 204");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reply_that_a_later_run_sends_notifies_whom_it_answers() -> anyhow::Result<()> {
+    let (folder, service) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0").await?);
+    let push = PushConfig { mock: Some(service.local_addr()?), ..PushConfig::default() };
+    let relay = Relay::start(Config { push, ..Config::new(folder.path().join("relay")) })?;
+    let (url, is_open) = gate(&relay).await;
+    let new_home = |name| Home::create(folder.path().join(name), name, Identity::generate(), None);
+    let owner = new_home("owner")?.found("Commons", vec![url], Duty::Steward).await?;
+    let general = names::channel(&owner.view().await?, "general")?.id;
+    let invite = owner.invite(InviteTerms::default(), std::future::pending::<()>()).await?.invite;
+    let home = new_home("meg")?;
+    let meg = home.join(*invite, Duty::Member).await?;
+    meg.until(|status| status.hold.is_none()).await?;
+    owner.send_tracked(general, Body::text("who is in?")).await?.saved().await?;
+    watch(&owner, &relay, &service).await?;
+    meg.fetch_history(general, None, 9).await?;
+    let reply_to = Some(meg.page(general, Page::Newest, 9).await?[0].id);
+    meg.close().await?;
+
+    is_open.store(false, Ordering::SeqCst);
+    let offline = home.connect(owner.id(), Duty::Member).await?;
+    offline.send(general, Body::Post { text: "I am".into(), reply_to, mentions: vec![] }).await?;
+    offline.close().await?;
+    is_open.store(true, Ordering::SeqCst);
+    let _online = home.connect(owner.id(), Duty::Member).await?;
+    timeout(Duration::from_secs(120), service.accept()).await.expect("no push came")?;
+    Ok(())
 }
