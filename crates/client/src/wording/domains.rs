@@ -49,9 +49,13 @@ impl Domains {
         {
             return None;
         }
-        let text = unescaped(text);
-        if hides_a_host(&text) {
+        if hides_a_host(text) {
             return self.0.values().copied().min();
+        }
+        let (typed, text) = (text, unescaped(text));
+        // A link can end at a character that this drops, or makes a dot of.
+        if let Some(place) = (typed != text).then(|| self.find_in(&lower(typed))).flatten() {
+            return Some(place);
         }
         let seen = text.chars().map(Letter::of).filter_map(|letter| match letter.kind {
             Kind::Markup => None,
@@ -104,17 +108,37 @@ fn from_punycode(label: &str) -> Option<String> {
 }
 
 /// Whether a Markdown link spells its host with HTML's `&…;`. No honest one does, so it may lead anywhere.
+/// It takes the text as it was written, since Markdown reads that before a browser takes out any escape.
 fn hides_a_host(text: &str) -> bool {
-    text.contains('&')
-        && text.split("](").skip(1).any(|link| {
-            let link = link.trim_start().split(char::is_whitespace).next().unwrap_or_default();
-            let host = match link.split_once("://") {
-                Some((scheme, rest)) if !scheme.contains('&') => rest.trim_start_matches('/'),
-                _ => link,
-            };
-            let host = host.split(['/', '?', ')']).next().unwrap_or_default();
-            host.split_once('&').is_some_and(|(_, entity)| entity.contains(';'))
-        })
+    let mut links = text.match_indices("](").map(|(at, mark)| &text[at + mark.len()..]);
+    text.contains('&') && links.any(|link| has_an_entity_before_its_path(link.trim_start()))
+}
+
+fn has_an_entity_before_its_path(link: &str) -> bool {
+    let (is_bracketed, link) = link.strip_prefix('<').map_or((false, link), |rest| (true, rest));
+    let rest = link.trim_start_matches(|c: char| "htps:/\\".contains(c.to_ascii_lowercase()));
+    if !link[..link.len() - rest.len()].contains('/') {
+        return begins_with_an_entity(rest);
+    }
+    // A login may come before the host, with brackets in it.
+    let mut open = 0;
+    for (at, c) in rest.char_indices() {
+        match c {
+            '&' if begins_with_an_entity(&rest[at..]) => return true,
+            '/' | '?' => break,
+            _ if is_bracketed || rest[..at].ends_with('\\') && c != '(' => {}
+            '(' => open += 1,
+            ')' if open > 0 => open -= 1,
+            ')' | ' ' | '\n' => break,
+            _ => {}
+        }
+    }
+    false
+}
+
+fn begins_with_an_entity(text: &str) -> bool {
+    let is_of_a_name = |c: char| c.is_ascii_alphanumeric() || c == '#';
+    text.strip_prefix('&').is_some_and(|it| it.trim_start_matches(is_of_a_name).starts_with(';'))
 }
 
 /// Whatever has the shape of a host's name.
@@ -137,10 +161,10 @@ pub fn links(text: &str) -> impl Iterator<Item = &str> {
 
 /// Also one that has to be copied.
 pub fn has_link(text: &str) -> bool {
-    let text = unescaped(text);
+    let (is_hidden, text) = (hides_a_host(text), unescaped(text));
     let seen = String::from_iter(text.chars().map(|c| Letter::of(c).glyph));
     let is_plain = |host: &str| {
         host.starts_with("www.") || PLAIN_ENDINGS.iter().any(|ending| host.ends_with(ending))
     };
-    hides_a_host(&text) || links(&lower(&text)).next().is_some() || hosts(&seen).any(is_plain)
+    is_hidden || links(&lower(&text)).next().is_some() || hosts(&seen).any(is_plain)
 }

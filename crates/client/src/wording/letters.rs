@@ -13,6 +13,8 @@ use unicode_security::skeleton;
 
 /// Unicode's confusables lack most of these, which sites for "fancy text" offer.
 const SMALL_CAPITALS: &str = "ᴀʙᴄᴅᴇꜰɢʜɪᴊᴋʟᴍɴᴏᴘꞯʀꜱᴛᴜᴠᴡxʏᴢ";
+/// They lack these too: 🅐 to 🅩, and 🅰 to 🆉. Each is the start of an alphabet.
+const WHITE_ON_BLACK: [char; 2] = ['🅐', '🅰'];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
@@ -41,6 +43,8 @@ pub struct Letter {
     /// It is a capital that is drawn as both `I` and `l`.
     pub is_bar: bool,
     pub is_lowercase: bool,
+    /// It is drawn on the letter before it.
+    pub is_mark: bool,
     /// [`tidy`] leaves it as it is, whatever is beside it.
     is_tidy: bool,
 }
@@ -58,7 +62,7 @@ impl Letter {
         let upper = only(c.to_uppercase()).filter(|_| c != 'ı').unwrap_or(c);
         let lower = upper.to_lowercase().next().unwrap_or(c);
         let own = latin_twin(c);
-        let is_bar = c.is_uppercase() && own == Some('l') && c != 'L';
+        let is_bar = c.is_uppercase() && own == Some('l') && !matches!(c, 'L' | '🅛' | '🅻');
         let twin = || own.or_else(|| latin_twin(lower)).or_else(|| latin_twin(upper));
         let glyph = match c {
             _ if c.is_ascii() => lower,
@@ -71,7 +75,15 @@ impl Letter {
             && canonical_combining_class(c) == 0
             && is_nfkc_quick([c].into_iter()) == IsNormalized::Yes;
         let kind = kind(c, own.is_some());
-        Self { kind, lower, glyph, is_bar, is_lowercase: c.is_lowercase(), is_tidy }
+        Self {
+            kind,
+            lower,
+            glyph,
+            is_bar,
+            is_lowercase: c.is_lowercase(),
+            is_mark: is_mark(c),
+            is_tidy,
+        }
     }
 
     pub fn is_in_a_word(self) -> bool {
@@ -89,7 +101,8 @@ fn only(mut chars: impl Iterator<Item = char>) -> Option<char> {
 
 /// A letter with an accent is a letter of its own, as `año` is not `ano`.
 fn latin_twin(c: char) -> Option<char> {
-    if let Some((_, letter)) = SMALL_CAPITALS.chars().zip('a'..).find(|&(it, _)| it == c) {
+    let boxed = WHITE_ON_BLACK.into_iter().flat_map(|first| (first..).zip('a'..='z'));
+    if let Some((_, letter)) = SMALL_CAPITALS.chars().zip('a'..).chain(boxed).find(|it| it.0 == c) {
         return Some(letter);
     }
     match &*String::from_iter(skeleton(c.encode_utf8(&mut [0; 4]))) {
@@ -103,7 +116,7 @@ fn latin_twin(c: char) -> Option<char> {
 fn kind(c: char, passes: bool) -> Kind {
     use Script as S;
     let category = CodePointMapData::<GeneralCategory>::new().get(c);
-    let is_letter = c.is_alphanumeric() || GeneralCategoryGroup::Mark.contains(category);
+    let is_letter = c.is_alphanumeric() || is_mark(c);
     match CodePointMapData::<Script>::new().get(c) {
         _ if "*~`[]()".contains(c) => Kind::Markup,
         _ if c.is_ascii_digit() => Kind::Digit,
@@ -119,9 +132,14 @@ fn kind(c: char, passes: bool) -> Kind {
     }
 }
 
+fn is_mark(c: char) -> bool {
+    GeneralCategoryGroup::Mark.contains(CodePointMapData::<GeneralCategory>::new().get(c))
+}
+
 fn draws_nothing(c: char) -> bool {
     CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(c)
         || c.is_control() && !c.is_whitespace()
+        || matches!(c, '\u{fff9}'..='\u{fffc}')
 }
 
 /// One that has not become part of a letter, such as the stroke in `s̶c̶a̶m̶`.

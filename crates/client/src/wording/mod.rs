@@ -80,10 +80,20 @@ impl Blocklist {
             return None;
         }
         let find = |text: &str| self.domains.find(text).or_else(|| self.words.find(text));
-        // What follows this character is drawn backwards.
-        let reversed = || text.contains('\u{202e}').then(|| String::from_iter(text.chars().rev()));
-        self.entries.get(find(text).or_else(|| find(&reversed()?))?)
+        self.entries.get(find(text).or_else(|| find(&as_drawn(text)?))?)
     }
+}
+
+/// A text that has stretches which are drawn backwards, with those turned round.
+fn as_drawn(text: &str) -> Option<String> {
+    const BACKWARDS: char = '\u{202e}';
+    let stretches = text.contains(BACKWARDS).then(|| text.split_inclusive(['\u{202c}', '\n']))?;
+    let drawn = stretches.flat_map(|stretch| {
+        let line = stretch.trim_end_matches('\n');
+        let (plain, turned) = line.split_once(BACKWARDS).unwrap_or((line, ""));
+        plain.chars().chain(turned.chars().rev()).chain(stretch[line.len()..].chars())
+    });
+    Some(drawn.collect())
 }
 
 /// What two texts share if one repeats the other.

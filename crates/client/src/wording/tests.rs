@@ -32,11 +32,18 @@ fn no_disguise_gets_a_word_past() {
         "sc`a`m",
         "sc[]()am",
         "\u{202e}macs",
+        "s\u{202e}mac\nnow",
+        "a s\u{202e}ac\u{202c}m",
+        "🅢🅒🅐🅜",
+        "🆂🅲🅰🅼",
+        "s\u{489}c\u{489}a\u{489}m\u{489}",
+        "sc\u{5b0}\u{e49}am",
+        "sc\u{fff9}am",
         "这是scam吗",
         "🎁scam🎁",
     ];
     check(Blocked::word("Scam"), &caught, &["scampi", "descam", "s cam", "scarn", "scám"]);
-    check(Blocked::word("troll"), &["tr0ll", "troII", "tro11", "TRΟLL"], &["TROII"]);
+    check(Blocked::word("troll"), &["tr0ll", "troII", "tro11", "TRΟLL", "🅣🅡🅞🅛🅻"], &["TROII"]);
     check(Blocked::word("nitro"), &["nıtro", "NІTRO", "nItro", "NİTRO"], &[]);
     check(Blocked::word("straße"), &["STRASSE", "Straße"], &[]);
 }
@@ -94,6 +101,12 @@ fn no_spelling_of_a_link_gets_a_domain_past() {
         "[a](https://scam\\.example)b",
         "[a](https://scam&period;example)",
         "[a](ht&#116;ps://sc&#97;m.example)",
+        "[a](https://(a)@sc&#97;m.example)",
+        "[a](https://a\\)](b)@sc&#97;m.example)",
+        "[a](<https://a b@sc&#97;m.example>)",
+        "[a](https://%2F@sc&#97;m.example)",
+        "https://scam.example\u{1}x",
+        "https://scam.example\u{2024}x",
         "https://scam。example",
         "ｓｃａｍ．example",
         "sc\u{200d}am.example",
@@ -108,6 +121,8 @@ fn no_spelling_of_a_link_gets_a_domain_past() {
         "scam.examples",
         "a scam. Example: this",
         "[a](https://good.example/?a&amp;b) (x &lt; y)",
+        "[a](https://good.example)&nbsp;b",
+        "calls[i](a&b;c)",
     ];
     check(Blocked::domain("scam.example"), &caught, &spared);
     check(Blocked::domain("bücher.example"), &["XN--bcher-kva.example"], &["bucher.example"]);

@@ -150,6 +150,8 @@ fn words(letters: &[Letter]) -> impl Iterator<Item = &[Letter]> {
 /// Without what parts the letters of a word only for a program.
 fn joined(mut letters: Vec<Letter>) -> Vec<Letter> {
     letters.retain(|it| it.kind != Kind::Markup);
+    // Another script's mark only decorates a Latin letter, as in `s҉c҉a҉m҉`.
+    letters.dedup_by(|next, kept| next.is_mark && kept.kind == Kind::Latin);
     letters.iter_mut().filter(|it| it.kind == Kind::Symbol).for_each(|it| it.kind = Kind::Latin);
     letters
 }
