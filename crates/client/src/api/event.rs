@@ -195,6 +195,8 @@ pub enum Hold {
     Outdated,
     #[error("waiting for slow mode")]
     SlowMode,
+    #[error("waiting for its turn under the community's limits on repeats and mentions")]
+    Paced,
     #[error("waiting until enough servers have its files")]
     Uploading,
     #[error("waiting for earlier messages")]

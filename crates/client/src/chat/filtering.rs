@@ -9,7 +9,7 @@ use crate::PostMark;
 use crate::core::Core;
 use crate::io::{Notice, Recent, Suspect};
 use crate::keys::Keys;
-use crate::limits::{CLOCK_TOLERANCE_MS, PACE_AUTHORS, PACE_FIRST_POSTS, READERS_PACE_WINDOW_S};
+use crate::limits::*;
 use crate::log::filters::{self, Filters};
 use crate::log::fold::Fold;
 use crate::wording::Gist;
@@ -38,14 +38,15 @@ impl Filtering {
         Self { is_guarding: false, ledgers, firsts: Vec::new() }
     }
 
-    /// It may be asked again.
+    /// It may be asked again. If a post has its mark only because it came late, the Unix second at which to do so comes with that.
+    /// A slow relay can make honest posts come together, and lifting their marks in turn gains a backdater nothing.
     pub fn judge(
         &mut self,
         core: &mut Core,
         (fold, keys): (&Fold, &Keys),
         case: &Case<'_>,
         held: &Held,
-    ) -> Option<PostMark> {
+    ) -> Option<(PostMark, Option<u64>)> {
         let (message, content) = (case.message, &case.message.content);
         let (at, author) = (case.at.min(case.now), content.author);
         let posting = Posting::of(content, message.id, at)?;
@@ -58,9 +59,15 @@ impl Filtering {
         };
         let is_direct = fold.conversations.contains(content.channel);
         let by_its_clock = at + CLOCK_TOLERANCE_MS / 1000;
-        let mark = filters.mark(case.authority, content, (by_its_clock, set_by)).or_else(|| {
+        let by_itself = filters.mark(case.authority, content, (by_its_clock, set_by));
+        let mark = by_itself.or_else(|| {
             (!is_direct).then(|| self.count((author, lane), &posting, (&filters, set_by)))?
         });
+        let is_only_late = lane == Lane::Late
+            && mark != by_itself
+            && Posting::of(content, message.id, message.sent_ms / 1000).is_some_and(|as_dated| {
+                self.count((author, Lane::Fetched), &as_dated, (&filters, set_by)).is_none()
+            });
         let links = match posting.gist {
             Some(Gist::Links(links)) => Some(links),
             _ => None,
@@ -76,11 +83,13 @@ impl Filtering {
         if is_watched {
             let post = content.body.amends().unwrap_or(message.id);
             let (sent_ms, written_ms) = (message.sent_ms, content.written_ms);
-            let is_filtered = mark.is_some();
+            let is_listed = matches!(mark, Some(PostMark::BlockedWord | PostMark::BlockedDomain));
+            let is_excused = is_only_late || is_listed && may_not_have_known(case, &filters);
+            let is_filtered = mark.is_some() && !is_excused;
             let suspect = Suspect { author, post, sent_ms, written_ms, links, is_filtered };
             core.io.notify(Notice::Suspect(suspect));
         }
-        mark
+        Some((mark?, is_only_late.then_some(case.now + READERS_PACE_WINDOW_S)))
     }
 
     fn count(
@@ -107,4 +116,12 @@ impl Filtering {
         let earlier = self.firsts[name as usize % PACE_FIRST_POSTS].replace((name, new));
         earlier.filter(|&(other, _)| other == name).map(|(_, earlier)| earlier)
     }
+}
+
+/// Whether a message may have been sent before the newest entry of the lists had reached its author.
+fn may_not_have_known(case: &Case<'_>, filters: &Filters) -> bool {
+    filters.last_added.and_then(|edit| case.authority.event(edit)).is_some_and(|edit| {
+        case.message.sent_ms / 1000 <= edit.at().saturating_add(RESUME_SLACK_S)
+            && !case.follows(edit.id())
+    })
 }

@@ -88,13 +88,18 @@ impl Marked {
         is_direct: bool,
     ) -> Option<PostMark> {
         let (mark, until) = self.doubt(core, case, held, is_direct)?;
-        if let Some(until) = until.filter(|&until| self.has_room(held, until)) {
+        until.into_iter().for_each(|until| self.keep(core, case, held, until));
+        Some(mark)
+    }
+
+    /// Has a marked message judged again.
+    pub fn keep(&mut self, core: &mut Core, case: &Case<'_>, held: &Held, until: Until) {
+        if self.has_room(held, until) {
             // Only a turn depends on when the post is judged. What is dropped here keeps its mark until it is fetched again.
             let at = (!matches!(until, Until::Turn(_))).then_some(case.at);
             push_bounded(&mut self.provisional, (Held { at, ..held.clone() }, until), |it| &it.0);
             core.io.raise(Change::Progress(Part::Reader));
         }
-        Some(mark)
     }
 
     fn doubt(

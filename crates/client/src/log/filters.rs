@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, Extension, Field, Subject, Value};
 use folkmoot_protocol::crypto;
-use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, RoleId, Scope};
 use folkmoot_protocol::keys::{Keyring, TextError};
 use folkmoot_protocol::message::{Body, Content};
 use folkmoot_protocol::text;
@@ -93,6 +93,8 @@ pub struct Filters {
     limits: [Imposed; Limit::ALL.len()],
     entries: Vec<(Field, Blocked)>,
     list: Blocklist,
+    /// The edit that added the newest entry.
+    pub(crate) last_added: Option<EventId>,
     /// If some entry is under a key that we lack, how many keys we had.
     lacked_with: Option<usize>,
 }
@@ -126,13 +128,13 @@ impl Filters {
     fn of(authority: &Authority, keyring: &Keyring) -> Self {
         let all = authority.editions_in(all_of(Extension::BLOCKED));
         let mut sealed = Vec::from_iter(all.filter_map(|(field, value, edit)| match value {
-            Value::Text(sealed) => Some((authority.offset(edit), field, sealed)),
+            Value::Text(sealed) => Some((authority.offset(edit), field, sealed, edit)),
             _ => None,
         }));
         // The oldest first, so that nobody can push out what others have blocked.
         sealed.sort_unstable();
-        let mut lacked_with = None;
-        let opened = sealed.into_iter().filter_map(|(_, field, sealed)| {
+        let (last_added, mut lacked_with) = (sealed.last().map(|&(.., edit)| edit), None);
+        let opened = sealed.into_iter().filter_map(|(_, field, sealed, _)| {
             let opened = keyring.open_text(&text::of_field(field), sealed);
             if opened == Err(TextError::NoKey) {
                 lacked_with = Some(keyring.text_keys_known());
@@ -141,7 +143,8 @@ impl Filters {
         });
         let entries = Vec::from_iter(opened.take(BLOCKED_ENTRIES));
         let list = Blocklist::new(entries.iter().map(|(_, entry)| entry.clone()).collect());
-        Self { limits: Limit::ALL.map(|limit| limit.of(authority)), entries, list, lacked_with }
+        let limits = Limit::ALL.map(|limit| limit.of(authority));
+        Self { limits, entries, list, last_added, lacked_with }
     }
 
     pub fn limit(&self, limit: Limit) -> u64 {
@@ -196,6 +199,9 @@ impl Filters {
         }
         let wait = self.limits[Limit::NewcomerWait as usize];
         let joined = (wait.number > 0).then(|| joined_at(authority, content.author))??;
+        // What she wrote before she left and came back goes by her first admission.
+        let first = || Some(authority.admissions(Scope::Community, content.author).first()?.at());
+        let joined = (at < joined).then(first).flatten().unwrap_or(joined);
         // Nobody wrote before joining, whatever she claims.
         let waits = set_by.max(joined) >= wait.since && at < joined.saturating_add(wait.number);
         (waits && text_of(&content.body).is_some_and(wording::has_link))

@@ -5,7 +5,6 @@ use std::time::Duration;
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Content;
 
-use crate::Refusal;
 use crate::chat::pace::{Ledger, Posting};
 use crate::core::Core;
 use crate::keys::Keys;
@@ -13,6 +12,7 @@ use crate::limits::PACE_WINDOW_S;
 use crate::log::filters;
 use crate::log::fold::Fold;
 use crate::record::Key;
+use crate::{Hold, Refusal};
 
 /// What she has lately sent. It is stored, since each `moot send` may be a run of its own.
 #[derive(Debug, Default)]
@@ -44,6 +44,28 @@ impl Allowance {
             verdict.err()
         });
         Some(filters.refusal(authority, content, mark?, now))
+    }
+
+    /// What has piled up in the queue goes out as fast as the limits allow. One that they never would is left to [`Self::refusal`].
+    pub fn hold(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        (content, id): (&Content, MessageId),
+    ) -> Option<Hold> {
+        self.refusal(core, fold, keys, (content, id))?;
+        let (filters, now) = (fold.filters.get(&fold.authority, &keys.keyring), core.io.unix_s());
+        let posting = Posting::of(content, id, now)?;
+        Ledger::default().admit(&posting, (&filters, u64::MAX), PACE_WINDOW_S).ok()?;
+        if filters.mark(&fold.authority, content, (now, u64::MAX)).is_some() {
+            return None;
+        }
+        let oldest = self.ledger.0.iter().map(|it| it.at).min()?;
+        let ends = Duration::from_secs(oldest.saturating_add(PACE_WINDOW_S));
+        core.io
+            .wake_at(core.io.now + ends.saturating_sub(Duration::from_millis(core.io.unix_ms())));
+        Some(Hold::Paced)
     }
 
     /// Once for all that have been sealed together.

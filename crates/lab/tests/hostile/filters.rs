@@ -230,16 +230,59 @@ fn a_sender_who_posts_all_that_she_may_is_never_marked_and_restarts_gain_her_not
 }
 
 #[test]
-fn links_that_were_queued_over_a_long_time_do_not_go_out_as_a_flood() {
-    let mut moot = Moot::new();
+fn what_was_queued_over_a_long_time_goes_out_whole_in_order_and_not_as_a_flood() {
+    let mut moot = audited(3, true);
     moot.part(XAN, 0..3);
-    for _ in 0..8 {
-        assert_eq!(tell(&mut moot, XAN, SCAM), Ok(()));
+    let mut texts = Vec::from_iter((0..8).map(|number| format!("{SCAM} {number}")));
+    texts.push("that is all".into());
+    for text in &texts {
+        assert_eq!(tell(&mut moot, XAN, text), Ok(()));
         moot.wait(20);
     }
+    for _ in 0..2 {
+        let (general, crowd) = (moot.general(), mentioning(&mut moot, 16));
+        assert_eq!(send(&mut moot, XAN, general, crowd), Ok(()));
+        texts.push("hello".into());
+    }
     moot.part(XAN, []);
-    moot.wait(90);
-    assert_eq!((marks(&moot, YUL), moot.members[XAN].client.status().given_up), (vec![None; 6], 2));
+    moot.wait(180);
+    assert_eq!(
+        (marks(&moot, YUL), moot.members[XAN].client.status().given_up),
+        (vec![None; 11], 0)
+    );
+    assert_eq!(moot.shown(YUL), texts);
+}
+
+#[test]
+fn lawful_posts_that_come_late_and_together_are_unfolded_in_turn() {
+    let mut moot = audited(3, true);
+    moot.wait(100);
+    let (general, began_ms) = (moot.general(), moot.now().unix_ms - 80_000);
+    for number in 0..8 {
+        let body = Body::text(format!("{SCAM} {number}"));
+        force(&mut moot, XAN, general, body, began_ms + number * 8_000);
+    }
+    moot.wait(2);
+    assert_eq!(moot.shown(YUL).len(), 6);
+    moot.wait(30);
+    assert_eq!(moot.shown(YUL).len(), 8);
+}
+
+#[test]
+fn who_comes_back_waits_again_and_keeps_her_earlier_links() {
+    let mut moot = Moot::on(3, true);
+    change(&mut moot, MEG, FiltersChange { newcomer_wait_seconds: Some(60), ..<_>::default() });
+    moot.wait(100);
+    assert_eq!(tell(&mut moot, XAN, SCAM), Ok(()));
+    moot.wait(20);
+    moot.command(XAN, Command::Leave);
+    moot.wait(30);
+    let invite = moot.invite();
+    moot.command(XAN, Command::Join(Box::new(invite)));
+    moot.wait(20);
+    assert_eq!(tell(&mut moot, XAN, SCAM), Err(NewcomersLink));
+    let general = moot.general();
+    assert_eq!(read_afresh(&mut moot, general), [SCAM]);
 }
 
 #[test]

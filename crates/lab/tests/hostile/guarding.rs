@@ -98,6 +98,31 @@ fn nobody_is_timed_out_unless_staff_allow_it_nor_for_honest_chat_or_old_posts() 
 }
 
 #[test]
+fn nobody_is_timed_out_for_posts_that_a_relay_has_kept_back_or_that_were_blocked_afterwards() {
+    let mut moot = Moot::on(3, true);
+    allow_timeouts(&mut moot);
+    moot.wait(100);
+    let (general, now_ms) = (moot.general(), moot.now().unix_ms);
+    for number in (0..11).rev() {
+        force(&mut moot, XAN, general, Body::text(SCAM), now_ms - 6_500 - number * 5_100);
+    }
+    moot.wait(40);
+
+    let add_words = Some(vec!["banana".into()]);
+    change(&mut moot, MEG, FiltersChange { add_words, ..<_>::default() });
+    let say_banana = |moot: &mut Moot, ago_ms| {
+        for _ in 0..6 {
+            force(moot, XAN, general, Body::text("banana"), moot.now().unix_ms - ago_ms);
+        }
+        moot.wait(20);
+    };
+    say_banana(&mut moot, 4_000);
+    assert_eq!(unasked(&moot), []);
+    say_banana(&mut moot, 0);
+    assert!(is_timed_out(&moot, YUL));
+}
+
+#[test]
 fn a_steward_guards_its_private_channels_and_stands_in_for_one_that_has_died() {
     let mut moot = vault(true, true);
     allow_timeouts(&mut moot);

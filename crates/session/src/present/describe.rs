@@ -207,7 +207,7 @@ pub fn hold(hold: Hold) -> api::Hold {
         Hold::AwaitingRotation => api::HoldKind::AwaitingRotation,
         Hold::BehindLink => api::HoldKind::BehindLink,
         Hold::Outdated => api::HoldKind::Outdated,
-        Hold::SlowMode => api::HoldKind::SlowMode,
+        Hold::SlowMode | Hold::Paced => api::HoldKind::SlowMode,
         Hold::Uploading => api::HoldKind::Uploading,
         Hold::EarlierMessages => api::HoldKind::EarlierMessages,
         Hold::Held => api::HoldKind::Held,
