@@ -78,6 +78,18 @@ impl Machine {
         run("cp", option, [&self.path(from).join("."), &self.path(to)]);
     }
 
+    /// Just after a start the engine can delete a file under `cp`.
+    fn copy_while_running(&self, to: &str) {
+        let is_copied = |_| {
+            _ = fs::remove_dir_all(self.path(to));
+            let paths = [self.path("data"), self.path(to)];
+            Command::new("cp").arg("-a").args(paths).status().unwrap().success()
+        };
+        // As in `run`.
+        std::thread::sleep(Duration::from_millis(300));
+        assert!((0..10).any(is_copied));
+    }
+
     /// As a snapshot of the data's disk does it, which leaves no trace in the folder.
     fn roll_back(&self, copy: &str) {
         let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/roll-back");
@@ -96,7 +108,7 @@ fn a_folder_that_is_rolled_back_without_a_trace_takes_a_new_name_and_tells_since
     for (has_restarted, is_filled) in [(false, false), (false, true), (true, false)] {
         let machine = Machine::new();
         let mut relay = machine.start("data");
-        machine.copy("-a", "data", "copy");
+        machine.copy_while_running("copy");
         if has_restarted {
             relay.stop();
             relay = machine.start("data");
