@@ -95,6 +95,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Every bug, one to a file](bugs/README.md)
 - [Eight bugs that were said to have no fix](bugs-said-to-have-no-fix.md), and [31 more](bugs-said-to-have-no-fix-again.md), of which 14 have one, and [those that the fixes left](bugs-said-to-have-no-fix-a-third-time.md)
 - Attacks on [one owner and one queue](attacks-on-one-owner-and-one-queue.md), [the encrypted store](attacks-on-the-encrypted-store.md) and [tallies](attacks-on-tallies.md)
+- Attacks on [the second fixes](attacks-on-the-second-fixes.md), and on [filters and notifications](attacks-on-filters-and-notifications.md)
 - [A moderator's bad day](attacks-bad-day.md)
 - [Attacks on attestations, loans and audits](attacks-on-attestations-and-audits.md)
 - [A second attack on restores, disks, searches and names](attacks-on-devices-again.md)
