@@ -80,6 +80,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 - [Checking the promises](checking-the-promises.md), and [a lab without a coordinator](a-lab-without-a-coordinator.md)
 - [Scenarios for overload](overload-scenarios.md), [why the peak is late](why-the-peak-is-late.md), [tracing its spikes](tracing-the-spikes.md), [the one at a demotion](the-spike-at-a-demotion.md), and [a move under load](a-move-under-load.md)
+- [Building an old past](building-an-old-past.md) in the lab
 - [Following the README as a new user](following-the-readme.md)
 - [What the simulator missed](what-the-simulator-missed.md), and [testing from outside](testing-from-outside.md)
 - Bugs found [by simulation](bugs-found-by-simulation.md), [by fault scenarios](bugs-found-by-faults.md) and [by fuzzing](fuzzing.md)
@@ -112,7 +113,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 - [Speed](runs/speed.md) on both transports, [the two in turns](runs/against-the-first-transport.md), and [our relay beside stock ones](runs/relay.md)
 - Fault scenarios [on the first transport](runs/first-transport.md), and [at 0.1.0](runs/final-runs.md) with the black box and the simulator, and [since](runs/faults.md)
-- [All checks after the bug fixes](runs/after-the-bug-fixes.md)
+- [All checks after the bug fixes](runs/after-the-bug-fixes.md), and [after the second fixes](runs/after-the-second-fixes.md)
 - [Overload scenarios](runs/overload.md)
 - [The check of the promises under load](runs/under-load.md)
 
