@@ -121,6 +121,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 Each series names the commit that it applies to with `git am`.
 
+- [Three series](trials/three-series.md): the old community, the remaining bugs, and checkpoints
 - [Pulling chat by its dates](trials/pulling-by-dates.mbox) in a burst, and [excusing the primary for removed authors](trials/removed-authors-and-the-primary.mbox). Neither helped
 - [Holding chat while the log is stale](trials/holding-chat-while-stale.patch), so that [it overtakes no ban](bugs/chat-overtakes-a-ban.md)
 - [Skimming large events](trials/skimming-large-events.mbox) on a thin line, with other changes that have since landed. It cut 30 s to 21, and cost every other join 25 requests
