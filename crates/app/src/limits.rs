@@ -39,9 +39,9 @@ pub const STATE_GAP: Duration = Duration::from_millis(150);
 /// How often to look at what changes without notice, such as which relays are connected.
 pub const STATE_POLL: Duration = Duration::from_secs(1);
 
-/// After sorting the roster, rest this many times as long as it took. Churn then costs 5% of a core at any size.
+/// After updating the roster, rest this many times as long as it took. Churn then costs 5% of a core at any size.
 pub const ROSTER_REST: u32 = 19;
-/// A stalled disk or a paused process makes the sorting look long.
+/// A stalled disk or a paused process makes the update look long.
 pub const LONGEST_ROSTER_REST: Duration = Duration::from_secs(3);
 
 /// Messages fetched from the relays at a time: a few pages, so that most pages need no round trip.

@@ -26,7 +26,7 @@ pub fn mentions(
     picked: Vec<MemberKey>,
 ) -> Result<Vec<MemberKey>> {
     // The roster may be a moment behind, and have a former member too.
-    let members = roster.members.iter().map(|it| &it.member).chain(former);
+    let members = roster.members().map(|it| &it.member).chain(former);
     let members = members.map(|member| (member.name.as_str(), member.key));
     let can_read = |key| view.authority().is_member(channel.scope(), key);
     let mut mentions = names::named_in(view, members, can_read, text).mentions;

@@ -18,7 +18,7 @@ pub async fn watch(
     let (wants, watching) = seat.community.watch(muted, chosen).await?;
     // A page of the site can read the key from its storage anyway. The token of `moot app` must not give it.
     let briefing = (cfg!(target_family = "wasm") && !seat.home.is_protected()).then(|| {
-        let members = now.roster.members.iter().map(|it| (it.member.key, it.member.name.as_str()));
+        let members = now.roster.members().map(|it| (it.member.key, it.member.name.as_str()));
         hex::encode(Briefing::new(&now.view, members, &wants, &watching).to_bytes())
     });
     let (event, digest) = (watching.envelope.json().to_owned(), hex::encode(watching.digest));

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 
 use super::Authority;
+use super::changes::Checksum;
 use super::event_set::{EventSet, Slot};
 use super::graph::Graph;
 use crate::control::ControlEvent;
@@ -17,6 +18,10 @@ const RUN: usize = 128;
 #[derive(Debug, Clone, Default)]
 pub(super) struct Lookups {
     grants: EventSet,
+    /// The events that are not authorised.
+    pub void: EventSet,
+    /// Of all placed events.
+    pub order: Checksum,
     /// The admissions to each scope. A grant admits to the community.
     admissions: OrdMap<Scope, EventSet>,
     /// The latest date that any event claims, and what that was at the end of each whole run.
@@ -33,6 +38,7 @@ impl Lookups {
         if let Some((scope, _)) = event.action().admitted() {
             self.admissions.entry(scope).or_default().insert(slot);
         }
+        self.order = self.order.with(graph, slot);
         self.latest = self.latest.max(event.at());
         if graph.nodes.len().is_multiple_of(RUN) {
             Arc::make_mut(&mut self.latest_by_run).push(self.latest);
@@ -95,6 +101,18 @@ impl Authority {
         slots
             .filter(|&slot| slot == 0 || !self.graph.reigns.contains(slot))
             .map(|slot| &self.graph[slot].event)
+    }
+
+    /// The placed events that are not authorised, the last placed first.
+    pub fn void_events(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        self.events_in(&self.lookups.void)
+    }
+
+    /// Those of them that are among the [`Self::events_by`] of `signer`.
+    pub fn void_events_by(&self, signer: MemberKey) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        let terms = self.graph.grants(signer).iter();
+        let acts = terms.fold(EventSet::default(), |all, &grant| all.or(&self.graph.acts(grant)));
+        self.events_in(&acts.and(&self.lookups.void).minus(&self.graph.reigns))
     }
 
     /// The placed events that claim this Unix second or a later one, in the order of placing.

@@ -14,6 +14,7 @@
 
 #[cfg(test)]
 mod age_tests;
+mod changes;
 mod editions;
 mod epochs;
 mod event_set;
@@ -32,6 +33,7 @@ mod view;
 
 use std::sync::{Arc, OnceLock};
 
+pub use changes::Moment;
 pub use epochs::{Audience, Rotation, Unsendable};
 pub use insert::{InsertError, Inserted};
 pub use roster::{MemberSet, Removal};

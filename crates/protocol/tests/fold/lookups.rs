@@ -58,6 +58,36 @@ fn grants_and_a_signers_events_are_found_and_no_rotation_changes_under_one_versi
 }
 
 #[test]
+fn the_void_events_are_known_and_so_is_what_has_changed_since_any_moment() {
+    for seed in 0..300 {
+        let log = history(seed);
+        let (mut fold, mut earlier) = (Authority::new(log.community()), Vec::new());
+        for batch in log.events.chunks(1 + seed as usize % 3) {
+            earlier.push(fold.clone());
+            fold.restore_all(batch.iter().cloned());
+            let is_void = |fold: &Authority, id| fold.event_rank(id).is_none();
+            let void = fold.events().rev().filter(|event| is_void(&fold, event.id()));
+            assert_eq!(ids(fold.void_events()), ids(void), "seed {seed}");
+            for &signer in &KEYS {
+                let void = fold.events_by(&[signer]).filter(|event| is_void(&fold, event.id()));
+                assert_eq!(ids(fold.void_events_by(signer)), ids(void), "seed {seed}");
+            }
+            for before in &earlier {
+                let mut changed = ids(before.events().rev());
+                changed.retain(|&id| is_void(before, id) != is_void(&fold, id));
+                changed.extend(ids(fold.events().skip(before.events().len())));
+                assert_eq!(ids(fold.changed_since(&before.moment()).unwrap()), changed);
+            }
+        }
+        assert!(earlier[0].changed_since(&fold.moment()).is_none());
+        let mut other = Authority::new(log.community());
+        other.restore_all(log.events.iter().rev().cloned());
+        let is_same_order = ids(other.events()) == ids(fold.events());
+        assert_eq!(other.changed_since(&fold.moment()).is_some(), is_same_order, "seed {seed}");
+    }
+}
+
+#[test]
 fn events_are_found_by_date_though_some_claim_wild_ones() {
     let log = Log::new();
     let (mut fold, mut last) = (log.fold(), log.last());

@@ -1,6 +1,7 @@
 //! Keeping the newest name of each author. Hardly any message changes one, so the rows in use are cached.
 
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use folkmoot_client::{Arrival, View};
@@ -29,6 +30,32 @@ impl Archive {
     }
 }
 
+/// Whose stored names have changed while this process has run, numbered in order.
+#[derive(Debug, Default)]
+pub(super) struct Renamings {
+    numbers: HashMap<MemberKey, u64>,
+    by_number: BTreeMap<u64, MemberKey>,
+}
+
+impl Renamings {
+    fn count(&self) -> u64 {
+        self.by_number.last_key_value().map_or(0, |(&number, _)| number)
+    }
+
+    pub fn note(&mut self, member: MemberKey) {
+        let number = self.count() + 1;
+        if let Some(earlier) = self.numbers.insert(member, number) {
+            self.by_number.remove(&earlier);
+        }
+        self.by_number.insert(number, member);
+    }
+
+    /// Those after the first `known`, and how many there have been.
+    pub fn since(&self, known: u64) -> (BTreeSet<MemberKey>, u64) {
+        (self.by_number.range(known + 1..).map(|(_, &member)| member).collect(), self.count())
+    }
+}
+
 /// It must be dropped if a transaction that used it fails.
 #[derive(Debug, Default)]
 pub(super) struct Names {
@@ -37,6 +64,8 @@ pub(super) struct Names {
     unstored: HashMap<MemberKey, i64>,
     /// SQLite changes it whenever another connection has written.
     data_version: i64,
+    /// Whose rows the open transaction has changed.
+    pub written: Vec<MemberKey>,
 }
 
 impl Names {
@@ -62,6 +91,7 @@ impl Names {
         for (member, (name, _)) in self.rows.drain() {
             if let Some(at_ms) = self.unstored.remove(&member) {
                 archive.run(sql, params![member.0, name, at_ms])?;
+                self.written.push(member);
             }
         }
         Ok(())
@@ -90,6 +120,7 @@ impl Names {
             archive.run("REPLACE INTO names VALUES (?, ?, ?)", params![author.0, name, at_ms])?;
             (*known, *stored_ms) = (name.clone(), at_ms);
             self.unstored.remove(author);
+            self.written.push(*author);
         }
         Ok(())
     }

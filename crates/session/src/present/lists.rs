@@ -16,9 +16,9 @@ use crate::label::unaccented;
 use crate::queue;
 use crate::staff::Selection;
 
-pub fn people(
+pub fn people<'a>(
     now: &Describer,
-    all: &[Listed],
+    all: impl Iterator<Item = &'a Listed>,
     (channel, role): (Option<ChannelId>, Option<RoleId>),
     query: Option<String>,
     offset: usize,
@@ -33,7 +33,7 @@ pub fn people(
             && channel.is_none_or(|channel| !channel.is_private() || now.view.is_in(channel, key))
             && role.is_none_or(|role| now.view.authority().is_member(role.scope(), key))
     };
-    let mut found: Vec<_> = all.iter().filter(matches).collect();
+    let mut found: Vec<_> = all.filter(matches).collect();
     // Or the longer names that contain it could fill the page.
     found.sort_by_key(|listed| !query.is_empty() && listed.folded != query);
     let groups = found.chunk_by(|a, b| a.role == b.role);
@@ -56,7 +56,7 @@ pub fn select(now: &Describer, selection: Selection) -> Vec<api::Member> {
     let is_chosen = |member: &&Member| {
         selection.contains(member) && log.is_member(Scope::Community, member.key)
     };
-    let members = now.roster.members.iter().map(|listed| &listed.member);
+    let members = now.roster.members().map(|listed| &listed.member);
     let mut chosen: Vec<_> = members.filter(is_chosen).chain(&departed).collect();
     chosen.sort_by_key(|member| Reverse(member.joined_at));
     chosen.into_iter().map(|member| now.member(member)).collect()
@@ -67,7 +67,7 @@ pub fn arrivals(now: &Describer, since: u64, until: u64, steps: NonZeroUsize) ->
     let mut counts = vec![0; steps.get()];
     let step = until.saturating_sub(since).div_ceil(steps.get() as u64);
     let departed = now.view.departed();
-    let members = now.roster.members.iter().map(|listed| &listed.member);
+    let members = now.roster.members().map(|listed| &listed.member);
     let times = members.chain(&departed).map(|member| to_ms(member.joined_at));
     for at in times.filter(|at| (since..until).contains(at)) {
         counts[((at - since) / step) as usize] += 1;

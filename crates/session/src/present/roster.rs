@@ -1,15 +1,21 @@
 //! The members in the order in which they are shown.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use foldhash::HashMap;
-use folkmoot_client::{Member, Role};
-use folkmoot_protocol::ids::MemberKey;
+use folkmoot_client::{Listing, Member, Role, View};
+use folkmoot_protocol::authority::{MemberSet, Moment};
+use folkmoot_protocol::control::{Action, Field};
+use folkmoot_protocol::ids::{MemberKey, Scope};
+use imbl::{OrdMap, OrdSet};
 
 use super::describe;
 use crate::label::unaccented;
+use crate::staff;
 
-#[derive(Debug)]
+/// They sort by rank, role and name.
+#[derive(Debug, PartialEq, Eq)]
 pub struct Listed {
     pub member: Member,
     pub role: Option<String>,
@@ -17,36 +23,120 @@ pub struct Listed {
     pub folded: String,
 }
 
-#[derive(Debug)]
-pub struct Roster {
-    pub revision: u64,
-    /// By rank, role and name.
-    pub members: Vec<Listed>,
-    places: HashMap<MemberKey, usize>,
+impl Listed {
+    fn new(member: Member, roles: &[Role]) -> Self {
+        let role = describe::title(roles, member.rank, member.role);
+        Self { role, folded: unaccented(&member.name), member }
+    }
+
+    fn order(&self) -> impl Ord {
+        (Reverse(self.member.rank), &self.role, &self.folded, self.member.key)
+    }
+}
+
+impl Ord for Listed {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.order().cmp(&other.order())
+    }
+}
+
+impl PartialOrd for Listed {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 pub fn sorted(members: Vec<Member>, roles: &[Role]) -> Vec<Listed> {
-    fn order(listed: &Listed) -> impl Ord {
-        (Reverse(listed.member.rank), &listed.role, &listed.folded, listed.member.key)
-    }
-    let list = |member: Member| Listed {
-        role: describe::title(roles, member.rank, member.role),
-        folded: unaccented(&member.name),
-        member,
-    };
-    let mut listed: Vec<_> = members.into_iter().map(list).collect();
-    listed.sort_unstable_by(|a, b| order(a).cmp(&order(b)));
+    let mut listed = Vec::from_iter(members.into_iter().map(|member| Listed::new(member, roles)));
+    listed.sort_unstable();
     listed
 }
 
+/// A clone shares its memory, and bringing it up to date costs as much as has changed. The default is empty.
+#[derive(Debug, Clone, Default)]
+pub struct Roster {
+    pub revision: u64,
+    /// How many changes to the stored names it takes in.
+    pub renamings: u64,
+    sorted: OrdSet<Arc<Listed>>,
+    by_key: OrdMap<MemberKey, Arc<Listed>>,
+    /// Those whose names are under a key that has not come.
+    unnamed: OrdSet<MemberKey>,
+    source: Option<Source>,
+}
+
+/// What the entries were read from.
+#[derive(Debug, Clone)]
+struct Source {
+    moment: Moment,
+    members: MemberSet,
+    staff_version: [u8; 32],
+    roles: Vec<Role>,
+    text_keys: usize,
+}
+
 impl Roster {
-    pub fn new(revision: u64, members: Vec<Member>, roles: &[Role]) -> Self {
-        let members = sorted(members, roles);
-        let places = members.iter().map(|listed| listed.member.key).zip(0..).collect();
-        Self { revision, members, places }
+    /// The members whose entries are missing, or may differ in `view`. `None` if that may be any of them.
+    pub fn outdated(&self, view: &View) -> Option<BTreeSet<MemberKey>> {
+        let (log, source) = (view.authority(), self.source.as_ref()?);
+        let mut keys =
+            BTreeSet::from_iter(log.member_set(Scope::Community).differences(&source.members));
+        for event in log.changed_since(&source.moment)? {
+            let admitted = event.action().admitted().filter(|it| it.0 == Scope::Community);
+            keys.extend(admitted.into_iter().flat_map(|(_, keys)| keys));
+            let Action::Edit { edits } = event.action() else { continue };
+            keys.extend(edits.iter().filter_map(|edit| match edit.field {
+                Field::Timeout(member) => Some(member),
+                Field::OwnerName => Some(event.signer()),
+                _ => None,
+            }));
+        }
+        if log.staff_version() != source.staff_version || staff::roles(view) != source.roles {
+            let earlier = self.members().take_while(|listed| listed.role.is_some());
+            keys.extend(earlier.map(|listed| listed.member.key));
+            keys.extend(log.staff().into_iter().map(|(key, _)| key));
+        }
+        if view.keyring().text_keys_known() != source.text_keys {
+            keys.extend(&self.unnamed);
+        }
+        Some(keys)
+    }
+
+    /// `listing` has the members among `keys`, which include all that are [outdated](Self::outdated). Without `keys` it has all members.
+    pub fn update(&mut self, view: &View, keys: Option<&BTreeSet<MemberKey>>, listing: Listing) {
+        let (log, roles) = (view.authority(), staff::roles(view));
+        match keys {
+            Some(keys) => keys.iter().for_each(|key| self.remove(key)),
+            None => (self.sorted, self.by_key, self.unnamed) = Default::default(),
+        }
+        for member in listing.members {
+            let listed = Arc::new(Listed::new(member, &roles));
+            self.by_key.insert(listed.member.key, listed.clone());
+            self.sorted.insert(listed);
+        }
+        self.unnamed.extend(listing.unnamed);
+        self.source = Some(Source {
+            moment: log.moment(),
+            members: log.member_set(Scope::Community),
+            staff_version: log.staff_version(),
+            roles,
+            text_keys: view.keyring().text_keys_known(),
+        });
+    }
+
+    fn remove(&mut self, key: &MemberKey) {
+        self.unnamed.remove(key);
+        if let Some(listed) = self.by_key.remove(key) {
+            self.sorted.remove(&listed);
+        }
+    }
+
+    /// By rank, role and name.
+    pub fn members(&self) -> impl Iterator<Item = &Listed> {
+        self.sorted.iter().map(Arc::as_ref)
     }
 
     pub fn name_of(&self, key: MemberKey) -> Option<&str> {
-        self.places.get(&key).map(|&place| self.members[place].member.name.as_str())
+        self.by_key.get(&key).map(|listed| listed.member.name.as_str())
     }
 }
