@@ -63,9 +63,10 @@ impl Gates {
 /// It grows with the log. The winner among rival rotations may leave the frontier where a loser has put it, so their number counts too.
 pub fn version(fold: &Fold) -> u64 {
     let authority = &*fold.authority;
-    let cited =
-        authority.rotations(Scope::Community).filter(|it| authority.is_cited(it.event.id()));
-    authority.frontier() << u16::BITS | u64::from(u16::try_from(cited.count()).unwrap_or(u16::MAX))
+    let uncited =
+        authority.void_rotations(Scope::Community).filter(|it| !authority.is_cited(it.event.id()));
+    let cited = authority.rotation_count(Scope::Community) - uncited.count();
+    authority.frontier() << u16::BITS | u64::from(u16::try_from(cited).unwrap_or(u16::MAX))
 }
 
 pub fn live_invites(core: &Core, fold: &Fold) -> Vec<InviteMark> {

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use folkmoot_protocol::control::ControlEvent;
-use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::keys::Span;
 
 use super::void_epochs;
 use crate::keys::Keys;
@@ -13,9 +13,7 @@ use crate::log::fold::Fold;
 
 #[derive(Debug, Clone)]
 pub struct AddressUse {
-    pub secret: Secret,
-    /// The epochs that have it, oldest first. There is at least one.
-    pub epochs: Vec<EventId>,
+    pub span: Span,
     /// No message at its addresses is from after this Unix second.
     pub until: u64,
 }
@@ -23,75 +21,46 @@ pub struct AddressUse {
 /// Every address secret of `scope` that we can find, oldest first.
 pub fn of(fold: &Fold, keys: &Keys, scope: Scope) -> Vec<AddressUse> {
     let authority = &*fold.authority;
-    let rotations = Vec::from_iter(authority.rotations(scope));
-    let counting = rotations.iter().filter(|rotation| rotation.verdict.counts());
-    let dates = Dates::of(counting.map(|each| (each.height, began(fold, each.event))));
-    let (mut all, mut places) = (Vec::new(), BTreeMap::new());
-    for rotation in rotations {
-        let epoch = rotation.event.id();
-        let Some(secret) = keys.keyring.address(authority, epoch) else { continue };
-        let replaced = match rotation.verdict.counts() {
-            true => dates.replaced(rotation.height),
-            false => void_epochs::replacement(authority, rotation.event).map(|by| began(fold, by)),
-        };
-        let until = replaced.map_or(u64::MAX, |at| at.saturating_add(EPOCH_DATE_MARGIN.as_secs()));
-        let place = *places.entry(secret.0).or_insert_with(|| {
-            all.push(AddressUse { secret, epochs: Vec::new(), until });
-            all.len() - 1
-        });
-        all[place].epochs.push(epoch);
-        all[place].until = until.max(all[place].until);
+    let mut later = BTreeMap::new();
+    for (epoch, replaced_at) in replaced_later(fold, keys, scope) {
+        if let Some(secret) = keys.keyring.address(authority, epoch) {
+            let latest = later.entry(secret.0).or_default();
+            *latest = replaced_at.max(*latest);
+        }
     }
-    all
+    let dated = |span: Span| {
+        let replaced_at = span.replaced_at.max(later.get(&span.secret.0).copied());
+        let until =
+            replaced_at.map_or(u64::MAX, |at| at.saturating_add(EPOCH_DATE_MARGIN.as_secs()));
+        AddressUse { span, until }
+    };
+    keys.keyring.spans(authority, scope).into_iter().map(dated).collect()
+}
+
+/// The epochs that may have lasted longer than their spans say, and until when: the void ones, and those that a backdated rotation ended.
+fn replaced_later(fold: &Fold, keys: &Keys, scope: Scope) -> Vec<(EventId, u64)> {
+    let authority = &*fold.authority;
+    let void = authority.void_rotations(scope).map(|void| void.event);
+    let opened = void.filter(|void| keys.keyring.text_key(void.id()).is_some());
+    let mut later = Vec::from_iter(opened.map(|void| {
+        let replacement = void_epochs::replacement(authority, void);
+        (void.id(), replacement.map_or(u64::MAX, |by| began(fold, by)))
+    }));
+    for (&id, &arrived) in &fold.arrivals.backdated {
+        let Some(height) = authority.height(id) else { continue };
+        let counting =
+            |heights| authority.rotations_at(scope, heights).filter(|it| it.verdict.counts());
+        if counting(height..=height).any(|it| it.event.id() == id) {
+            let before = counting(0..=height).rfind(|it| it.height < height);
+            let ended = counting(before.map_or(height, |it| it.height)..=height);
+            later.extend(ended.map(|it| (it.event.id(), arrived)));
+        }
+    }
+    later
 }
 
 /// The Unix second by which a rotation had taken effect. Its signer chose its date, so if we were reading the log then and did
 /// not get it, its arrival counts instead.
 pub fn began(fold: &Fold, rotation: &ControlEvent) -> u64 {
     fold.arrivals.backdated.get(&rotation.id()).copied().unwrap_or(rotation.at())
-}
-
-/// The latest date among the counting rotations of each height, the lowest first.
-struct Dates(Vec<(u32, u64)>);
-
-impl Dates {
-    /// The rotations must come in the order of their heights.
-    fn of(rotations: impl IntoIterator<Item = (u32, u64)>) -> Self {
-        let mut latest = Vec::<(u32, u64)>::new();
-        for (height, date) in rotations {
-            let rival = latest.pop_if(|(other, _)| *other == height);
-            latest.push((height, rival.map_or(date, |(_, other)| date.max(other))));
-        }
-        Self(latest)
-    }
-
-    /// When every sender had left the epochs of this height. Whoever made a rival had not yet heard of the others.
-    fn replaced(&self, height: u32) -> Option<u64> {
-        let (lower, higher) = self.0.split_at(self.0.partition_point(|each| each.0 <= height));
-        let own = lower.last().filter(|each| each.0 == height);
-        Some(own.map_or(0, |each| each.1).max(higher.first()?.1))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_epoch_lasts_until_the_next_that_counts_and_the_highest_has_no_end() {
-        let dates = Dates::of([(0, 100), (1, 200), (3, 900)]);
-        assert_eq!([0, 1, 3].map(|height| dates.replaced(height)), [Some(200), Some(900), None]);
-    }
-
-    #[test]
-    fn a_late_rival_extends_its_parent_and_its_own_height() {
-        let dates = Dates::of([(0, 100), (1, 700), (1, 200), (2, 300)]);
-        assert_eq!([0, 1].map(|height| dates.replaced(height)), [Some(700), Some(700)]);
-    }
-
-    #[test]
-    fn a_backdated_rotation_shortens_no_epoch_but_the_one_before_it() {
-        let dates = Dates::of([(0, 100), (1, 200), (2, 300), (3, 5)]);
-        assert_eq!([0, 1, 2].map(|height| dates.replaced(height)), [200, 300, 300].map(Some));
-    }
 }

@@ -96,15 +96,19 @@ pub fn may_be_unknown(core: &Core, fold: &Fold, scope: Scope, until: u64) -> boo
 /// A scope's epochs, from the newest counting one that the owner had cited by this Unix second, or else all.
 fn epochs_from(core: &Core, fold: &Fold, scope: Scope, second: u64) -> Vec<EventId> {
     let authority = &*fold.authority;
-    let owners = authority.events().rev().find(|event| {
-        event.signer() == core.owner(fold) && address_use::began(fold, event) <= second
-    });
-    let mut epochs = Vec::from_iter(authority.rotation_ids(scope));
-    let cited = epochs.iter().rposition(|&epoch| {
-        owners.is_some_and(|event| event.id() == epoch || authority.in_past(epoch, event.id()))
+    let mut owners = authority.events_by(&[core.owner(fold)]);
+    let owners = owners.find(|event| address_use::began(fold, event) <= second);
+    let mut epochs = Vec::new();
+    for epoch in authority.rotations(scope).rev().map(|rotation| rotation.event.id()) {
+        epochs.push(epoch);
+        if owners.is_some_and(|event| event.id() == epoch || authority.in_past(epoch, event.id()))
             && counts(fold, epoch)
-    });
-    epochs.split_off(cited.unwrap_or(0))
+        {
+            break;
+        }
+    }
+    epochs.reverse();
+    epochs
 }
 
 fn counts(fold: &Fold, epoch: EventId) -> bool {

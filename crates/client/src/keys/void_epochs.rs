@@ -85,8 +85,9 @@ pub fn rest_of_term(authority: &Authority, rotation: &ControlEvent) -> Option<Ra
 
 /// The holders of grants that the end of someone else's term made void. Messages may have been saved under their keys, or in their channels.
 pub fn void_appointees(authority: &Authority) -> impl Iterator<Item = MemberKey> {
-    let void = authority.all_appointments().filter(|grant| ended_term(authority, grant).is_some());
-    void.filter_map(|grant| grant.appointee())
+    let void = authority.void_events().filter(|event| event.appointee().is_some());
+    void.filter(|grant| ended_term(authority, grant).is_some())
+        .filter_map(|grant| grant.appointee())
 }
 
 /// The first rotation whose maker knew that `void` was void.

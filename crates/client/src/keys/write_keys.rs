@@ -33,14 +33,23 @@ impl EpochKey {
 /// Those that we know: of the counting epochs from the newest back, and then of some void ones. Former staff can make any number
 /// of those, at any height, so they must not come first.
 pub fn of(core: &Core, fold: &Fold, keys: &Keys, scope: Scope) -> impl Iterator<Item = EpochKey> {
-    let rotations = move |counts: bool| {
-        let all = fold.authority.rotations(scope).rev();
-        all.filter(move |rotation| rotation.verdict.counts() == counts)
-            .map(|rotation| &**rotation.event)
-    };
-    let counting =
-        rotations(true).scan(None, |next, rotation| Some((rotation, next.replace(rotation))));
-    let void = rotations(false)
+    down_to(core, fold, keys, scope, 0)
+}
+
+/// The same, less the counting epochs below a height.
+pub fn down_to(
+    core: &Core,
+    fold: &Fold,
+    keys: &Keys,
+    scope: Scope,
+    height: u32,
+) -> impl Iterator<Item = EpochKey> {
+    let rotations = fold.authority.rotations_at(scope, height..=u32::MAX).rev();
+    let counting = rotations
+        .filter(|rotation| rotation.verdict.counts())
+        .scan(None, |next, rotation| Some((&**rotation.event, next.replace(&**rotation.event))));
+    let void = (fold.authority.void_rotations(scope).rev())
+        .map(|void| &**void.event)
         .filter(|void| keys.keyring.text_key(void.id()).is_some())
         .take(VOID_WRITE_KEYS);
     let void = void.map(|void| (void, void_epochs::replacement(&fold.authority, void)));

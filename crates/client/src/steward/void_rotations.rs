@@ -18,11 +18,11 @@ use crate::log::rules::ended_term;
 /// One that nothing cites: a rotation that we have opened, or the making of a channel. Former staff can make any number, so only a few of each are taken.
 pub fn uncited(fold: &Fold, keys: &Keys) -> Option<EventId> {
     let authority = &*fold.authority;
-    let rotations = fold.scopes.iter().flat_map(|&scope| authority.rotations(scope));
-    let void = rotations.filter(|each| !each.verdict.counts()).map(|each| each.event);
+    let rotations = fold.scopes.iter().flat_map(|&scope| authority.void_rotations(scope));
+    let void = rotations.map(|each| each.event);
     let opened = void.filter(|event| keys.keyring.secret(event.id()).is_some());
     // The newest has its signer's others in its past.
-    let channels = authority.events().rev().filter(|event| makes_a_channel(authority, event));
+    let channels = authority.void_events().filter(|event| makes_a_channel(authority, event));
     let (cited, uncited): (Vec<_>, Vec<_>) =
         opened.chain(channels).partition(|event| is_cited(authority, event.id()));
     let mut taken = BTreeMap::<_, usize>::new();

@@ -34,6 +34,8 @@ pub struct Cost {
     has_refill_list: bool,
     /// Of signatures. They are right only for a member with some lag, whose frames are all handled in its own turn.
     pub checks: u64,
+    /// Of events and members in the fold, like `checks`.
+    pub visits: u64,
     /// Counted only once this is set, and like `checks`.
     pub allocations: Option<u64>,
 }

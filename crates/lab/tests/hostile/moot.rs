@@ -9,7 +9,7 @@ use folkmoot_client::{
     Output, RelayInfo, Saved, Setting, Setup, StaffCommand, Write,
 };
 use folkmoot_feeds::{AuthorSet, Incarnation, Reply, Resolver, SetName, decode, encode};
-use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::authority::{Authority, visits};
 use folkmoot_protocol::control::{
     Action, ControlEvent, Draft, Edit, Field, Permissions, Rank, Value,
 };
@@ -396,8 +396,9 @@ impl Moot {
     }
 
     pub fn command(&mut self, member: usize, command: Command) {
-        let now = self.now_for(member);
+        let (now, visits) = (self.now_for(member), visits::made());
         self.members[member].client.handle_command(now, command).unwrap();
+        self.members[member].cost.visits += visits::made() - visits;
     }
 
     /// Gives a staff command, which must be saved within half a minute.
@@ -826,13 +827,14 @@ impl Moot {
         self.links_where(|_| true).into_iter().for_each(|link| self.serve_feeds(link));
         for member in 0..self.members.len() {
             if self.members[member].running {
-                let before = folkmoot_feeds::checks::made();
+                let (before, visits) = (folkmoot_feeds::checks::made(), visits::made());
                 let seen = self.members[member].events.len();
                 self.run(member);
                 if self.members[member].events.len() > seen {
                     self.confirm_if_asked(member);
                 }
                 self.members[member].cost.checks += folkmoot_feeds::checks::made() - before;
+                self.members[member].cost.visits += visits::made() - visits;
             }
         }
     }

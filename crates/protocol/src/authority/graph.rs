@@ -148,6 +148,7 @@ impl std::ops::Index<Slot> for Graph {
     type Output = Node;
 
     fn index(&self, slot: Slot) -> &Node {
+        super::visits::count_one();
         &self.nodes[slot as usize]
     }
 }

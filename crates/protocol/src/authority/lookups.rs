@@ -7,6 +7,7 @@ use imbl::OrdMap;
 
 use super::Authority;
 use super::changes::Checksum;
+use super::epochs::rotated_scope;
 use super::event_set::{EventSet, Slot};
 use super::graph::Graph;
 use crate::control::ControlEvent;
@@ -22,6 +23,8 @@ pub(super) struct Lookups {
     pub void: EventSet,
     /// Of all placed events.
     pub order: Checksum,
+    /// The rotations of each scope, with a checksum that does not depend on their slots.
+    pub rotations: OrdMap<Scope, (EventSet, Checksum)>,
     /// The admissions to each scope. A grant admits to the community.
     admissions: OrdMap<Scope, EventSet>,
     /// The latest date that any event claims, and what that was at the end of each whole run.
@@ -38,7 +41,12 @@ impl Lookups {
         if let Some((scope, _)) = event.action().admitted() {
             self.admissions.entry(scope).or_default().insert(slot);
         }
-        self.order = self.order.with(graph, slot);
+        self.order = self.order.with(event.id(), slot);
+        if let Some(scope) = rotated_scope(event) {
+            let (slots, sum) = self.rotations.entry(scope).or_default();
+            slots.insert(slot);
+            *sum = sum.with(event.id(), 0);
+        }
         self.latest = self.latest.max(event.at());
         if graph.nodes.len().is_multiple_of(RUN) {
             Arc::make_mut(&mut self.latest_by_run).push(self.latest);
@@ -118,7 +126,7 @@ impl Authority {
     /// The placed events that claim this Unix second or a later one, in the order of placing.
     pub fn events_since(&self, second: u64) -> impl Iterator<Item = &Arc<ControlEvent>> {
         let older = RUN * self.lookups.latest_by_run.partition_point(|&latest| latest < second);
-        let rest = (older..self.graph.nodes.len()).map(|slot| &self.graph.nodes[slot].event);
+        let rest = (older..self.graph.nodes.len()).map(|slot| &self.graph[slot as Slot].event);
         rest.filter(move |event| event.at() >= second)
     }
 }

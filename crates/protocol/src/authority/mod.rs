@@ -30,11 +30,14 @@ mod terms;
 mod trie;
 mod verdict;
 mod view;
+pub mod visits;
 
 use std::sync::{Arc, OnceLock};
 
 pub use changes::Moment;
-pub use epochs::{Audience, Rotation, Unsendable};
+pub(crate) use changes::RotationsMoment;
+pub(crate) use epochs::Precedence;
+pub use epochs::{Audience, Rotation, Unsendable, rotated_scope};
 pub use insert::{InsertError, Inserted};
 pub use roster::{MemberSet, Removal};
 pub use staff::Term;
@@ -154,7 +157,7 @@ impl Authority {
     pub fn events(
         &self,
     ) -> impl DoubleEndedIterator<Item = &Arc<ControlEvent>> + ExactSizeIterator {
-        self.graph.nodes.iter().map(|node| &node.event)
+        self.graph.nodes.iter().map(|node| &node.event).inspect(|_| visits::count_one())
     }
 
     /// The events that wait for part of their past, in the order of their ids.

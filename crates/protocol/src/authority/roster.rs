@@ -213,7 +213,7 @@ impl Authority {
     pub fn members(&self, scope: Scope) -> impl Iterator<Item = MemberKey> {
         let members =
             self.realms.get(scope).into_iter().flat_map(|realm| realm.roster.members.iter());
-        members.map(|(key, ())| PublicKey(*key))
+        members.map(|(key, ())| PublicKey(*key)).inspect(|_| super::visits::count_one())
     }
 
     /// The private channels and member roles that an account is in, in the order of their ids.

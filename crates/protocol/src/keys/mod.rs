@@ -23,6 +23,7 @@ mod renewal;
 mod roster;
 mod rotate;
 mod store;
+mod survey;
 mod texts;
 mod wrap;
 
@@ -40,5 +41,6 @@ pub use prefix::{Prefix, TreePosition, routes};
 pub use roster::{Roster, ScopeRoster, Standing};
 pub use rotate::{Inheritance, NewEpoch, RotateError, genesis};
 pub use store::{PieceCache, Pieces};
+pub use survey::Span;
 pub use texts::TextError;
 pub use wrap::{Dealer, Wrap, WrapKey};

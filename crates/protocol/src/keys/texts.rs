@@ -1,11 +1,10 @@
 //! The chain of text keys, and what hangs on it: texts and address secrets.
 
-use std::collections::BTreeSet;
-
 use rand::CryptoRng;
 
 use super::keyring::rotation;
-use super::{Inheritance, Keyring, Link, SignedHeader, TextKey};
+use super::survey::id_of;
+use super::{Inheritance, Keyring, SignedHeader, TextKey};
 use crate::authority::{Authority, Verdict};
 use crate::control::SealedText;
 use crate::crypto::Secret;
@@ -78,11 +77,7 @@ impl Keyring {
 
     /// Every address secret of `scope` that we can find, oldest first, with the first epoch that used it.
     pub fn addresses(&self, authority: &Authority, scope: Scope) -> Vec<(EventId, Secret)> {
-        let mut seen = BTreeSet::new();
-        self.known_rotations(authority, scope)
-            .map(|(rotation, key)| (rotation.id, key.address(&rotation.header)))
-            .filter(|(_, address)| seen.insert(address.0))
-            .collect()
+        self.spans(authority, scope).into_iter().map(|span| (span.first(), span.secret)).collect()
     }
 
     /// What the next rotation of `scope` should pass on. One who lacks the current text key renews the addresses.
@@ -95,22 +90,12 @@ impl Keyring {
         scope: Scope,
         renew_addresses: bool,
     ) -> Inheritance {
-        let mut linked = BTreeSet::new();
-        let mut text_keys = Vec::new();
-        for (rotation, key) in self.known_rotations(authority, scope) {
-            // A newcomer need not hold a void rotation, so its links do not count.
-            if authority.verdict(rotation.id).is_some_and(Verdict::counts) {
-                let sound = |link: &&Link| {
-                    authority.in_past(link.epoch, rotation.id)
-                        && self.text_key(link.epoch) == Some(&key.follow(link))
-                };
-                linked.extend(rotation.header.links.iter().filter(sound).map(|link| link.epoch));
-            }
-            text_keys.push((rotation.id, key.clone()));
-        }
+        let survey = self.surveyed(authority, scope);
+        let unreached = survey.unreached.iter().rev().map(id_of);
+        let mut text_keys = Vec::from_iter(
+            unreached.filter_map(|epoch| Some((epoch, self.text_key(epoch)?.clone()))),
+        );
         let current = authority.epoch(scope);
-        text_keys.retain(|(epoch, _)| !linked.contains(epoch));
-        text_keys.reverse();
         text_keys.sort_by_key(|(epoch, _)| Some(*epoch) != current);
         let kept = current.filter(|_| !renew_addresses);
         Inheritance { address: kept.and_then(|epoch| self.address(authority, epoch)), text_keys }
@@ -119,10 +104,13 @@ impl Keyring {
     /// The counting epochs of `scope` to whose text keys no link has led, newest first. Opening one leads on to its
     /// past, and lets our next rotation link to it. A rival that lost is here until someone does that.
     pub fn unlinked(&self, authority: &Authority, scope: Scope) -> Vec<EventId> {
-        let counting =
-            authority.rotations(scope).rev().filter(|rotation| rotation.verdict.counts());
-        let epochs = counting.map(|rotation| rotation.event.id());
-        epochs.filter(|&epoch| self.text_key(epoch).is_none()).collect()
+        let lacking = self.lacking(authority, scope).into_iter().rev();
+        lacking.filter(|&epoch| authority.verdict(epoch).is_some_and(Verdict::counts)).collect()
+    }
+
+    /// The rotations of `scope`, void ones too, whose text keys we lack. The lowest is first.
+    pub fn lacking(&self, authority: &Authority, scope: Scope) -> Vec<EventId> {
+        self.surveyed(authority, scope).lacking.iter().map(id_of).collect()
     }
 
     fn known_rotations(

@@ -34,6 +34,9 @@ fn grants_and_a_signers_events_are_found_and_no_rotation_changes_under_one_versi
                 let found = fold.void_rotations(scope).map(|each| each.event);
                 assert_eq!(ids(found), ids(void.map(|each| each.event)), "seed {seed}");
             }
+            assert!(
+                fold.rotations(ALL).all(|it| !it.verdict.counts() || fold.is_cited(it.event.id()))
+            );
             let mut exposed = Vec::from_iter(fold.pending_removals(ALL).iter().map(|it| it.target));
             exposed.sort_unstable();
             exposed.dedup();

@@ -5,6 +5,7 @@ mod fuzz;
 mod hostile;
 mod opening;
 mod secrecy;
+mod surveys;
 mod texts;
 mod vectors;
 mod world;

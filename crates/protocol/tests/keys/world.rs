@@ -22,6 +22,8 @@ pub type Store = HashMap<PieceName, Piece>;
 #[derive(Clone)]
 pub struct World {
     pub rng: ChaCha8Rng,
+    /// The date that events claim.
+    pub at: u64,
     pub owner: SecretKey,
     pub authority: Authority,
     pub pieces: Store,
@@ -53,7 +55,7 @@ impl World {
         let mut authority = Authority::new(genesis.community());
         authority.insert(Arc::new(genesis)).unwrap();
         let (pieces, deliveries, keyrings, forests, ahead) = Default::default();
-        Self { rng, owner, authority, pieces, deliveries, epochs, keyrings, forests, ahead }
+        Self { rng, at: 0, owner, authority, pieces, deliveries, epochs, keyrings, forests, ahead }
     }
 
     pub fn sign(&mut self, by: &SecretKey, action: Action) -> EventId {
@@ -61,7 +63,7 @@ impl World {
             community: Some(self.authority.community()),
             under: self.authority.term_for(by.public(), &action).unwrap(),
             parents: self.authority.heads().collect(),
-            at: 0,
+            at: self.at,
             action,
         };
         let event = Arc::new(draft.sign(by).unwrap());

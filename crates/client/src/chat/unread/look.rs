@@ -343,15 +343,18 @@ fn batches(
     }
     let mut batches = Vec::new();
     for ((scope, depth), group) in groups {
-        let write_keys = BTreeMap::from_iter(
-            write_keys::of(core, fold, keys, scope).map(|key| (key.epoch, key)),
-        );
         let earliest = group.iter().map(|&(_, since)| since).min().unwrap_or_default();
+        let oldest = secrets[&scope].iter().find(|used| used.until >= earliest);
+        let lowest = oldest.map_or(u32::MAX, |used| *used.span.heights().start());
+        let write_keys = BTreeMap::from_iter(
+            write_keys::down_to(core, fold, keys, scope, lowest).map(|key| (key.epoch, key)),
+        );
         for (age, used) in secrets[&scope].iter().rev().enumerate() {
             if used.until < earliest {
                 continue;
             }
-            let write_keys = used.epochs.iter().filter_map(|epoch| write_keys.get(epoch));
+            let epochs = keys.keyring.epochs_in(&fold.authority, &used.span);
+            let write_keys = epochs.iter().filter_map(|epoch| write_keys.get(epoch));
             let write_keys = write_keys.filter(|key| key.was_used_since(earliest));
             let write_keys = WriteKeys::from_iter(write_keys.map(|key| (key.key, key.closing)));
             let owed = group.iter().filter(|&&(_, since)| since <= used.until);
@@ -360,7 +363,7 @@ fn batches(
                 batches.push(Batch {
                     depth,
                     age,
-                    secret: used.secret.clone(),
+                    secret: used.span.secret.clone(),
                     keys: write_keys,
                     channels,
                 });

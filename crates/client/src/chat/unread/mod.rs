@@ -200,8 +200,7 @@ impl Unread {
 ///
 /// If another secret turns up, an answer has left it out. If the list changes, the relay may have been given what others held.
 fn premises(fold: &Fold, secrets: &Secrets, before: u64) -> u64 {
-    let first = secrets.values().flatten().filter_map(|used| fold.authority.event(used.epochs[0]));
+    let first = secrets.values().flatten().map(|used| used.span.first_at);
     let list = fold.relay_list_edit().and_then(|edit| edit.0.first_chunk().copied());
-    first.filter(|rotation| rotation.at() < before).count() as u64
-        ^ list.map_or(0, u64::from_le_bytes)
+    first.filter(|&at| at < before).count() as u64 ^ list.map_or(0, u64::from_le_bytes)
 }

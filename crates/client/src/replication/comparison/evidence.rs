@@ -56,10 +56,8 @@ impl EvidenceCopy {
         (sources, targets): (RelaySet, RelaySet),
     ) -> Option<Self> {
         let sources = best_sources(sources, targets)?;
-        let mut unopened = Vec::from_iter(fold.authority.rotation_ids(scope));
-        unopened.retain(|&epoch| {
-            keys.keyring.text_key(epoch).is_none() && !is_owners(core, fold, epoch)
-        });
+        let mut unopened = keys.keyring.lacking(&fold.authority, scope);
+        unopened.retain(|&epoch| !is_owners(core, fold, epoch));
         unopened.first()?;
         let search = TraceSearch::of_attestations(
             core,

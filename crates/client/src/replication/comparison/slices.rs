@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use folkmoot_feeds::WriteKey;
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::file::FileNote;
-use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, PublicKey, Scope};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, PublicKey, Scope};
 use folkmoot_protocol::tally::TallyKey;
 use folkmoot_protocol::wire::Tag;
 
@@ -23,7 +23,7 @@ use crate::net::{Purpose, Search, WriteKeys, key_slices};
 pub struct Span {
     pub secret: Secret,
     /// The epochs of our keyring that have it, and the write keys of any others that do.
-    epochs: Vec<EventId>,
+    own: Option<folkmoot_protocol::keys::Span>,
     other_keys: Vec<PublicKey>,
     first_s: u64,
     pub last_s: u64,
@@ -34,11 +34,9 @@ impl Span {
     pub fn all(fold: &Fold, keys: &Keys, scope: Scope) -> Vec<Self> {
         let mut spans =
             Vec::from_iter(address_use::of(fold, keys, scope).into_iter().map(|used| {
-                let dates =
-                    used.epochs.iter().filter_map(|&id| Some(fold.authority.event(id)?.at()));
-                let first_s = dates.min().unwrap_or(0).saturating_sub(EPOCH_DATE_MARGIN.as_secs());
-                let (secret, epochs, last_s) = (used.secret, used.epochs, used.until);
-                Self { secret, epochs, other_keys: Vec::new(), first_s, last_s }
+                let first_s = used.span.earliest_at.saturating_sub(EPOCH_DATE_MARGIN.as_secs());
+                let (secret, own, last_s) = (used.span.secret.clone(), Some(used.span), used.until);
+                Self { secret, own, other_keys: Vec::new(), first_s, last_s }
             }));
         let unplaced = keys.unplaced.addresses(scope).zip(keys.unplaced.write_keys(scope));
         let borrowed = keys.borrowed.addresses(scope).zip(keys.borrowed.write_keys(scope));
@@ -46,7 +44,7 @@ impl Span {
             let mut span =
                 spans.extract_if(.., |span| span.secret == *secret).next().unwrap_or(Self {
                     secret: secret.clone(),
-                    epochs: Vec::new(),
+                    own: None,
                     other_keys: Vec::new(),
                     first_s: 0,
                     last_s: 0,
@@ -60,7 +58,7 @@ impl Span {
     }
 
     fn key_count(&self) -> usize {
-        self.epochs.len() + self.other_keys.len()
+        self.own.as_ref().map_or(0, |own| own.count) + self.other_keys.len()
     }
 }
 
@@ -135,6 +133,7 @@ impl Slices {
     /// Chooses the slices of a page that begins at `until`. Returns the channel at each address that is new among them.
     pub fn turn_to(
         &mut self,
+        fold: &Fold,
         keys: &Keys,
         until: Option<u64>,
         now_s: u64,
@@ -151,7 +150,7 @@ impl Slices {
         }
         let (room, mut new) = (if is_whole { COMPARISON_SLICES } else { 1 }, BTreeMap::new());
         while self.waiting.last().is_some_and(|it| it.last_s >= second || self.open.len() < room) {
-            self.open_next(keys, &mut new);
+            self.open_next(fold, keys, &mut new);
         }
         if second <= self.dates.since {
             self.open.append(&mut self.parked);
@@ -160,7 +159,7 @@ impl Slices {
     }
 
     /// Opens the next span, with as many more as share a filter at little cost.
-    fn open_next(&mut self, keys: &Keys, new: &mut BTreeMap<Tag, Option<ChannelId>>) {
+    fn open_next(&mut self, fold: &Fold, keys: &Keys, new: &mut BTreeMap<Tag, Option<ChannelId>>) {
         let Places { channels, fixed, names_keys, has_tallies, .. } = &self.places;
         let (mut addresses, mut write_keys) = (fixed.clone(), Vec::new());
         let (mut first_s, mut is_behind, mut count) = (u64::MAX, false, 0);
@@ -178,7 +177,9 @@ impl Slices {
                 new.insert(tag, channel);
             }
             if *names_keys {
-                write_keys.extend(span.epochs.iter().filter_map(|&id| keys.keyring.write_key(id)));
+                let epochs =
+                    span.own.iter().flat_map(|own| keys.keyring.epochs_in(&fold.authority, own));
+                write_keys.extend(epochs.filter_map(|id| keys.keyring.write_key(id)));
                 write_keys.extend(&span.other_keys);
             }
             // The pass that this one was split from has asked about a filter if it had come to its newest span.

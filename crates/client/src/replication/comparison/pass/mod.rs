@@ -385,7 +385,7 @@ impl Pass {
         } else if !self.has_room(context) {
             return None;
         }
-        let Context { core, keys, job, pace, .. } = context;
+        let Context { core, fold, keys, job, pace, .. } = context;
         let all_list_ids = (self.relays() - core.net.with_feeds()).is_empty();
         let rate = job.slowed_to().filter(|_| !self.has_copied);
         if job.terms.audit.is_some() && pace.is_refilling
@@ -407,7 +407,7 @@ impl Pass {
         };
         self.has_skipped = false;
         (self.page, self.trim, self.has_copied) = Default::default();
-        job.addresses.extend(self.slices.turn_to(keys, self.share.until, core.io.unix_s()));
+        job.addresses.extend(self.slices.turn_to(fold, keys, self.share.until, core.io.unix_s()));
         job.copied.sent_bytes += self.relays().len() * self.slices.bytes();
         let listing = self.slices.listing(self.purpose(), self.share.until);
         Some(Stage::Listing(self.start(core, listing.page(size))))

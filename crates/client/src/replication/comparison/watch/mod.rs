@@ -372,10 +372,11 @@ impl Watch {
         if self.marks.is_none() || version() == self.rotations.1 {
             return;
         }
-        let (before, _) =
-            std::mem::replace(&mut self.rotations, (Rotations::of(fold, self.subject), version()));
-        let now_s = core.io.unix_s();
-        if self.rotations.0.old_at(now_s) > before.old_at(now_s) {
+        let now = (Rotations::of(fold, self.subject, core.io.unix_s()), version());
+        let (before, _) = std::mem::replace(&mut self.rotations, now);
+        // The clock may have been set back.
+        let second = core.io.unix_s().max(before.from);
+        if self.rotations.0.old_at(second) > before.old_at(second) {
             self.targets.values_mut().for_each(Target::forget);
             self.running.values_mut().for_each(|running| running.counts = false);
             self.call(core.io.now);
@@ -400,7 +401,7 @@ impl Watch {
             }
         }
         self.rotations = (
-            Rotations::of(fold, self.subject),
+            Rotations::of(fold, self.subject, core.io.unix_s()),
             fold.authority.rotations_version(self.subject.scope()),
         );
         (self.marks, self.gathering) = (Some(marks), Some(None));
