@@ -4,9 +4,10 @@
 //! made one of them showable.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use folkmoot_protocol::authority::Verdict;
+use folkmoot_protocol::authority::{Authority, Verdict};
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::message::Content;
@@ -26,18 +27,13 @@ pub struct Lost {
     awaiting_pardon: BTreeMap<(EventId, Scope, MemberKey), u64>,
     /// Removals that an earlier run knew of. It kept what they silenced only in memory.
     earlier_removals: Vec<EventId>,
+    /// The fold that those are to be read from, once a verdict may have changed. That takes hundreds of pages.
+    at_start: Option<Arc<Authority>>,
 }
 
 impl Lost {
     pub fn note_start(&mut self, fold: &Fold) {
-        let removals = fold.authority.events().rev().filter(|event| {
-            matches!(
-                event.action(),
-                Action::Ban { .. } | Action::Succeed { .. } | Action::Kick { left: false, .. }
-            )
-        });
-        let counting = removals.map(|event| event.id()).filter(|&id| counts(fold, id));
-        self.earlier_removals = counting.take(EARLIER_REMOVALS).collect();
+        self.at_start = Some(Arc::clone(&fold.authority));
     }
 
     pub fn awaiting_key(&mut self, core: &Core) {
@@ -72,7 +68,12 @@ impl Lost {
                 fold.authority.removals(scope, author).iter().all(|each| each.event.id() != removal)
             });
             until = until.max(pardoned.map(|(_, dropped)| dropped).max());
-            if self.earlier_removals.extract_if(.., |&mut id| !counts(fold, id)).count() > 0 {
+            if let Some(then) = self.at_start.take_if(|then| then.held() != fold.authority.held()) {
+                self.earlier_removals = newest_removals(&then);
+            }
+            if self.earlier_removals.extract_if(.., |&mut id| !counts(&fold.authority, id)).count()
+                > 0
+            {
                 until = Some(core.io.unix_s());
             }
         }
@@ -82,6 +83,17 @@ impl Lost {
     }
 }
 
-fn counts(fold: &Fold, event: EventId) -> bool {
-    fold.authority.verdict(event).is_some_and(Verdict::counts)
+fn newest_removals(authority: &Authority) -> Vec<EventId> {
+    let removals = authority.events().rev().filter(|event| {
+        matches!(
+            event.action(),
+            Action::Ban { .. } | Action::Succeed { .. } | Action::Kick { left: false, .. }
+        )
+    });
+    let counting = removals.map(|event| event.id()).filter(|&id| counts(authority, id));
+    counting.take(EARLIER_REMOVALS).collect()
+}
+
+fn counts(authority: &Authority, event: EventId) -> bool {
+    authority.verdict(event).is_some_and(Verdict::counts)
 }
