@@ -200,7 +200,7 @@ impl Sample {
         commands.iter().for_each(|command| _ = session.order(command.clone()));
         let log = session.client.view().authority().clone();
         assert!(log.is_member(Scope::Community, member));
-        let saved = Saved { log, records: session.records.clone().into_iter().collect() };
+        let saved = Saved::new(log, session.records.clone().into_iter().collect());
 
         // From here on the relay's answers are lost, so the work stays on disk.
         session.connection = None;

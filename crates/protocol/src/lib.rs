@@ -18,6 +18,7 @@ pub mod keys;
 pub mod limits;
 pub mod message;
 pub mod pack;
+pub mod paged;
 pub mod publish;
 pub mod recovery;
 pub mod request;

@@ -20,6 +20,6 @@ pub fn found(
     Arc::make_mut(keys.keyring.edit(OWNER)).accept(&fold.authority, genesis, secret).map(drop)
 }
 
-pub fn restore(fold: &Fold, keys: &mut Keys, records: Vec<Record>) {
-    *keys.keyring.edit(OWNER) = Arc::new(Keyring::restore(records, &fold.authority));
+pub fn restore(fold: &Fold, keys: &mut Keys, saved: Keyring, records: Vec<Record>) {
+    *keys.keyring.edit(OWNER) = Arc::new(saved.resume(records, &fold.authority));
 }

@@ -7,6 +7,7 @@ use super::Authority;
 use super::event_set::{EventSet, Slot};
 use crate::control::ControlEvent;
 use crate::ids::{EventId, Scope};
+use crate::paged::stored;
 
 /// One moment of one device's fold. The default is the moment before its first event.
 #[derive(Debug, Clone, Default)]
@@ -24,9 +25,13 @@ pub(crate) struct RotationsMoment {
     void: BTreeSet<EventId>,
 }
 
+stored!(RotationsMoment { placed, sum, void });
+
 /// Of some events and their slots.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Checksum(u128);
+
+stored!(Checksum { 0 });
 
 impl Checksum {
     pub fn with(self, id: EventId, slot: Slot) -> Self {

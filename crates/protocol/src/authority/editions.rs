@@ -1,10 +1,8 @@
 //! Channels, roles, invites and settings, field by field.
 
 use std::cmp::Reverse;
-use std::mem::{Discriminant, discriminant};
+use std::mem::discriminant;
 use std::sync::Arc;
-
-use imbl::OrdMap;
 
 use super::Authority;
 use super::event_set::Slot;
@@ -16,17 +14,21 @@ use crate::codec::Codec;
 use crate::control::{Action, ControlEvent, Edit, Field, Rank, Value};
 use crate::crypto;
 use crate::ids::{EventId, MemberKey};
+use crate::paged::{Map, stored};
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct Editions {
     /// Every traced event that sets the field, by offset and then id. So parents come first, and all clients agree.
-    candidates: OrdMap<Field, Arc<[Slot]>>,
-    winners: OrdMap<Field, Slot>,
-    /// The kinds of field among the candidates. Every message is checked against five, and most communities have set few of those.
-    kinds: Arc<[Discriminant<Field>]>,
+    candidates: Map<Field, Arc<[Slot]>>,
+    /// Each value with the event that set it, so that listing the channels reads no old event.
+    winners: Map<Field, Arc<(Value, EventId)>>,
+    /// A field of each kind among the candidates. Every message is checked against five, and most communities have set few of those.
+    kinds: Arc<[Field]>,
     /// A hash of each field with its value.
     pub facts: Trie,
 }
+
+stored!(Editions { candidates, winners, kinds, facts });
 
 pub(super) fn edits(node: &Node) -> &[Edit] {
     match node.event.action() {
@@ -41,14 +43,18 @@ fn edit_of(node: &Node, field: Field) -> &Edit {
 }
 
 impl Editions {
+    fn has_kind(&self, field: &Field) -> bool {
+        self.kinds.iter().any(|kind| discriminant(kind) == discriminant(field))
+    }
+
     pub fn place(&mut self, graph: &Graph, slot: Slot) {
         for Edit { field, .. } in edits(&graph[slot]) {
             let others = self.candidates.get(field).map_or(&[][..], |slots| slots);
             let place = others.partition_point(|&other| graph.order(other) < graph.order(slot));
             let all = [&others[..place], &[slot], &others[place..]].concat();
             self.candidates.insert(*field, all.into());
-            if !self.kinds.contains(&discriminant(field)) {
-                self.kinds = self.kinds.iter().copied().chain([discriminant(field)]).collect();
+            if !self.has_kind(field) {
+                self.kinds = self.kinds.iter().copied().chain([*field]).collect();
             }
         }
     }
@@ -69,13 +75,15 @@ impl Editions {
     pub fn update(&mut self, view: View<'_>, field: Field) {
         let graph = view.graph;
         let winner = self.winner(view, field, |_| true);
-        let loser = match winner {
-            Some(winner) => self.winners.insert(field, winner),
+        let winner =
+            winner.map(|it| Arc::new((edit_of(&graph[it], field).value.clone(), graph.id(it))));
+        let loser = match &winner {
+            Some(winner) => self.winners.insert(field, winner.clone()),
             None => self.winners.remove(&field),
         };
-        for (slot, present) in [(loser, false), (winner, true)] {
-            if let Some(slot) = slot {
-                let edit = edit_of(&graph[slot], field).to_bytes();
+        for (edition, present) in [(loser, false), (winner, true)] {
+            if let Some((value, _)) = edition.as_deref() {
+                let edit = Edit { field, value: value.clone() }.to_bytes();
                 self.facts.set(crypto::hash("folkmoot/1/edition", &[&edit]), present);
             }
         }
@@ -85,11 +93,10 @@ impl Editions {
 impl Authority {
     /// A field's value, and the event that set it.
     pub fn edition(&self, field: Field) -> Option<(&Value, EventId)> {
-        if !self.editions.kinds.contains(&discriminant(&field)) {
+        if !self.editions.has_kind(&field) {
             return None;
         }
-        let node = &self.graph[*self.editions.winners.get(&field)?];
-        Some((&edit_of(node, field).value, node.event.id()))
+        self.editions.winners.get(&field).map(|winner| (&winner.0, winner.1))
     }
 
     /// What [`edition`](Self::edition) would be if only those who outrank `member` had edited the field. They must do
@@ -160,8 +167,6 @@ impl Authority {
         &self,
         fields: impl std::ops::RangeBounds<Field>,
     ) -> impl Iterator<Item = (Field, &Value, EventId)> {
-        self.editions.winners.range(fields).map(|(&field, &slot)| {
-            (field, &edit_of(&self.graph[slot], field).value, self.graph.id(slot))
-        })
+        self.editions.winners.range(fields).map(|(&field, winner)| (field, &winner.0, winner.1))
     }
 }

@@ -3,6 +3,8 @@
 //! Every event keeps its whole past as such a set. A past is nearly always "everything but the last few", so it
 //! costs one leaf, however many branches the graph has.
 
+mod runs;
+
 use std::borrow::Cow;
 use std::sync::Arc;
 
@@ -356,6 +358,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::codec::Codec;
 
     /// Runs of slots switched on or off, long enough to fill whole blocks.
     fn sets() -> impl Strategy<Value = (EventSet, BTreeSet<Slot>)> {
@@ -390,6 +393,14 @@ mod tests {
                 prop_assert!(x.union(&y).all(|slot| set.contains(*slot) == model.contains(slot)));
             }
             prop_assert_eq!(a == b, x == y);
+        }
+
+        #[test]
+        fn is_stored_alike_however_it_came_about((a, x) in sets(), (b, _) in sets()) {
+            let read = EventSet::from_bytes(&a.to_bytes()).unwrap();
+            prop_assert!(read == a && read.iter().eq(x.iter().rev().copied()));
+            prop_assert_eq!(read.xor(&b).xor(&b).to_bytes(), a.to_bytes());
+            prop_assert_eq!(read.or(&b).to_bytes(), b.or(&a).to_bytes());
         }
     }
 }

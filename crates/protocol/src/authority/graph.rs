@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use imbl::{OrdMap, Vector};
+use imbl::OrdMap;
 
 use super::event_set::{EventSet, Slot};
 use super::trie::Trie;
 use super::verdict::{Forbidden, Power, Void};
 use crate::control::{Action, ControlEvent, Rank};
 use crate::ids::{ChannelId, EventId, MemberKey, Scope};
+use crate::paged::{List, Map, stored};
 
 /// Slots in the order of placing.
 pub(super) type Slots = Arc<[Slot]>;
@@ -25,6 +26,8 @@ pub(super) struct Traced {
     pub term: Slot,
     pub power: Power,
 }
+
+stored!(Traced { term, power });
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Effect {
@@ -44,6 +47,8 @@ pub(super) struct Node {
     pub offset: u64,
     pub traced: Result<Traced, Void>,
 }
+
+stored!(Node { event, past, offset, traced });
 
 impl Node {
     pub fn rank(&self) -> Rank {
@@ -121,7 +126,7 @@ impl Node {
 /// The indexes hold traced events only: no other can ever count.
 #[derive(Debug, Clone, Default)]
 pub(super) struct Graph {
-    pub nodes: Vector<Arc<Node>>,
+    pub nodes: List<Arc<Node>>,
     pub slots: Trie<Slot>,
     pub founder: Option<MemberKey>,
     /// The founder's key, if the genesis names no other.
@@ -139,10 +144,62 @@ pub(super) struct Graph {
     /// The events that can bear on a term: those rotations, and whatever names the holder of a grant.
     pub staffing: EventSet,
     mentions: Trie<Slots>,
-    channel_mentions: OrdMap<(MemberKey, ChannelId), Slots>,
+    channel_mentions: Map<(MemberKey, ChannelId), Slots>,
     grants: Trie<Slots>,
-    acts: OrdMap<Slot, EventSet>,
+    acts: Map<Slot, EventSet, 4>,
 }
+
+stored!(Graph {
+    nodes,
+    slots,
+    founder,
+    recovery_key,
+    reigns,
+    rotations,
+    renewals,
+    all_grants,
+    merges,
+    unknown,
+    staffing,
+    mentions,
+    channel_mentions,
+    grants,
+    acts
+});
+
+/// Some placed events in order. Those that it skips are not read.
+pub(super) struct Events<'a> {
+    pub graph: &'a Graph,
+    pub slots: std::ops::Range<Slot>,
+}
+
+impl<'a> Iterator for Events<'a> {
+    type Item = &'a Arc<ControlEvent>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.nth(0)
+    }
+
+    fn nth(&mut self, skipped: usize) -> Option<Self::Item> {
+        self.slots.nth(skipped).map(|slot| &self.graph[slot].event)
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.slots.size_hint()
+    }
+}
+
+impl DoubleEndedIterator for Events<'_> {
+    fn next_back(&mut self) -> Option<Self::Item> {
+        self.nth_back(0)
+    }
+
+    fn nth_back(&mut self, skipped: usize) -> Option<Self::Item> {
+        self.slots.nth_back(skipped).map(|slot| &self.graph[slot].event)
+    }
+}
+
+impl ExactSizeIterator for Events<'_> {}
 
 impl std::ops::Index<Slot> for Graph {
     type Output = Node;
@@ -207,6 +264,13 @@ impl Graph {
         self.acts.get(&grant).cloned().unwrap_or_default()
     }
 
+    /// The grants of those whom some event outside `past` names, and the reigns. Any other term has all its endings in that past.
+    pub fn terms_named_outside(&self, past: &EventSet) -> EventSet {
+        let unseen = self.staffing.minus(past).minus(&self.rotations).iter();
+        let named = unseen.flat_map(|slot| self[slot].accounts().1);
+        self.reigns.or(&named.flat_map(|key| self.grants(key)).copied().collect())
+    }
+
     /// Those of `events`, which come children first, that no other has in its past; and all their pasts.
     pub fn newest(&self, events: impl Iterator<Item = Slot>) -> (Vec<Slot>, EventSet) {
         let (mut newest, mut past) = (Vec::new(), EventSet::default());
@@ -267,7 +331,7 @@ impl Graph {
         }
         self.slots.insert(node.event.id().0, slot);
         if let Ok(traced) = node.traced {
-            self.acts.entry(traced.term).or_default().insert(slot);
+            self.acts.or_default(traced.term).insert(slot);
             if node.is_reign() {
                 self.reigns.insert(slot);
             }
@@ -284,7 +348,7 @@ impl Graph {
                 self.unknown.entry(node.event.signer()).or_default().insert(slot);
             }
         }
-        self.nodes.push_back(Arc::new(node));
+        self.nodes.push(Arc::new(node));
         slot
     }
 

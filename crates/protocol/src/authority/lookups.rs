@@ -12,6 +12,7 @@ use super::event_set::{EventSet, Slot};
 use super::graph::Graph;
 use crate::control::ControlEvent;
 use crate::ids::{MemberKey, Scope};
+use crate::paged::stored;
 
 /// Events whose dates are summed up together.
 const RUN: usize = 128;
@@ -31,6 +32,8 @@ pub(super) struct Lookups {
     latest: u64,
     latest_by_run: Arc<Vec<u64>>,
 }
+
+stored!(Lookups { grants, void, order, rotations, admissions, latest, latest_by_run });
 
 impl Lookups {
     pub fn place(&mut self, graph: &Graph, slot: Slot) {

@@ -27,7 +27,7 @@ mod request_keys;
 mod roster;
 mod staff;
 mod terms;
-mod trie;
+pub(crate) mod trie;
 mod verdict;
 mod view;
 pub mod visits;
@@ -44,11 +44,13 @@ pub use staff::Term;
 pub use verdict::{Forbidden, Shield, Verdict, Void};
 
 use self::event_set::Slot;
+use self::graph::Events;
 use self::view::View;
 use crate::codec::Codec;
 use crate::control::{ControlEvent, Rank};
 use crate::crypto;
 use crate::ids::{CommunityId, EventId, MemberKey, Scope};
+use crate::paged::stored;
 
 /// The control events that a client holds, and all that follows from them.
 ///
@@ -71,7 +73,13 @@ pub struct Authority {
     request_keys: Arc<request_keys::Answers>,
     fingerprint: OnceLock<[u8; 32]>,
     exposed: OnceLock<usize>,
+    /// What it was when it was read from pages.
+    opened: Option<Arc<Self>>,
 }
+
+stored!(Authority {
+    community, parking, uncited, graph, lookups, terms, staff, realms, banned, entries, editions, heads
+} fresh { request_keys, fingerprint, exposed, opened });
 
 impl std::fmt::Debug for Authority {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -102,7 +110,28 @@ impl Authority {
             request_keys: Default::default(),
             fingerprint: OnceLock::new(),
             exposed: OnceLock::new(),
+            opened: None,
         }
+    }
+
+    pub(crate) fn note_opened(&mut self) {
+        self.opened = Some(Arc::new(self.clone()));
+    }
+
+    /// The fold without a placed event and all that follows it, and those events. It folds again only what has come since it
+    /// was read from pages, if they lack the event.
+    pub fn without(&self, first: EventId) -> (Self, Vec<Arc<ControlEvent>>) {
+        let opened = self.opened.clone().filter(|opened| !opened.is_placed(first));
+        let earlier = opened.as_deref().cloned().unwrap_or_else(|| Self::new(self.community));
+        let mut rest = Self { opened, parking: Default::default(), ..earlier };
+        let later =
+            (rest.graph.nodes.len()..self.graph.nodes.len()).map(|at| &self.graph.nodes[at]);
+        let (gone, kept): (Vec<_>, Vec<_>) = later
+            .map(|node| node.event.clone())
+            .partition(|event| event.id() == first || self.in_past(first, event.id()));
+        rest.restore_all(kept);
+        rest.insert_all(self.waiting().cloned());
+        (rest, gone)
     }
 
     pub fn community(&self) -> CommunityId {
@@ -110,7 +139,7 @@ impl Authority {
     }
 
     pub fn genesis(&self) -> Option<&Arc<ControlEvent>> {
-        self.graph.nodes.front().map(|node| &node.event)
+        self.graph.nodes.first().map(|node| &node.event)
     }
 
     pub fn owner(&self) -> Option<MemberKey> {
@@ -157,7 +186,7 @@ impl Authority {
     pub fn events(
         &self,
     ) -> impl DoubleEndedIterator<Item = &Arc<ControlEvent>> + ExactSizeIterator {
-        self.graph.nodes.iter().map(|node| &node.event).inspect(|_| visits::count_one())
+        Events { graph: &self.graph, slots: 0..self.graph.nodes.len() as Slot }
     }
 
     /// The events that wait for part of their past, in the order of their ids.

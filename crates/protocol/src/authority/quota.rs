@@ -11,6 +11,7 @@ use super::trie::Trie;
 use crate::control::{Action, ControlEvent};
 use crate::ids::{EventId, MemberKey};
 use crate::limits::{MAX_PARKED_BYTES, MAX_VOID_BYTES, MAX_VOID_BYTES_PER_SIGNER};
+use crate::paged::stored;
 
 /// Who answers for an event: a past or present member of staff. Keys are free, so all others are one: `None`.
 pub(super) type Sponsor = Option<MemberKey>;
@@ -35,6 +36,8 @@ struct Usage {
     total: usize,
 }
 
+stored!(Usage { by_sponsor, total });
+
 impl Usage {
     fn charge(&mut self, sponsor: Sponsor, event: &ControlEvent) {
         *self.by_sponsor.entry(sponsor).or_default() += weight(event);
@@ -57,6 +60,8 @@ pub(super) struct Uncited {
     sponsors: OrdMap<Slot, Sponsor>,
     usage: Usage,
 }
+
+stored!(Uncited { slots, sponsors, usage });
 
 impl Uncited {
     pub fn has_room(&self, sponsor: Sponsor, event: &ControlEvent) -> bool {
@@ -86,6 +91,8 @@ pub(super) struct Parked {
     ticket: u64,
 }
 
+stored!(Parked { event, sponsor, ticket });
+
 /// The events that wait for a parent.
 #[derive(Debug, Clone, Default)]
 pub(super) struct Parking {
@@ -98,6 +105,8 @@ pub(super) struct Parking {
     next_ticket: u64,
     usage: Usage,
 }
+
+stored!(Parking { events, missing, edges, queues, next_ticket, usage });
 
 impl Parking {
     pub fn children(&self, parent: EventId) -> impl Iterator<Item = &Parked> {

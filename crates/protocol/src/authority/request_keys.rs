@@ -13,7 +13,7 @@ use crate::keys::Renewal;
 /// In a log of up to this many events, a debug build checks what is kept.
 const CHECKED_UP_TO: usize = 256;
 
-/// Each goes through all the grants or rotations. So it is kept, for all snapshots alike, until an event bears on a term.
+/// Each goes through the staff or the renewals. So it is kept, for all snapshots alike, until an event bears on a term.
 #[derive(Debug, Default)]
 pub(super) struct Answers {
     last_renewal: OnceLock<Option<Slot>>,
@@ -57,7 +57,9 @@ impl Authority {
         let (graph, nothing) = (&self.graph, EventSet::default());
         let past = self.last_renewal().map_or(&nothing, |slot| &graph[slot].past);
         let then = LazyCell::new(|| self.terms.as_of(graph, past).0);
-        graph.all_grants.iter().any(|grant| {
+        // A term that ended before the renewal was not given its key.
+        let long_over = self.terms.ended.minus(&graph.terms_named_outside(past));
+        graph.all_grants.minus(&long_over).iter().any(|grant| {
             let was_given = || match self.terms.get(grant) {
                 // A grant to someone who stays banned is ended by that ban, however much earlier it was.
                 Some(term) => {
@@ -85,7 +87,9 @@ impl Authority {
     fn last_renewal(&self) -> Option<Slot> {
         *self.request_keys.last_renewal.get_or_init(|| {
             let counting = self.graph.renewals.minus(&self.terms.void_rotations);
-            counting.iter().max_by_key(|&slot| self.precedence(slot))
+            // A rotation is higher than all in its past.
+            let (newest, _) = self.graph.newest(counting.iter());
+            newest.into_iter().max_by_key(|&slot| self.precedence(slot))
         })
     }
 }

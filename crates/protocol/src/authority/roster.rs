@@ -3,8 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use imbl::{OrdMap, OrdSet};
-
 use super::Authority;
 use super::event_set::{EventSet, Slot};
 use super::graph::{Effect, Graph, Slots, extended};
@@ -12,6 +10,7 @@ use super::trie::Trie;
 use super::view::View;
 use crate::control::{Action, ControlEvent, Rank};
 use crate::ids::{EventId, IdentityTag, InviteId, MemberKey, PublicKey, Scope};
+use crate::paged::{Map, stored};
 
 /// A counting kick or ban of one account.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -86,12 +85,17 @@ pub(super) struct Roster {
     pub members: Trie,
     /// The removals that stand against at least one target.
     pub standing: EventSet,
-    against: OrdSet<(Slot, MemberKey)>,
+    against: Removals,
 }
 
-fn targets_in(pairs: &OrdSet<(Slot, MemberKey)>, removal: Slot) -> impl Iterator<Item = MemberKey> {
+stored!(Roster { members, standing, against });
+
+/// Removals, each with one of its targets.
+type Removals = Map<(Slot, MemberKey), ()>;
+
+fn targets_in(pairs: &Removals, removal: Slot) -> impl Iterator<Item = MemberKey> {
     let all = (removal, PublicKey([0; 32]))..=(removal, PublicKey([0xff; 32]));
-    pairs.range(all).map(|(_, target)| *target)
+    pairs.range(all).map(|((_, target), ())| *target)
 }
 
 impl Roster {
@@ -117,7 +121,7 @@ impl Roster {
                 continue;
             }
             let _ = if stands {
-                self.against.insert((slot, key))
+                self.against.insert((slot, key), ())
             } else {
                 self.against.remove(&(slot, key))
             };
@@ -134,13 +138,15 @@ impl Roster {
 pub(super) struct Entries {
     /// Every admission that was ever authorised.
     by_identity: Trie<Slots, 16>,
-    invite_uses: OrdMap<InviteId, u64>,
+    invite_uses: Map<InviteId, u64>,
     counted: EventSet,
     /// The unlifted bans of accounts that were once admitted, each with such an account.
-    banned_members: OrdSet<(Slot, MemberKey)>,
+    banned_members: Removals,
     /// The same bans alone.
     bans_of_members: EventSet,
 }
+
+stored!(Entries { by_identity, invite_uses, counted, banned_members, bans_of_members });
 
 impl Entries {
     /// Takes in what the counting events now say of one account in the community.
@@ -148,7 +154,7 @@ impl Entries {
         let mentions = graph.mentions(Scope::Community, key);
         for &ban in mentions.iter().filter(|&&slot| graph[slot].is_ban(key)) {
             if account.unlifted_bans.contains(&ban) && !account.admissions.is_empty() {
-                self.banned_members.insert((ban, key));
+                self.banned_members.insert((ban, key), ());
             } else {
                 self.banned_members.remove(&(ban, key));
             }
@@ -180,7 +186,7 @@ impl Entries {
             .iter()
             .filter(|new| !graph.mentions(Scope::Community, new.member).iter().any(is_another_use));
         let sole = sole.count() as u64;
-        let uses = self.invite_uses.entry(invite).or_default();
+        let uses = self.invite_uses.or_default(invite);
         *uses = if authorised { *uses + sole } else { *uses - sole };
         self.counted.set(slot, authorised);
     }

@@ -10,6 +10,7 @@ use super::verdict::{Forbidden, Power};
 use super::view::View;
 use crate::control::{Action, ControlEvent, Permissions, Rank};
 use crate::ids::{EventId, MemberKey, PublicKey, RoleId};
+use crate::paged::stored;
 
 /// A term with no ending.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -36,6 +37,8 @@ pub(super) struct Staff {
     pub resignations: EventSet,
     ranks: Trie<Rank>,
 }
+
+stored!(Staff { owner, grants, resignations, ranks });
 
 impl Staff {
     pub fn update(&mut self, view: View<'_>, holder: MemberKey, changed: &BTreeSet<Slot>) {

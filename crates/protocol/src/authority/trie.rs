@@ -7,7 +7,9 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
+use crate::codec::{Codec, DecodeError};
 use crate::crypto;
+use crate::paged::{Input, Lazy, Output, Stored};
 
 const LEAF_KEYS: usize = 24;
 const LEAF_GROWTH: usize = 4;
@@ -15,15 +17,17 @@ const LEAF_GROWTH: usize = 4;
 type Entry<V, const N: usize> = ([u8; N], V);
 
 #[derive(Debug, Clone)]
-pub(super) struct Trie<V = (), const N: usize = 32>(Node<V, N>);
+pub(crate) struct Trie<V = (), const N: usize = 32>(Node<V, N>);
 
 #[derive(Debug, Clone)]
 enum Node<V, const N: usize> {
     Empty,
     Leaf(Arc<Hashed<Vec<Entry<V, N>>>>),
     /// Holds more than `LEAF_KEYS` keys, and says how many.
-    Branch(u32, Arc<Hashed<[Node<V, N>; 16]>>),
+    Branch(u32, Arc<Hashed<Lazy<Children<V, N>>>>),
 }
+
+type Children<V, const N: usize> = [Node<V, N>; 16];
 
 #[derive(Debug, Clone)]
 struct Hashed<T> {
@@ -58,7 +62,7 @@ fn search<V, const N: usize>(entries: &[Entry<V, N>], key: &[u8; N]) -> Result<u
     if entries.get(at).is_some_and(|entry| entry.0 == *key) { Ok(at) } else { Err(at) }
 }
 
-impl<V: Clone, const N: usize> Node<V, N> {
+impl<V: Stored + Clone, const N: usize> Node<V, N> {
     fn len(&self) -> usize {
         match self {
             Self::Empty => 0,
@@ -74,7 +78,7 @@ impl<V: Clone, const N: usize> Node<V, N> {
             len => {
                 let start = |at| sorted.partition_point(|(key, _)| digit(key, depth) < at);
                 let child = |at| Self::build(&sorted[start(at)..start(at + 1)], depth + 1);
-                Self::Branch(len as u32, Hashed::new(std::array::from_fn(child)))
+                Self::Branch(len as u32, Hashed::new(std::array::from_fn(child).into()))
             }
         }
     }
@@ -101,7 +105,9 @@ impl<V: Clone, const N: usize> Node<V, N> {
                 }
             }
             Self::Branch(len, children) => {
-                let child = &mut Hashed::edit(children)[digit(&key, depth)];
+                // Before it is copied, or each who shares it would read it.
+                children.content.get();
+                let child = &mut Hashed::edit(children).edit()[digit(&key, depth)];
                 *len -= child.len() as u32;
                 child.put(key, value, depth + 1);
                 *len += child.len() as u32;
@@ -119,7 +125,7 @@ impl<V: Clone, const N: usize> Node<V, N> {
                 match stack.pop()? {
                     Self::Empty => {}
                     Self::Leaf(leaf) => return Some(&leaf.content),
-                    Self::Branch(_, children) => stack.extend(children.content.iter().rev()),
+                    Self::Branch(_, children) => stack.extend(children.content.get().iter().rev()),
                 }
             }
         });
@@ -129,9 +135,14 @@ impl<V: Clone, const N: usize> Node<V, N> {
     fn differences(&self, other: &Self, found: &mut Vec<[u8; N]>) {
         match (self, other) {
             (Self::Leaf(a), Self::Leaf(b)) if Arc::ptr_eq(a, b) => {}
-            (Self::Branch(_, a), Self::Branch(_, b)) if Arc::ptr_eq(a, b) => {}
+            (Self::Branch(_, a), Self::Branch(_, b))
+                if Arc::ptr_eq(a, b) || a.content.is_saved_as(&b.content) => {}
             (Self::Branch(_, a), Self::Branch(_, b)) => {
-                a.content.iter().zip(&b.content).for_each(|(a, b)| a.differences(b, found));
+                a.content
+                    .get()
+                    .iter()
+                    .zip(b.content.get())
+                    .for_each(|(a, b)| a.differences(b, found));
             }
             _ => {
                 let [a, b] = [self, other]
@@ -149,7 +160,7 @@ impl<V: Clone, const N: usize> Node<V, N> {
                 crypto::hash("folkmoot/1/set/leaf", &[keys.as_flattened()])
             }),
             Self::Branch(_, branch) => *branch.digest.get_or_init(|| {
-                let digests = branch.content.each_ref().map(Self::digest);
+                let digests = branch.content.get().each_ref().map(Self::digest);
                 crypto::hash("folkmoot/1/set/branch", &[digests.as_flattened()])
             }),
         }
@@ -162,7 +173,7 @@ impl<V, const N: usize> Default for Trie<V, N> {
     }
 }
 
-impl<V: Clone, const N: usize> Trie<V, N> {
+impl<V: Stored + Clone, const N: usize> Trie<V, N> {
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -175,7 +186,7 @@ impl<V: Clone, const N: usize> Trie<V, N> {
                 Node::Leaf(leaf) => {
                     return search(&leaf.content, key).ok().map(|at| &leaf.content[at].1);
                 }
-                Node::Branch(_, children) => node = &children.content[digit(key, depth)],
+                Node::Branch(_, children) => node = &children.content.get()[digit(key, depth)],
             }
             depth += 1;
         }
@@ -200,6 +211,16 @@ impl<V: Clone, const N: usize> Trie<V, N> {
         self.0.entries()
     }
 
+    /// Those whose keys begin so, in order.
+    pub fn starting_with(&self, prefix: &[u8]) -> impl Iterator<Item = &Entry<V, N>> {
+        let mut node = &self.0;
+        for depth in 0..2 * prefix.len() {
+            let Node::Branch(_, children) = node else { break };
+            node = &children.content.get()[digit(prefix, depth)];
+        }
+        node.entries().filter(move |(key, _)| key.starts_with(prefix))
+    }
+
     /// The keys that are in only one of the two, in order. Skips whatever they share with a common original.
     pub fn differences(&self, other: &Self) -> Vec<[u8; N]> {
         let mut found = Vec::new();
@@ -218,6 +239,65 @@ impl Trie {
         if self.contains(&key) != present {
             self.0.put(key, present.then_some(()), 0);
         }
+    }
+}
+
+/// A branch has a page, which holds its leaves. Its digest is stored above it, so that a fingerprint reads only what has changed.
+impl<V: Stored + Clone, const N: usize> Stored for Node<V, N> {
+    fn store(&self, out: &mut Output<'_>) {
+        self.len().store(out);
+        match self {
+            Self::Empty => {}
+            Self::Leaf(leaf) => leaf.content.iter().for_each(|(key, value)| {
+                key.encode(&mut out.bytes);
+                value.store(out);
+            }),
+            Self::Branch(_, branch) => {
+                self.digest().store(out);
+                branch.content.store(out);
+            }
+        }
+    }
+
+    fn load(input: &mut Input<'_>) -> Result<Self, DecodeError> {
+        Ok(match input.load::<usize>()? {
+            0 => Self::Empty,
+            len @ ..=LEAF_KEYS => {
+                let mut entries = Vec::with_capacity(len);
+                for _ in 0..len {
+                    entries.push((input.bytes.read()?, input.load()?));
+                }
+                Self::Leaf(Hashed::new(entries))
+            }
+            len => {
+                let (digest, content) = input.load::<([u8; 32], _)>()?;
+                Self::Branch(len as u32, Arc::new(Hashed { content, digest: digest.into() }))
+            }
+        })
+    }
+}
+
+impl<V: Stored + Clone, const N: usize> Stored for Children<V, N> {
+    fn store(&self, out: &mut Output<'_>) {
+        self.iter().for_each(|child| child.store(out));
+    }
+
+    fn load(input: &mut Input<'_>) -> Result<Self, DecodeError> {
+        let mut children = std::array::from_fn(|_| Node::Empty);
+        for child in &mut children {
+            *child = input.load()?;
+        }
+        Ok(children)
+    }
+}
+
+impl<V: Stored + Clone, const N: usize> Stored for Trie<V, N> {
+    fn store(&self, out: &mut Output<'_>) {
+        self.0.store(out);
+    }
+
+    fn load(input: &mut Input<'_>) -> Result<Self, DecodeError> {
+        input.load().map(Self)
     }
 }
 

@@ -1,7 +1,9 @@
 //! What the fold says of an event, and the part of rule 1 that needs no history.
 
+use crate::codec_enum;
 use crate::control::{Action, Permissions, Rank};
 use crate::ids::{EventId, MemberKey, Scope};
+use crate::paged::{stored, stored_by_codec};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Verdict {
@@ -62,6 +64,12 @@ pub enum Void {
     TermEnded(EventId),
 }
 
+codec_enum!(Void {
+    0 => Forbidden(why), 1 => GrantNotInPast, 2 => GrantOfAnother, 3 => GrantIsVoid, 4 => NotRecoveryKey, 5 => Overruled,
+    6 => WrongDealer, 7 => TermEnded(ending),
+});
+stored_by_codec!(Void);
+
 /// Why an account may not take an action.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Forbidden {
@@ -79,6 +87,10 @@ pub enum Forbidden {
     GrantToOwner,
 }
 
+codec_enum!(Forbidden {
+    0 => NoTerm, 1 => OwnerOnly, 2 => Lacks(permissions), 3 => RankTooHigh, 4 => RankTooLow(rank), 5 => GrantToOwner,
+});
+
 fn names(permissions: Permissions) -> String {
     permissions.iter_names().map(|(name, _)| name.to_lowercase()).collect::<Vec<_>>().join(", ")
 }
@@ -89,6 +101,8 @@ pub(super) struct Power {
     pub rank: Rank,
     pub permissions: Permissions,
 }
+
+stored!(Power { rank, permissions });
 
 impl Power {
     pub const OWNER: Self = Self { rank: Rank::OWNER, permissions: Permissions::all() };

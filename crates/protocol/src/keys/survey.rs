@@ -14,6 +14,7 @@ use super::{Keyring, Link};
 use crate::authority::{Authority, Precedence, Rotation, RotationsMoment};
 use crate::crypto::Secret;
 use crate::ids::{EventId, Scope};
+use crate::paged::stored;
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct Survey {
@@ -26,6 +27,8 @@ pub(super) struct Survey {
     pub unreached: OrdSet<Precedence>,
     spans: OrdMap<[u8; 32], Span>,
 }
+
+stored!(Survey { moment, text_keys, lacking, unreached, spans });
 
 /// The epochs of a scope that have one address secret, as far as we have their text keys. Dates are as their signers claim them.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -42,6 +45,8 @@ pub struct Span {
     /// By this Unix second every sender had left those that count. `u64::MAX` if one has no successor, and `None` if none counts.
     pub replaced_at: Option<u64>,
 }
+
+stored!(Span { secret, scope, lowest, last_height, count, first_at, earliest_at, replaced_at });
 
 impl Span {
     /// Its lowest epoch.

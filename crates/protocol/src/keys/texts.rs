@@ -4,7 +4,7 @@ use rand::CryptoRng;
 
 use super::keyring::rotation;
 use super::survey::id_of;
-use super::{Inheritance, Keyring, SignedHeader, TextKey};
+use super::{Inheritance, Keyring, Refusal, SignedHeader, TextKey};
 use crate::authority::{Authority, Verdict};
 use crate::control::SealedText;
 use crate::crypto::Secret;
@@ -44,12 +44,7 @@ impl Keyring {
     pub fn open_text(&self, context: &[u8], sealed: &[u8]) -> Result<Vec<u8>, TextError> {
         let (reference, sealed) =
             sealed.split_at_checked(REFERENCE_BYTES).ok_or(TextError::Damaged)?;
-        let bound = |fill| {
-            let mut id = [fill; 32];
-            id[..REFERENCE_BYTES].copy_from_slice(reference);
-            EventId(id)
-        };
-        let mut keys = self.epochs.range(bound(0)..=bound(0xff)).peekable();
+        let mut keys = self.epochs.starting_with(reference).peekable();
         keys.peek().ok_or(TextError::NoKey)?;
         keys.find_map(|(_, known)| known.text_key.sealing_key().open(sealed, context).ok())
             .ok_or(TextError::Damaged)
@@ -62,7 +57,7 @@ impl Keyring {
 
     /// The secret from which the addresses of channels derive in `epoch`.
     pub fn address(&self, authority: &Authority, epoch: EventId) -> Option<Secret> {
-        let known = self.epochs.get(&epoch)?;
+        let known = self.epochs.get(&epoch.0)?;
         known.address.get().cloned().or_else(|| {
             let address = known.text_key.address(&rotation(authority, epoch).ok()?.header);
             Some(known.address.get_or_init(|| address).clone())
@@ -113,22 +108,14 @@ impl Keyring {
         self.surveyed(authority, scope).lacking.iter().map(id_of).collect()
     }
 
-    fn known_rotations(
-        &self,
-        authority: &Authority,
-        scope: Scope,
-    ) -> impl Iterator<Item = (SignedHeader, &TextKey)> {
-        authority.rotations(scope).filter_map(|rotation| {
-            let key = self.text_key(rotation.event.id())?;
-            Some((SignedHeader::of(rotation.event).ok()?, key))
-        })
-    }
-
     /// A link may name a void or losing rotation that was placed only after we had opened the one with the link.
-    pub fn follow_links_again(&mut self, authority: &Authority, scope: Scope) {
-        let known = self.known_rotations(authority, scope).map(|(from, key)| (from, key.clone()));
-        for (from, key) in Vec::from_iter(known) {
-            self.follow_links(authority, from, key);
+    pub fn follow_links_again(&mut self, authority: &Authority) {
+        for epoch in std::mem::take(&mut self.loose) {
+            match (rotation(authority, epoch), self.text_key(epoch).cloned()) {
+                (Ok(from), Some(key)) => self.follow_links(authority, from, key),
+                (Err(Refusal::UnknownEpoch), _) => _ = self.loose.insert(epoch),
+                _ => {}
+            }
         }
     }
 
@@ -141,11 +128,13 @@ impl Keyring {
                     continue;
                 }
                 let found = key.follow(link);
-                if let Ok(earlier) = rotation(authority, link.epoch)
-                    && earlier.commits_to(&found)
-                {
-                    self.insert(earlier.id, found.clone(), None);
-                    unvisited.push((earlier, found));
+                match rotation(authority, link.epoch) {
+                    Ok(earlier) if earlier.commits_to(&found) => {
+                        self.insert(earlier.id, found.clone(), None);
+                        unvisited.push((earlier, found));
+                    }
+                    Err(Refusal::UnknownEpoch) => _ = self.loose.insert(later.id),
+                    _ => {}
                 }
             }
         }

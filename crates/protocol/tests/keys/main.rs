@@ -3,7 +3,10 @@
 mod attacker;
 mod fuzz;
 mod hostile;
+#[path = "../fold/memory_disk.rs"]
+mod memory_disk;
 mod opening;
+mod saved;
 mod secrecy;
 mod surveys;
 mod texts;

@@ -23,7 +23,7 @@ fn stored(member: &Member) -> (Address, Saved, Keyring) {
     store.close().unwrap();
 
     let records = saved.records.iter().filter_map(|(key, value)| keyring_record(key, value));
-    let keyring = Keyring::restore(records, &saved.log);
+    let keyring = saved.keyring.clone().resume(records, &saved.log);
     (address, saved, keyring)
 }
 
