@@ -330,3 +330,40 @@ test("a lost page of the schema is mended, and a passphrase seals a damaged stat
   expect(["wombat5512", "numbat9034"].flatMap((text) => holders(folder, text))).toEqual([]);
   await profile.close();
 });
+
+test("a long log is saved folded, outlives damage to that, and is removed with its community", async ({
+  world,
+  site,
+}) => {
+  const [[ada, link], folder] = [await site.community(), join(world.folder, "profile")];
+  let profile = await chromium.launchPersistentContext(folder);
+  let bede = await site.tab(profile, link);
+  await bede.join("Bede");
+  for (let tide = 1; tide <= 560; tide++) await ada.bot.call("configure", { change: { name: `Tide ${tide}` } });
+  await expect(bede.button("Tide 560 menu")).toBeVisible();
+  // The pool begins each file with its name.
+  const [POOL_HEADER, name] = [4096, `${ada.bot.community?.id}/fold.db`];
+  const isIt = (path: string) => readFileSync(path).subarray(0, POOL_HEADER).includes(`${name}\0`);
+  await expect.poll(() => holders(folder, name).filter(isIt)).toHaveLength(1);
+
+  const half = (bytes: Buffer) => Math.floor(bytes.length / 2);
+  const damages = [(bytes: Buffer) => bytes, (bytes: Buffer) => bytes.fill(0, half(bytes), half(bytes) + 9000)];
+  for (const [round, damage] of [...damages, ...damages].entries()) {
+    await profile.close();
+    const [path = ""] = holders(folder, name).filter(isIt);
+    writeFileSync(path, damage(readFileSync(path)));
+    profile = await chromium.launchPersistentContext(folder);
+    bede = await site.tab(profile);
+    await expect(bede.button("Tide 560 menu")).toBeVisible();
+    await bede.say(`Back for round ${round}`);
+    await ada.hears(`Back for round ${round}`);
+  }
+
+  await bede.menu("Leave");
+  await bede.submit("Leave");
+  await expect(bede.text("You left this community.")).toBeVisible();
+  await bede.menu("Remove from this device");
+  await bede.submit("Remove");
+  await expect.poll(() => holders(folder, name)).toEqual([]);
+  await profile.close();
+});

@@ -82,7 +82,7 @@ pub(crate) fn refuse_earlier_programs(community: &Path) -> Result<()> {
 pub(crate) fn remove_community(folder: &Path) -> Result<()> {
     // Left by a crash without `state.db`, they would be in no list, and could not be forgotten.
     for name in names_in(folder).map_err(Error::at(folder))? {
-        if name.starts_with("messages.db") {
+        if name.starts_with("messages.db") || name.starts_with("fold.db") {
             fs::remove_file(folder.join(name)).map_err(Error::at(folder))?;
         }
     }

@@ -1,0 +1,113 @@
+//! Reading the pages of one root, for as long as any copy of its fold lives. That can be longer than the store is open.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, Mutex, Weak};
+
+use folkmoot_protocol::paged::{Disk, Folded, PageName, Pages};
+
+use super::backlog::{Root, epoch_in};
+use super::{FoldCache, restore};
+use crate::limits::FOLD_RUN;
+use crate::store::database::Database;
+use crate::{Result, lock};
+
+/// All that this process has open. No other process opens a home meanwhile.
+static READERS: Mutex<Vec<Weak<Reader>>> = Mutex::new(Vec::new());
+
+#[cfg(test)]
+thread_local! {
+    /// The pages and bytes that this thread has read.
+    pub static READ: std::cell::Cell<(usize, usize)> = const { std::cell::Cell::new((0, 0)) };
+}
+
+struct Reader {
+    cache: Arc<FoldCache>,
+    root: Root,
+    source: Mutex<Source>,
+}
+
+enum Source {
+    File(Box<Database>),
+    Memory(BTreeMap<PageName, Vec<u8>>),
+}
+
+pub fn open(cache: &Arc<FoldCache>, root: Root) -> Result<Folded> {
+    let database = cache.file.open()?;
+    let bytes = cache.file.read(&database, root.name)?;
+    let source = Mutex::new(Source::File(database.into()));
+    let reader = Arc::new(Reader { cache: cache.clone(), root, source });
+    let mut readers = lock(&READERS);
+    readers.retain(|reader| reader.strong_count() > 0);
+    readers.push(Arc::downgrade(&reader));
+    drop(readers);
+    Ok(Folded::open(&bytes, &(reader as Disk))?)
+}
+
+fn readers() -> Vec<Arc<Reader>> {
+    lock(&READERS).iter().filter_map(Weak::upgrade).collect()
+}
+
+pub fn roots_in_use() -> impl Iterator<Item = PageName> {
+    readers().into_iter().map(|reader| reader.root.name)
+}
+
+/// Has all who still read a community's pages take them into memory and close the file, so that it can be deleted.
+pub fn let_go(folder: &Path) {
+    for reader in readers().iter().filter(|reader| reader.cache.file.folder() == folder) {
+        let mut source = lock(&reader.source);
+        if let Source::File(database) = &*source {
+            let pages = reader.cache.file.read_all(database).unwrap_or_default();
+            *source = Source::Memory(pages.into_iter().collect());
+        }
+    }
+}
+
+impl Reader {
+    /// Folds again all that the root covers, in the same runs, which gives the same pages. The file is not trusted again.
+    fn make_again(&self) -> Result<BTreeMap<PageName, Vec<u8>>> {
+        let (state, mut folded) = (self.cache.state.open()?, Folded::new(self.cache.community));
+        if let Err(error) = state.forget_root() {
+            tracing::warn!("the next start will meet the same damage: {error}");
+        }
+        self.cache.is_due.notify_one();
+        let mut rows = state.events_after(0, usize::MAX)?;
+        rows.retain(|&(serial, _)| serial <= self.root.events);
+        rows.chunks(FOLD_RUN).for_each(|run| _ = restore(&mut folded, run));
+        let epochs = state.epochs_under(self.root)?;
+        folded.keyring = folded.keyring.resume(epochs.iter().filter_map(epoch_in), &folded.log);
+        let (_, pages) = folded.save(&self.cache.file.key);
+        Ok(pages.into_iter().map(|page| (page.name, page.bytes)).collect())
+    }
+}
+
+impl Pages for Reader {
+    fn read(&self, name: PageName) -> Vec<u8> {
+        let mut source = lock(&self.source);
+        let found = match &*source {
+            Source::Memory(pages) => pages.get(&name).cloned(),
+            Source::File(database) => (self.cache.file.read(database, name))
+                .inspect_err(|error| {
+                    tracing::warn!("a page of the saved fold is made again: {error}")
+                })
+                .ok(),
+        };
+        let bytes = found.unwrap_or_else(|| {
+            const BOTH: &str =
+                "the saved fold and the stored log are both damaged. Start Folkmoot again";
+            let pages = self.make_again().expect(BOTH);
+            let bytes = pages.get(&name).expect(BOTH).clone();
+            *source = Source::Memory(pages);
+            bytes
+        });
+        #[cfg(test)]
+        READ.with(|read| read.update(|(pages, all)| (pages + 1, all + bytes.len())));
+        bytes
+    }
+}
+
+impl std::fmt::Debug for Reader {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Reader").field("root", &self.root).finish_non_exhaustive()
+    }
+}
