@@ -103,12 +103,11 @@ fn a_rotation_a_rest_and_a_page_cost_no_more_in_an_old_community() {
         let before = visits::made();
         assert_eq!(audit::own_void(&view(&moot, OWNER)), []);
         assert_eq!(visits::made(), before);
-        // The first round of tallies after a rotation still goes through all epochs, and none of these includes it.
-        [|moot: &mut Moot| moot.wait(60), page, rotation].map(|play| cost_of(&mut moot, play))
+        [rotation, |moot: &mut Moot| moot.wait(60), page].map(|play| cost_of(&mut moot, play))
     });
     // A page still names every address that the channel has had, in three searches on each of three relays.
     let addresses = (AGES[1] - AGES[0]) * 3 * 3 * size_of::<Tag>();
-    let allowed = [("a minute at rest", 0), ("a page", addresses), ("a rotation", 0)];
+    let allowed = [("a rotation", 0), ("a minute at rest", 0), ("a page", addresses)];
     for ((name, bytes), (young, old)) in allowed.into_iter().zip(young.into_iter().zip(old)) {
         println!("{name}, in visits and bytes sent: {young:?}, and then {old:?}");
         for (young, old) in young.into_iter().zip(old) {

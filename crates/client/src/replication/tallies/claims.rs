@@ -1,9 +1,12 @@
 //! For which dates a relay that has been read to the end may be said to have been.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::{Arc, OnceLock};
 
-use folkmoot_protocol::control::Action;
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::authority::{Authority, rotated_scope};
+use folkmoot_protocol::control::{Action, ControlEvent};
+use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::tally::{Read, Source};
 
 use crate::core::Core;
@@ -38,10 +41,15 @@ pub fn claimable(core: &Core, fold: &Fold, relay: RelayId, url: &str) -> Vec<Rea
 }
 
 /// What we know of a scope's epochs. Chat under one that we cannot open would be passed over, or taken for junk.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug)]
 pub struct Sight {
-    /// The dates of the rotations that we can open, in order.
-    opened: Vec<u64>,
+    authority: Arc<Authority>,
+    scope: Scope,
+    unopened: BTreeSet<EventId>,
+    /// The dates of the rotations that we can open, in order, from the Unix second `recent_from` on. Rounds that keep up need no others.
+    recent: Vec<u64>,
+    recent_from: u64,
+    all: OnceLock<Vec<u64>>,
     /// The times in which the others can have been used.
     pub blind: Vec<RangeInclusive<u64>>,
 }
@@ -49,16 +57,15 @@ pub struct Sight {
 impl Sight {
     pub fn of(core: &Core, fold: &Fold, keys: &Keys, scope: Scope) -> Self {
         let (authority, margin) = (&*fold.authority, EPOCH_DATE_MARGIN.as_secs());
-        let (mut opened, mut blind, mut next) = (Vec::new(), Vec::new(), None);
-        for rotation in authority.rotations(scope).rev() {
-            let (event, counts) = (&**rotation.event, rotation.verdict.counts());
-            let replaced_by = if counts { next.replace(event) } else { None };
-            if keys.keyring.text_key(event.id()).is_some() || keys.borrowed.has(event.id()) {
-                opened.push(event.at());
-            } else if Borrowed::is_withheld(core, fold, scope, event.id()) {
+        let mut unopened = keys.keyring.lacking(authority, scope);
+        unopened.retain(|&epoch| !keys.borrowed.has(epoch));
+        let mut blind = Vec::new();
+        for event in unopened.iter().rev().filter_map(|&epoch| authority.event(epoch)) {
+            if Borrowed::is_withheld(core, fold, scope, event.id()) {
                 blind.push(event.at().saturating_sub(margin)..=u64::MAX);
-            } else if counts || authority.was_authorised(event.id()) {
-                let closer = replaced_by.or_else(|| void_epochs::replacement(authority, event));
+            } else if authority.was_authorised(event.id()) {
+                let closer = next_counting(authority, scope, event.id());
+                let closer = closer.or_else(|| void_epochs::replacement(authority, event));
                 let closed_s = closer.map_or(u64::MAX, |closer| address_use::began(fold, closer));
                 blind.push(event.at().saturating_sub(margin)..=closed_s.saturating_add(margin));
             }
@@ -68,12 +75,36 @@ impl Sight {
                 && !authority.terms(event.signer()).is_empty()
         });
         blind.extend(waiting.map(|event| event.at().saturating_sub(margin)..=u64::MAX));
-        opened.sort_unstable();
-        Self { opened, blind }
+        let sight = Self {
+            authority: Arc::clone(authority),
+            scope,
+            unopened: unopened.into_iter().collect(),
+            recent: Vec::new(),
+            recent_from: core.io.unix_s().saturating_sub(RECENT_ROTATIONS.as_secs()),
+            all: OnceLock::new(),
+            blind,
+        };
+        Self { recent: sight.opened_since(sight.recent_from), ..sight }
+    }
+
+    /// The dates of the rotations that we can open, from this Unix second on and in order.
+    fn opened_since(&self, second: u64) -> Vec<u64> {
+        let opened = self.authority.events_since(second).filter(|event| {
+            rotated_scope(event) == Some(self.scope) && !self.unopened.contains(&event.id())
+        });
+        let mut dates = Vec::from_iter(opened.map(|rotation| rotation.at()));
+        dates.sort_unstable();
+        dates
     }
 
     pub fn opened_before(&self, second: u64) -> u64 {
-        self.opened.partition_point(|&date| date < second) as u64
+        let dates = match second {
+            0 => return 0,
+            _ if second >= self.recent_from => &self.recent,
+            _ => self.all.get_or_init(|| self.opened_since(0)),
+        };
+        let later = dates.len() - dates.partition_point(|&date| date < second);
+        (self.authority.rotation_count(self.scope) - self.unopened.len() - later) as u64
     }
 
     pub fn is_blind_at(&self, second: u64) -> bool {
@@ -100,4 +131,12 @@ impl Sight {
         }
         claims
     }
+}
+
+/// The counting rotation that comes after `epoch`, if that counts itself.
+fn next_counting(authority: &Authority, scope: Scope, epoch: EventId) -> Option<&ControlEvent> {
+    let counting = authority.rotations_at(scope, authority.height(epoch)?..=u32::MAX);
+    let mut counting = counting.filter(|it| it.verdict.counts()).map(|it| &**it.event);
+    authority.event_rank(epoch)?;
+    counting.find(|it| it.id() == epoch).and_then(|_| counting.next())
 }
