@@ -41,6 +41,7 @@ fn script(rng: &mut ChaCha8Rng) -> Script {
         bytes: rng.random_range(8..160),
         side: 0,
         timed: true,
+        on_return: false,
     };
     Script {
         seed: 0,

@@ -139,7 +139,7 @@ impl Slice {
     }
 }
 
-/// Send-to-read latencies, filed by when the message was due. All but `seconds` and `overload` keep to the latency windows.
+/// Send-to-read latencies, filed by when the message was due. All but the last three keep to the latency windows.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Latencies {
     pub windows: Vec<Fine>,
@@ -148,6 +148,8 @@ pub struct Latencies {
     pub seconds: Vec<Coarse>,
     /// For the messages that were due in the overload, how long after its start they were shown.
     pub overload: Fine,
+    /// What was sent [on a return](Planned::on_return), by sender. It is in none of the others.
+    pub first_sends: foldhash::HashMap<u32, Fine>,
 }
 
 impl Latencies {
@@ -156,6 +158,9 @@ impl Latencies {
         let windows = &stage.script().latency_windows;
         let overload = stage.script().overload.as_ref().map_or(0..0, |load| load.during.clone());
         move |planned, latency| {
+            if planned.on_return {
+                return self.first_sends.entry(planned.sender).or_default().add(latency, 1);
+            }
             if overload.contains(&planned.at) {
                 let since_start = |code: Code| planned.at - overload.start + code.latency();
                 self.overload.add(latency.map(since_start).map(Code::of), 1);
@@ -180,6 +185,9 @@ impl Latencies {
         }
         for (sender, latencies) in &other.senders {
             self.senders.entry(*sender).or_default().merge(latencies);
+        }
+        for (sender, latencies) in &other.first_sends {
+            self.first_sends.entry(*sender).or_default().merge(latencies);
         }
         self.quiet.merge(&other.quiet);
         self.overload.merge(&other.overload);

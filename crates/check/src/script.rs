@@ -70,6 +70,8 @@ pub struct Planned {
     pub side: u8,
     /// If false, it must be delivered but is left out of the latencies.
     pub timed: bool,
+    /// Its sender presses send while opening the client, so it waits for the catch-up and is timed apart.
+    pub on_return: bool,
 }
 
 /// A script, indexed.

@@ -104,3 +104,20 @@ fn a_rotation_is_left_out_of_the_epochs_only_if_it_is_void_by_an_insider_and_nev
     add(&mut tape, 11 * SECOND, READER, adopted());
     assert_eq!(epochs(&tape), all);
 }
+
+#[test]
+fn a_send_on_returning_is_timed_apart_and_no_other_is() {
+    let mut tape = tape_of(|plot| {
+        [10, 20].iter().for_each(|at| plot.send(at * SECOND, SENDER, 0, 40));
+    });
+    // The first was due 5 s before it was sealed, as if it had waited for a catch-up.
+    tape.script.messages[0].at -= 5 * SECOND;
+    let figures = |tape: &Tape| {
+        let all = tape.judge().figures;
+        ["send_to_read_p999_ms", "worst_window_p99_ms", "first_send_p99_ms"]
+            .map(|name| all.get(name).map(|figure| figure.0 >= 5_000.0))
+    };
+    assert_eq!(figures(&tape), [Some(true), Some(true), None]);
+    tape.script.messages[0].on_return = true;
+    assert_eq!(figures(&tape), [Some(false), Some(false), Some(true)]);
+}

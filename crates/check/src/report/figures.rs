@@ -11,13 +11,14 @@ use crate::recorder::{CatchUp, Start};
 use crate::{Measured, Reach, SECOND, Stage, Time, seconds};
 
 /// Those that a scenario may limit.
-pub const FIGURES: [&str; 26] = [
+pub const FIGURES: [&str; 27] = [
     "send_to_read_p50_ms",
     "send_to_read_p99_ms",
     "send_to_read_p999_ms",
     "quiet_channels_p99_ms",
     "worst_window_p99_ms",
     "worst_sender_p50_ms",
+    "first_send_p99_ms",
     "silence_p99_s",
     "adoption_p99_s",
     "adoption_max_s",
@@ -90,6 +91,7 @@ impl Observed {
             .collect();
         let entries = [
             &self.latency(chosen)[..],
+            &[self.first_sends(stage, chosen)],
             &self.removal(chosen),
             &catching_up(&witnesses),
             &traffic(stage, &witnesses),
@@ -132,6 +134,13 @@ impl Observed {
             ("pairs_timed", Some((all.finite() + all.infinite()) as f64)),
             ("pairs_infinite", Some(all.infinite() as f64)),
         ]
+    }
+
+    /// The wait is the sender's, so here it is the sender who is chosen, and each counts once however many read the message.
+    fn first_sends(&self, stage: &Stage, chosen: Chosen<'_>) -> Entry {
+        let senders = self.latencies(&|_| true).first_sends.into_iter();
+        let senders = senders.filter(|(sender, _)| chosen(Slice::of(stage, *sender)));
+        ("first_send_p99_ms", quantile(senders.filter_map(|(_, all)| all.quantile_ms(0.5)), 0.99))
     }
 
     fn removal(&self, chosen: Chosen<'_>) -> [Entry; 7] {

@@ -1,6 +1,6 @@
 //! Chooses the members who share nothing, on whom times and memory are judged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::seq::SliceRandom;
 
@@ -11,7 +11,7 @@ use crate::scenario::State;
 const SHARE: f64 = 0.02;
 const LEAST: usize = 100;
 
-/// Of each kind of member, so that the figures of a rare kind rest on more than a case or two.
+/// Of each kind of member and of each step's, so that the figures of a rare kind rest on more than a case or two.
 const LEAST_OF_A_KIND: usize = 24;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +23,13 @@ enum Kind {
     Recoverer,
     Joiner,
     Insider,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    Actor,
+    Subject,
+    Sender,
 }
 
 impl Plan {
@@ -69,5 +76,31 @@ impl Plan {
             let count = ((members.len() as f64 * share).ceil() as usize).max(least);
             members.into_iter().take(count).for_each(|member| self.members[member].unshared = true);
         }
+
+        for mut members in self.casts_of_steps() {
+            members.shuffle(&mut rng);
+            members.sort_by_key(|&member| !self.members[member].unshared);
+            members.into_iter().take(least).for_each(|member| self.members[member].unshared = true);
+        }
+    }
+
+    /// The honest members of one class of line who have one part in one step: as its actors, its subjects, or those who send.
+    fn casts_of_steps(&self) -> impl Iterator<Item = Vec<usize>> + use<> {
+        let acts = self.acts.iter().map(|act| {
+            let is_staff_work = !act.deed.clone().targets_mut().is_empty();
+            (act.step, if is_staff_work { Role::Actor } else { Role::Subject }, act.member)
+        });
+        let sends = self.sends.iter().map(|send| (send.step(), Role::Sender, send.member));
+        let mut casts: BTreeMap<_, BTreeSet<usize>> = BTreeMap::new();
+        for (step, role, number) in acts.chain(sends) {
+            if let Some(step) = step
+                && let Some(member) = self.members.get(number as usize)
+                && member.runs
+                && !self.is_insider(number)
+            {
+                casts.entry((step, role, member.class)).or_default().insert(number as usize);
+            }
+        }
+        casts.into_values().map(Vec::from_iter)
     }
 }

@@ -134,3 +134,28 @@ fn every_fault_scenario_can_be_arranged() {
         assert_eq!(plan.not_run, [""; 0], "{}", path.display());
     }
 }
+
+#[test]
+fn those_who_share_nothing_cover_every_step_on_every_class_of_line() {
+    let plan = plan(include_str!("../../../../scenarios/old-harbour.toml"));
+    assert_eq!(plan.not_run, [""; 0]);
+    let by_class = |members: Vec<MemberNo>| {
+        let members = std::collections::BTreeSet::from_iter(members);
+        let members = Vec::from_iter(members.iter().map(|&it| &plan.members[it as usize]));
+        [0, 1, 2].map(|class| {
+            let of_class = members.iter().filter(|member| member.class == class);
+            (of_class.clone().filter(|member| member.unshared).count(), of_class.count())
+        })
+    };
+    let senders = plan.sends.iter().filter(|send| send.step() == Some(5)).map(|send| send.member);
+    let subjects = (1..6).map(|step| {
+        let acts = acts_of(&plan, step).into_iter().filter(|act| !matches!(act.deed, Deed::Ban(_)));
+        acts.map(|act| act.member).collect()
+    });
+    for (unshared, all) in subjects.chain([senders.collect()]).flat_map(by_class) {
+        assert!(all > 0 && unshared >= all.min(8), "{unshared} of {all}");
+    }
+    assert!(acts_of(&plan, 0).iter().all(|act| plan.members[act.member as usize].unshared));
+    let unshared = plan.running().filter(|(_, member)| member.unshared).count();
+    assert!(unshared * 20 < plan.running().count(), "{unshared} are too many to be cheap");
+}

@@ -4,7 +4,7 @@ use folkmoot_check::{Account, Overload, Planned, Script};
 
 use super::Run;
 use crate::plan::{ChannelNo, Deed, Mishap, NEXT_ROTATOR, Plan, Send, channel_id, member_name};
-use crate::scenario::{Quorum, RelayBehaviour, Relays, Scenario};
+use crate::scenario::{Quorum, RelayBehaviour, Relays, Scenario, Verb};
 use crate::time::micros;
 use crate::victims;
 
@@ -60,7 +60,8 @@ fn planned(plan: &Plan, send: &Send) -> Planned {
     });
     let stranded = plan.is_stranded(member, at);
     let timed = connected && quorate && !stranded && !excused && !plan.waits(send.step());
-    Planned { at, sender: member, channel, bytes, side, timed }
+    let on_return = send.step().is_some_and(|it| plan.scenario.steps[it].verb == Verb::ComeOnline);
+    Planned { at, sender: member, channel, bytes, side, timed, on_return }
 }
 
 fn accounts(run: &Run) -> Vec<Account> {

@@ -180,6 +180,7 @@ impl Plot {
             bytes,
             side: 0,
             timed: true,
+            on_return: false,
         });
     }
 }
