@@ -17,7 +17,7 @@ thread_local! {
     static OWNER: Cell<Owner> = const { Cell::new(None) };
 }
 
-/// What one thread has allocated and nobody has freed.
+/// What some threads have allocated and nobody has freed.
 #[derive(Debug, Default)]
 pub struct Account {
     bytes: AtomicUsize,
@@ -25,11 +25,14 @@ pub struct Account {
 }
 
 impl Account {
-    /// Charges all that this thread allocates from now on. The account lives for ever, since its blocks may.
-    pub fn open_for_this_thread() -> &'static Self {
-        let account = &*Box::leak(Box::default());
-        OWNER.set(Some(account));
-        account
+    /// It lives for ever, since its blocks may.
+    pub fn open() -> &'static Self {
+        Box::leak(Box::default())
+    }
+
+    /// Charges all that this thread allocates from now on.
+    pub fn charge_this_thread(&'static self) {
+        OWNER.set(Some(self));
     }
 
     /// 0 unless [`Heap`] is the global allocator.
@@ -134,7 +137,8 @@ mod tests {
 
     #[test]
     fn the_peak_counts_what_this_thread_made_wherever_it_is_freed() {
-        let account = Account::open_for_this_thread();
+        let account = Account::open();
+        account.charge_this_thread();
         let not_mine = uncharged(|| black_box(vec![1_u8; 9 * MB]));
         for _ in 0..3 {
             let mut block = black_box(vec![1_u8; MB]);

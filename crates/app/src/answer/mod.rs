@@ -17,7 +17,7 @@ use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
 use serde_json::{Value, json};
 
-pub use self::read::read;
+pub use self::read::{page, read};
 pub use self::staff::staff;
 use super::files::pushing;
 use super::seat::Seat;

@@ -18,8 +18,8 @@ use crate::network::relay_lines;
 use crate::plan::{OWNER, Origin, Plan};
 use crate::time::{RunClock, seconds, unix_micros};
 
-/// Beside its sockets, an unshared member has two databases and a thread's own poller.
-const FILES_OF_AN_UNSHARED_MEMBER: usize = 16;
+/// Beside its sockets, an unshared member has a home's lock, two databases with a reader, and a thread's own poller.
+const FILES_OF_AN_UNSHARED_MEMBER: usize = 22;
 
 /// The rest is for reconnections that overlap, and for the threads of stewards and arrivals.
 const USABLE_SHARE_OF_FILES: f64 = 0.85;
@@ -257,6 +257,6 @@ fn warm_up_s(plan: &Plan, cores: usize) -> f64 {
     let online =
         plan.members.iter().filter(|member| member.origin == Origin::Online).count() as f64;
     let unshared = plan.running().filter(|(_, member)| member.unshared).count() as f64;
-    let cpu_s = 0.03 * online + unshared * (0.1 + 1e-4 * log);
+    let cpu_s = 0.03 * online + unshared * (0.3 + 1e-4 * log);
     6.0 + 2e-4 * log + 3e-6 * plan.sends.len() as f64 + cpu_s / cores as f64
 }

@@ -130,7 +130,7 @@ fn shared_state(plan: &Plan) -> String {
     match plan.running().filter(|(_, member)| member.unshared).count() {
         unshared if unshared == all => format!("None of the {all} members shares anything."),
         unshared => format!(
-            "{unshared} of the {all} members share nothing and use SQLite; times and memory are judged on them. \
+            "{unshared} of the {all} members share nothing and run the app; times and memory are judged on them. \
              The others keep their state in memory, and within each process share the folded control log, \
              signature checks and opened messages."
         ),

@@ -1,22 +1,24 @@
-//! What a member keeps while its client is stopped: in memory if it shares, and otherwise in SQLite as `moot` does.
+//! What a member keeps while its client is stopped: in memory if it shares, and otherwise in a real home.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use folkmoot_client::{Arrival, Client, Saved, Write};
+use folkmoot_client::{Arrival, Client, Now, Saved, Write};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Message;
-use folkmoot_runtime::Sqlite;
-use folkmoot_runtime::driver::{Memory, Storage};
+use folkmoot_runtime::driver::{Handle, Memory, Sink, Storage};
 use folkmoot_runtime::session::timeline::Update;
+use folkmoot_runtime::{Community, Duty, Home, Identity, Sqlite};
+use tokio::sync::oneshot;
 
 use super::Worker;
+use super::app::App;
+use super::marks::Marks;
 use super::witness::Witness;
 use crate::heap::uncharged;
-use crate::history::Home;
-use crate::plan::MemberNo;
+use crate::history;
+use crate::plan::{MemberNo, member_name};
 
 /// Messages on their way to the disk. It announces posts, and the recorder wants the messages behind them.
 type Unannounced = Arc<Mutex<HashMap<MessageId, Message>>>;
@@ -60,6 +62,12 @@ impl Storage for Store {
         }
     }
 
+    fn status_changed(&self, client: &Client) {
+        if let Self::Sqlite(sqlite, _) = self {
+            sqlite.status_changed(client);
+        }
+    }
+
     fn commit(&mut self) {
         if let Self::Sqlite(sqlite, _) = self {
             sqlite.commit();
@@ -71,22 +79,32 @@ pub struct Device {
     worker: Arc<Worker>,
     member: MemberNo,
     /// `None` for a member who shares.
-    folder: Option<PathBuf>,
+    home: Option<Home>,
+    /// Each home has a folder of its own, since the app takes a moment to let go of the last.
+    homes: u32,
     /// What a member who shares has in place of that.
     log: Arc<Authority>,
     memory: Memory,
+    pub marks: Marks,
+    /// The home has yet to be given those.
+    lacks_marks: bool,
     is_empty: bool,
+    /// Dropping it tells the app that its driver has ended.
+    driving: Option<oneshot::Sender<()>>,
 }
 
 impl Device {
     /// As the member has it at the start.
     pub fn new(worker: Arc<Worker>, member: MemberNo, witness: &Witness) -> anyhow::Result<Self> {
-        let unshared = worker.run.plan.members[member as usize].unshared;
         let mut device = Self {
-            folder: unshared.then(|| worker.disks.path().join(member.to_string())),
+            home: None,
+            homes: 0,
             log: worker.homes.empty().log.clone(),
             memory: Memory::default(),
+            marks: Marks::default(),
+            lacks_marks: false,
             is_empty: true,
+            driving: None,
             worker,
             member,
         };
@@ -97,29 +115,40 @@ impl Device {
     /// Goes back to how it was at the start.
     pub fn restore(&mut self, witness: &Witness) -> anyhow::Result<()> {
         self.wipe()?;
-        let Home { log, keys } = self.worker.homes.of(self.member);
-        self.is_empty = log.genesis().is_none();
+        let (run, history::Home { log, keys }) =
+            (&self.worker.run, self.worker.homes.of(self.member));
+        if log.genesis().is_none() {
+            return Ok(());
+        }
+        self.marks = Marks::at_start(run.plan.members[self.member as usize].origin, &run.past);
+        (self.is_empty, self.lacks_marks) = (false, true);
         witness.note(|recorder, _| keys.iter().for_each(|write| recorder.stored(write)));
-        if self.folder.is_none() {
+        let Some(home) = &self.home else {
             self.log = log.clone();
             keys.iter().for_each(|write| self.memory.write(write.clone()));
-        } else if !self.is_empty {
-            uncharged(|| {
-                let (mut sqlite, _) = self.open_sqlite(|_| {})?;
-                log.events().for_each(|event| sqlite.write(Write::Control(event.clone())));
-                keys.iter().for_each(|write| sqlite.write(write.clone()));
-                sqlite.commit();
-                sqlite.close()
-            })?;
-        }
-        Ok(())
+            return Ok(());
+        };
+        uncharged(|| {
+            let (address, identity) = (run.past.address(), home.identity().key());
+            let folder = home.folder_of(address.community);
+            let (mut sqlite, _) = Sqlite::open(&folder, identity, address, |_| {})?;
+            log.events().for_each(|event| sqlite.write(Write::Control(event.clone())));
+            keys.iter().for_each(|write| sqlite.write(write.clone()));
+            sqlite.commit();
+            Ok(sqlite.close()?)
+        })
     }
 
     pub fn wipe(&mut self) -> anyhow::Result<()> {
         (self.log, self.memory) = (self.worker.homes.empty().log.clone(), Memory::default());
-        self.is_empty = true;
-        if let Some(folder) = self.folder.as_ref().filter(|folder| folder.exists()) {
-            std::fs::remove_dir_all(folder)?;
+        (self.marks, self.lacks_marks, self.is_empty) = (Marks::default(), false, true);
+        let plan = &self.worker.run.plan;
+        if plan.members[self.member as usize].unshared {
+            self.homes += 1;
+            let folder = self.worker.disks.path().join(format!("{}-{}", self.member, self.homes));
+            let key = hex::encode(plan.seed().identity(self.member).secret().0);
+            let (name, identity) = (member_name(self.member), Identity::import(&key, None)?);
+            self.home = Some(Home::create(folder, &name, identity, None)?);
         }
         Ok(())
     }
@@ -128,18 +157,46 @@ impl Device {
         self.is_empty
     }
 
-    pub fn open(&mut self, witness: &Witness) -> anyhow::Result<(Store, Saved)> {
-        if self.folder.is_none() {
-            let saved = Saved::new(self.log.clone(), self.memory.records());
-            return Ok((Store::Memory(std::mem::take(&mut self.memory)), saved));
-        }
-        let unannounced = Unannounced::default();
-        let (messages, witness, worker, member) =
-            (unannounced.clone(), witness.clone(), self.worker.clone(), self.member);
-        let (sqlite, saved) = self.open_sqlite(move |update| match update {
+    /// For a member who shares.
+    pub fn open_memory(&mut self) -> (Store, Saved) {
+        let saved = Saved::new(self.log.clone(), self.memory.records());
+        (Store::Memory(std::mem::take(&mut self.memory)), saved)
+    }
+
+    /// For one who does not. `drive` must run the client, and give its handle.
+    pub fn open_app(
+        &mut self,
+        witness: &Witness,
+        (duty, now): (Duty, Now),
+        drive: impl FnOnce(Client, Store, Box<dyn Sink>) -> Handle,
+    ) -> anyhow::Result<App> {
+        let home = self.home.clone().expect("an unshared member has a home");
+        let (unannounced, (driving, ended)) = (Unannounced::default(), oneshot::channel());
+        let overhear = self.overhearer(witness.clone(), unannounced.clone());
+        let drive = |client, sqlite, sink| {
+            (
+                async { _ = ended.await },
+                drive(client, Store::Sqlite(Box::new(sqlite), unannounced), sink),
+            )
+        };
+        let address = self.worker.run.past.address().clone();
+        let community = Community::open_driven(&home, address, duty, now, overhear, drive)?;
+        self.driving = Some(driving);
+        let marks = (self.worker.run.plan.channels(), self.marks.all);
+        let marks = std::mem::take(&mut self.lacks_marks).then_some(marks);
+        Ok(App::new(home, community, witness.clone(), marks))
+    }
+
+    fn overhearer(
+        &self,
+        witness: Witness,
+        unannounced: Unannounced,
+    ) -> impl Fn(&Update) + Send + Sync + use<> {
+        let (worker, member) = (self.worker.clone(), self.member);
+        move |update| match update {
             Update::Posted { post, .. } => {
                 let message =
-                    messages.lock().unwrap_or_else(PoisonError::into_inner).remove(&post.id);
+                    unannounced.lock().unwrap_or_else(PoisonError::into_inner).remove(&post.id);
                 match message {
                     Some(message) => witness.shown(&message),
                     None => worker
@@ -153,17 +210,7 @@ impl Device {
                 }
             }
             _ => {}
-        })?;
-        Ok((Store::Sqlite(Box::new(sqlite), unannounced), saved))
-    }
-
-    fn open_sqlite(
-        &self,
-        announce: impl Fn(Update) + Send + Sync + 'static,
-    ) -> folkmoot_runtime::Result<(Sqlite, Saved)> {
-        let run = &self.worker.run;
-        let folder = self.folder.as_ref().expect("only an unshared member has SQLite");
-        Sqlite::open(folder, &run.plan.seed().identity(self.member), run.past.address(), announce)
+        }
     }
 
     /// Keeps what the client had committed. It is given no notice, so this serves for a crash as well.
@@ -175,7 +222,7 @@ impl Device {
             }
             Store::Sqlite(sqlite, _) => {
                 sqlite.close()?;
-                self.is_empty = false;
+                (self.is_empty, self.driving) = (false, None);
             }
         }
         Ok(())

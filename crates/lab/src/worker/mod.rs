@@ -6,12 +6,15 @@
 //! | `conductor`, `cues` | prompts each member at the right time |
 //! | `member`, `device` | starts, stops and troubles one client, and keeps its state |
 //! | `hands` | gives the client commands, as a person would |
+//! | `app`, `marks` | the real app for a member who shares nothing, and its unread marks for the others |
 //! | `witness`, `wiretap` | tells the checker's recorder all that passes |
 
+mod app;
 mod conductor;
 mod cues;
 mod device;
 mod hands;
+mod marks;
 mod member;
 mod thread_groups;
 mod wiretap;

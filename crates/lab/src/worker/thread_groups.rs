@@ -109,6 +109,12 @@ fn drive(worker: &Arc<Worker>, group: ThreadGroup, seats: Vec<Seat>) -> anyhow::
     if passive && worker.readers_apart {
         process::keep_to_a_corner()?;
     }
+    let judged =
+        matches!(group, ThreadGroup::Unshared(member) if !worker.run.plan.is_insider(member));
+    let account = judged.then(Account::open);
+    if let Some(account) = account {
+        runtime.on_thread_start(|| account.charge_this_thread());
+    }
     LocalSet::new().block_on(&runtime.enable_all().build()?, async {
         let mut members = JoinSet::new();
         for (number, inbox, prompts) in seats {
@@ -116,9 +122,7 @@ fn drive(worker: &Arc<Worker>, group: ThreadGroup, seats: Vec<Seat>) -> anyhow::
                 Member::new(worker.clone(), number, inbox, shared.clone())?.live(prompts),
             );
         }
-        let judged =
-            matches!(group, ThreadGroup::Unshared(member) if !worker.run.plan.is_insider(member));
-        let account = judged.then(Account::open_for_this_thread);
+        account.inspect(|account| account.charge_this_thread());
         let mut recorders = Vec::new();
         while let Some(recorder) = members.join_next().await {
             recorders.extend(recorder??);

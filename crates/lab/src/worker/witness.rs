@@ -1,14 +1,14 @@
 //! Watches every input and output of one client, and tells its recorder what passes.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use folkmoot_check::Recorder;
 use folkmoot_client::{
     Accepted, Arrival, Client, Command, Event, Hidden, Membership, Now, Outcome, Progress, Refusal,
     Task, Write,
 };
-use folkmoot_protocol::ids::MessageId;
+use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::message::Message;
 use folkmoot_runtime::driver::{Sink, Storage};
 use tokio::sync::{oneshot, watch};
@@ -47,12 +47,52 @@ struct Inner {
     recorder: Mutex<Option<Recorder>>,
     awaited: Mutex<HashMap<Awaited, oneshot::Sender<Answer>>>,
     posture: watch::Sender<Posture>,
+    channels: Mutex<Channels>,
+}
+
+/// What the running client has reported.
+#[derive(Debug, Default)]
+struct Channels {
+    following: HashSet<ChannelId>,
+    unread: HashSet<ChannelId>,
 }
 
 impl Witness {
     pub fn new(recorder: Recorder, clock: RunClock) -> Self {
         let (recorder, posture) = (Mutex::new(Some(recorder)), watch::Sender::new(Posture::CLOSED));
-        Self(Arc::new(Inner { clock, recorder, awaited: Mutex::default(), posture }))
+        let (awaited, channels) = Default::default();
+        Self(Arc::new(Inner { clock, recorder, awaited, posture, channels }))
+    }
+
+    fn channels(&self) -> MutexGuard<'_, Channels> {
+        self.0.channels.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// For a client that has stopped.
+    pub fn forget_channels(&self) {
+        *self.channels() = Channels::default();
+    }
+
+    /// The member has read a channel, and left it.
+    pub fn forget_channel(&self, channel: ChannelId) {
+        let Channels { following, unread } = &mut *self.channels();
+        following.remove(&channel);
+        unread.remove(&channel);
+    }
+
+    pub fn is_unread(&self, channel: ChannelId) -> bool {
+        self.channels().unread.contains(&channel)
+    }
+
+    /// The app has given the client that command, and may have had its answer too.
+    pub fn app_follows(&self, channel: ChannelId, since_ms: Option<u64>) {
+        let has_begun = self.channels().following.contains(&channel);
+        self.note(|recorder, now| {
+            recorder.asked(now, &Command::Follow { channel, since_ms }, &Ok(Accepted::Done));
+            if has_begun {
+                recorder.told(now, &Event::Following(channel));
+            }
+        });
     }
 
     pub fn note(&self, note: impl FnOnce(&mut Recorder, Micros)) {
@@ -115,6 +155,10 @@ impl Sink for Witness {
         self.note(|recorder, now| recorder.told(now, &event));
         match event {
             Event::Status => self.look_at(client),
+            Event::Following(channel) => {
+                _ = uncharged(|| self.channels().following.insert(channel))
+            }
+            Event::Unread(channel) => _ = uncharged(|| self.channels().unread.insert(channel)),
             Event::Finished { task, result } => self.answer(Awaited::Task(task), result.map(Some)),
             Event::Outbox { id, progress: Progress::Saved { .. }, .. } => {
                 self.answer(Awaited::Message(id), Ok(None));
@@ -127,6 +171,28 @@ impl Sink for Witness {
                 self.answer(Awaited::Message(id), Err(refusal));
             }
             _ => {}
+        }
+    }
+}
+
+/// A witness, and the app behind it if there is one.
+pub struct Audience(pub Witness, pub Option<Box<dyn Sink>>);
+
+impl Sink for Audience {
+    fn is_news(&self, client: &Client, arrival: &Arrival) -> bool {
+        self.1.as_ref().is_some_and(|app| app.is_news(client, arrival))
+    }
+
+    fn event(&mut self, client: &Client, event: Event) {
+        if let Some(app) = &mut self.1 {
+            app.event(client, event.clone());
+        }
+        self.0.event(client, event);
+    }
+
+    fn end_batch(&mut self, client: &Client) {
+        if let Some(app) = &mut self.1 {
+            app.end_batch(client);
         }
     }
 }
@@ -151,6 +217,10 @@ impl<S: Storage> Storage for Witnessed<S> {
 
     fn folded(&self, client: &Client) {
         self.0.folded(client);
+    }
+
+    fn status_changed(&self, client: &Client) {
+        self.0.status_changed(client);
     }
 
     fn once_stored(&mut self, callback: Box<dyn FnOnce() + Send>) {

@@ -1,0 +1,44 @@
+//! How far a member has read each channel. It is known without a database, so it serves members who share.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use folkmoot_protocol::ids::ChannelId;
+
+use crate::history::Past;
+use crate::plan::{ChannelNo, Origin, channel_id};
+
+/// In Unix milliseconds.
+#[derive(Debug, Default)]
+pub struct Marks {
+    /// For the channels that it has not opened in the run.
+    pub all: u64,
+    left: BTreeMap<ChannelNo, u64>,
+}
+
+impl Marks {
+    /// A member has read all that came before it was last online.
+    pub fn at_start(origin: Origin, past: &Past) -> Self {
+        let began = |back: u32| past.epoch_times[past.epoch_times.len() - 1 - back as usize] * 1000;
+        let all = match origin {
+            Origin::Online => began(0).max(past.message_times.last().copied().unwrap_or(0)),
+            Origin::Offline { missed_epochs } => began(missed_epochs),
+            Origin::New | Origin::Gone => 0,
+        };
+        Self { all, ..Self::default() }
+    }
+
+    pub fn leave(&mut self, channel: ChannelNo, now_ms: u64) {
+        self.left.insert(channel, now_ms);
+    }
+
+    /// The mark of each of so many channels that is not followed.
+    pub fn beside(
+        &self,
+        follows: &BTreeSet<ChannelNo>,
+        channels: ChannelNo,
+    ) -> Vec<(ChannelId, u64)> {
+        let others = (0..channels).filter(|channel| !follows.contains(channel));
+        let mark = |channel| (channel_id(channel), *self.left.get(&channel).unwrap_or(&self.all));
+        others.map(mark).collect()
+    }
+}
