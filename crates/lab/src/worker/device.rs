@@ -135,7 +135,9 @@ impl Device {
             log.events().for_each(|event| sqlite.write(Write::Control(event.clone())));
             keys.iter().for_each(|write| sqlite.write(write.clone()));
             sqlite.commit();
-            Ok(sqlite.close()?)
+            sqlite.close()?;
+            // This saves the fold, as the member's earlier starts would have.
+            Ok(Sqlite::open(&folder, identity, address, |_| {})?.0.close()?)
         })
     }
 
