@@ -89,7 +89,7 @@ fn main() {
             (store, first_screen(&aged, saved))
         });
         measure("  and its first turn", || client.handle_timeout(SystemClock::default().now()));
-        store.close().unwrap();
+        measure("  and closing it", || store.close().unwrap());
         client
     };
 

@@ -37,14 +37,13 @@ codec_struct!(Root { name, events, epochs });
 pub struct Backlog {
     root: Option<Root>,
     rows: Vec<Row>,
-    /// Whether those are all the rows.
-    pub is_whole: bool,
     /// Of `paged_epochs`: the last serial, and those beyond the root.
     paged: (u64, Vec<Record>),
     records: Vec<Record>,
 }
 
 /// As much of that as is saved at once.
+#[derive(Debug)]
 pub struct Slice {
     pub root: Option<Root>,
     rows: Vec<Row>,
@@ -78,7 +77,15 @@ impl Backlog {
         })
     }
 
-    /// Takes the fold under its root.
+    /// What is left of it beyond one of its slices.
+    pub fn after(mut self, slice: &Slice) -> Self {
+        self.rows.drain(..slice.rows.len());
+        self.records.retain(|record| epoch_in(record).is_none());
+        self.paged.1.clear();
+        self
+    }
+
+    /// Takes the fold of all that comes before it.
     pub fn into_saved(self, Folded { mut log, keyring }: Folded) -> Saved {
         log.restore_all(self.rows.into_iter().map(|(_, event)| event));
         let mut records = self.records;
@@ -119,7 +126,7 @@ impl StateDatabase {
         let last_paged = self.one_value("SELECT ifnull(max(serial), 0) FROM paged_epochs")?;
         let paged = self.records("SELECT sealed FROM paged_epochs WHERE serial > ?", [epochs])?;
         let (records, rows) = (self.records_for_a_start()?, self.events_after(events, most)?);
-        Ok(Backlog { root, is_whole: rows.len() < most, rows, paged: (last_paged, paged), records })
+        Ok(Backlog { root, rows, paged: (last_paged, paged), records })
     }
 
     /// The records of the epochs that a root has.
@@ -127,11 +134,20 @@ impl StateDatabase {
         self.records("SELECT sealed FROM paged_epochs WHERE serial <= ?", [root.epochs])
     }
 
+    /// Whether the slice's rows are still those that follow its root. Messages wait meanwhile, so it decodes none.
+    fn still_has(&self, slice: &Slice) -> Result<bool> {
+        let sql = "SELECT serial, id FROM control WHERE serial > ? ORDER BY serial LIMIT ?";
+        let values = params![slice.root.unwrap_or_default().events, slice.rows.len()];
+        let mut select = self.database.prepare_cached(sql)?;
+        let rows = select.query_map(values, |row| <(u64, [u8; 32])>::try_from(row))?;
+        let expected = slice.rows.iter().map(|(serial, event)| Some((*serial, event.id().0)));
+        Ok(rows.map(Result::ok).eq(expected))
+    }
+
     /// Has starts go by the root that a slice has led to. Says no if what it was made of has changed meanwhile.
     pub(super) fn advance(&self, slice: &Slice, root: Root) -> Result<bool> {
         let transaction = self.database.unchecked_transaction()?;
-        let rows = self.events_after(slice.root.unwrap_or_default().events, slice.rows.len())?;
-        if rows != slice.rows || slice.root.is_some() && slice.root != self.root()? {
+        if !self.still_has(slice)? || slice.root.is_some() && slice.root != self.root()? {
             return Ok(false);
         }
         for (serial, key) in (slice.last_paged + 1..).zip(&slice.moving) {

@@ -24,19 +24,27 @@ pub(super) use self::reader::READ;
 pub(crate) use self::reader::let_go;
 use super::state_database::StateLocation;
 use super::{StateDatabase, StateWriter};
-use crate::host::timeout;
-use crate::limits::{FOLD_LOOK, FOLD_QUIET, FOLD_SLICE};
+use crate::host::{self, sleep, timeout};
+use crate::limits::{FOLD_AFTER_START, FOLD_LOOK, FOLD_QUIET, FOLD_SLICE};
 use crate::{Error, Result, blocking, lock};
 
+/// What readers share with the cache. It holds no fold, since a fold holds its reader.
 #[derive(Debug)]
-pub(crate) struct FoldCache {
+struct Shared {
     community: CommunityId,
     file: PageFile,
     state: StateLocation,
-    /// Counts the events and keys that have been stored.
-    written: AtomicUsize,
     /// There may be something to save.
     is_due: Notify,
+}
+
+#[derive(Debug)]
+pub(crate) struct FoldCache {
+    shared: Arc<Shared>,
+    /// Counts the events and keys that have been stored.
+    written: AtomicUsize,
+    /// What the start has folded and the pages lack. It is locked while that is saved.
+    unsaved: Mutex<Option<(Folded, Slice)>>,
     /// It is locked while the file is written.
     is_closed: Mutex<bool>,
 }
@@ -44,83 +52,70 @@ pub(crate) struct FoldCache {
 impl FoldCache {
     pub(super) fn new(folder: &Path, state: &StateDatabase) -> Arc<Self> {
         let state = state.whereabouts();
+        let file = PageFile::new(folder, state.key.derive("folkmoot/1/fold-pages", &[]));
+        let shared = Shared { community: state.community, file, state, is_due: Notify::new() };
         Arc::new(Self {
-            community: state.community,
-            file: PageFile::new(folder, state.key.derive("folkmoot/1/fold-pages", &[])),
-            state,
+            shared: Arc::new(shared),
             written: AtomicUsize::new(0),
-            is_due: Notify::new(),
+            unsaved: Mutex::new(None),
             is_closed: Mutex::new(false),
         })
     }
 
-    /// The log, and the records that a start needs. If the pages lack much, it first brings them up to date.
-    pub(super) fn load(self: &Arc<Self>, state: &StateDatabase) -> Result<Saved> {
-        let (mut root, mut folded) = self.open(state.root()?);
-        loop {
-            // Nothing else runs yet, so each slice may double what the pages have.
-            let most = FOLD_SLICE.max(folded.log.events().len());
-            let backlog = state.backlog(root, most)?;
-            let Some(slice) = backlog.slice() else {
-                if backlog.is_whole {
-                    return Ok(backlog.into_saved(folded));
-                }
-                break;
-            };
-            match self.save_at_once(state, folded.clone(), &slice) {
-                Ok(Some((next, reopened))) => (root, folded) = (Some(next), reopened),
-                Ok(None) => break,
-                Err(error) => {
-                    tracing::warn!("cannot save the fold, so starts will be slower: {error}");
-                    break;
-                }
-            }
-        }
-        Ok(state.backlog(root, usize::MAX)?.into_saved(folded))
+    /// The log, and the records that a start needs. What it has to fold is saved later, at the latest by [`Self::close`].
+    pub(super) fn load(&self, state: &StateDatabase) -> Result<Saved> {
+        let (root, folded) = self.open(state.root()?);
+        let backlog = state.backlog(root, usize::MAX)?;
+        let mut later = folded.clone();
+        let slice = backlog.slice().filter(|it| it.runs().all(|run| restore(&mut later, run)));
+        let Some(slice) = slice else { return Ok(backlog.into_saved(folded)) };
+        let later = with_epochs(later, &slice);
+        let saved = backlog.after(&slice).into_saved(later.clone());
+        *lock(&self.unsaved) = Some((later, slice));
+        Ok(saved)
     }
 
     /// The fold under a root. If that cannot be read, an empty one and no root.
-    fn open(self: &Arc<Self>, root: Option<Root>) -> (Option<Root>, Folded) {
+    fn open(&self, root: Option<Root>) -> (Option<Root>, Folded) {
         let unreadable =
             |error: &Error| tracing::warn!("the saved fold will be made again: {error}");
-        let folded = root.and_then(|root| reader::open(self, root).inspect_err(unreadable).ok());
-        (root.filter(|_| folded.is_some()), folded.unwrap_or_else(|| Folded::new(self.community)))
+        let folded =
+            root.and_then(|root| reader::open(&self.shared, root).inspect_err(unreadable).ok());
+        (
+            root.filter(|_| folded.is_some()),
+            folded.unwrap_or_else(|| Folded::new(self.shared.community)),
+        )
     }
 
-    fn save_at_once(
-        self: &Arc<Self>,
-        state: &StateDatabase,
-        mut folded: Folded,
-        slice: &Slice,
-    ) -> Result<Option<(Root, Folded)>> {
-        if !slice.runs().all(|run| restore(&mut folded, run)) {
-            return Ok(None);
+    /// Saves what the start has folded, unless that is done.
+    fn save_start(&self, state: &StateWriter) {
+        let mut unsaved = lock(&self.unsaved);
+        let Some((folded, slice)) = unsaved.take() else { return };
+        match self.write(&folded, &slice) {
+            Ok(Some(root)) => {
+                state.run(move |state| _ = state.advance(&slice, root).inspect_err(warn_unsaved))
+            }
+            Ok(None) => {}
+            Err(error) => warn_unsaved(&error),
         }
-        let Some(root) = self.write(folded, slice)? else { return Ok(None) };
-        state.advance(slice, root)?.then(|| Ok((root, reader::open(self, root)?))).transpose()
     }
 
-    /// Takes a fold that has the slice's events, and writes its new pages. Nothing if the store has been closed.
-    fn write(&self, Folded { log, keyring }: Folded, slice: &Slice) -> Result<Option<Root>> {
-        let mut keyring = keyring.resume(slice.epochs.iter().cloned(), &log);
-        let is_opened =
-            |&scope: &Scope| log.epoch(scope).is_some_and(|it| keyring.text_key(it).is_some());
-        let scopes = Vec::from_iter(log.private_channels().map(Scope::Channel).filter(is_opened));
-        keyring.survey(&log, &scopes);
-        let (name, pages) = Folded { log, keyring }.save(&self.file.key);
+    /// Takes a fold that has all of the slice, and writes its new pages. Nothing if the store has been closed.
+    fn write(&self, folded: &Folded, slice: &Slice) -> Result<Option<Root>> {
+        let (name, pages) = folded.save(&self.shared.file.key);
         let is_closed = lock(&self.is_closed);
         if *is_closed {
             return Ok(None);
         }
         if slice.root.is_none() {
-            let_go(self.file.folder());
-            self.file.remove()?;
+            let_go(self.shared.file.folder());
+            self.shared.file.remove()?;
         }
         // The state database names the old root until it is told of the new one.
         let in_use = Vec::from_iter(reader::roots_in_use().chain(slice.root.map(|root| root.name)));
-        let written = self.file.write(name, &pages, &in_use);
+        let written = self.shared.file.write(name, &pages, &in_use);
         if written.as_ref().is_err_and(Error::is_corruption) {
-            self.state.open()?.forget_root()?;
+            self.shared.state.open()?.forget_root()?;
         }
         written.map(|()| Some(slice.root_named(name)))
     }
@@ -131,23 +126,29 @@ impl FoldCache {
             write => matches!(write, Write::Control(_)),
         };
         if counts && (self.written.fetch_add(1, Relaxed) + 1).is_multiple_of(FOLD_LOOK) {
-            self.is_due.notify_one();
+            self.shared.is_due.notify_one();
         }
     }
 
     /// Keeps the pages up to date while a client runs, so that its next start has little to fold.
     pub async fn keep_up(self: &Arc<Self>, state: &StateWriter) {
+        if lock(&self.unsaved).is_some() {
+            // The first screen goes first.
+            sleep(FOLD_AFTER_START).await;
+            _ = self.catch_up(state).await.inspect_err(warn_unsaved);
+        }
         loop {
-            self.is_due.notified().await;
-            while timeout(FOLD_QUIET, self.is_due.notified()).await.is_ok() {}
-            if let Err(error) = self.catch_up(state).await {
-                tracing::warn!("cannot save the fold, so the next start will be slower: {error}");
-            }
+            self.shared.is_due.notified().await;
+            while timeout(FOLD_QUIET, self.shared.is_due.notified()).await.is_ok() {}
+            _ = self.catch_up(state).await.inspect_err(warn_unsaved);
         }
     }
 
     /// It works in short steps, since a browser has only one thread.
     pub(super) async fn catch_up(self: &Arc<Self>, state: &StateWriter) -> Result<()> {
+        super::make_room().await?;
+        let (this, writer) = (self.clone(), state.clone());
+        host::blocking(move || this.save_start(&writer)).await?;
         loop {
             let (this, root) = (self.clone(), state.ask(StateDatabase::root).await?);
             let (root, mut folded) = blocking(move || Ok(this.open(root))).await?;
@@ -160,19 +161,33 @@ impl FoldCache {
             }
             super::make_room().await?;
             let (this, written) = (self.clone(), slice.clone());
-            let Some(root) = blocking(move || this.write(folded, &written)).await? else {
-                return Ok(());
-            };
+            let write = move || this.write(&with_epochs(folded, &written), &written);
+            let Some(root) = blocking(write).await? else { return Ok(()) };
             if !state.ask(move |state| state.advance(&slice, root)).await? {
                 return Ok(());
             }
         }
     }
 
-    /// Waits for a write that is under way, and allows no other. Folds that are open can still read.
-    pub(super) fn close(&self) {
+    /// Saves what the start has folded, waits for a write that is under way, and allows no other. Folds that are open can still read.
+    pub(super) fn close(&self, state: &StateWriter) {
+        self.save_start(state);
         *lock(&self.is_closed) = true;
     }
+}
+
+fn warn_unsaved(error: &Error) {
+    tracing::warn!("cannot save the fold, so the next start will be slower: {error}");
+}
+
+/// Takes a fold that has the slice's events.
+fn with_epochs(Folded { log, keyring }: Folded, slice: &Slice) -> Folded {
+    let mut keyring = keyring.resume(slice.epochs.iter().cloned(), &log);
+    let is_opened =
+        |&scope: &Scope| log.epoch(scope).is_some_and(|it| keyring.text_key(it).is_some());
+    let scopes = Vec::from_iter(log.private_channels().map(Scope::Channel).filter(is_opened));
+    keyring.survey(&log, &scopes);
+    Folded { log, keyring }
 }
 
 /// Says whether the fold had room for all. If not, it must not be saved as having them.

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, Weak};
 use folkmoot_protocol::paged::{Disk, Folded, PageName, Pages};
 
 use super::backlog::{Root, epoch_in};
-use super::{FoldCache, restore};
+use super::{Shared, restore};
 use crate::limits::FOLD_RUN;
 use crate::store::database::Database;
 use crate::{Result, lock};
@@ -22,7 +22,7 @@ thread_local! {
 }
 
 struct Reader {
-    cache: Arc<FoldCache>,
+    cache: Arc<Shared>,
     root: Root,
     source: Mutex<Source>,
 }
@@ -32,7 +32,7 @@ enum Source {
     Memory(BTreeMap<PageName, Vec<u8>>),
 }
 
-pub fn open(cache: &Arc<FoldCache>, root: Root) -> Result<Folded> {
+pub fn open(cache: &Arc<Shared>, root: Root) -> Result<Folded> {
     let database = cache.file.open()?;
     let bytes = cache.file.read(&database, root.name)?;
     let source = Mutex::new(Source::File(database.into()));

@@ -168,6 +168,29 @@ fn every_start_has_all_that_was_stored_and_pages_only_if_that_is_much() {
     }
 }
 
+#[tokio::test]
+async fn a_start_folds_once_and_does_not_wait_for_its_pages() {
+    let device = Device::new(1_400, 8);
+    device.receive(0..1_100);
+    let (mut store, saved) = device.open();
+    assert!(!device.folder.path().join("fold.db").exists());
+    device.check(&saved, 1_100);
+    device.give(&mut store, 1_100..1_400);
+    store.fold.catch_up(&store.state_writer).await.unwrap();
+    assert_eq!(device.covered(), 1_280);
+    store.close().unwrap();
+    device.check(&device.start(), 1_400);
+    assert_eq!(device.covered(), 1_280, "no page had to be made again");
+}
+
+#[test]
+fn an_event_that_is_discarded_before_the_start_has_saved_is_not_in_the_pages() {
+    let device = Device::new(1_024, 8);
+    device.receive(0..1_024);
+    device.store([Write::Discard(device.aged.events[1_023].id())]);
+    assert_eq!(device.start().log.held(), device.aged.fold(1_023).held());
+}
+
 #[test]
 fn epochs_that_are_opened_later_go_into_pages_too() {
     let device = Device::new(1_024, 8);
@@ -184,7 +207,7 @@ fn epochs_that_are_opened_later_go_into_pages_too() {
 async fn a_running_client_saves_what_has_come_and_keeps_only_the_pages_in_use() {
     let pages = |device: &Device| device.count("fold.db", "SELECT count(*) FROM pages");
     let device = Device::new(4_096, 8);
-    device.receive(0..1_024);
+    (_, _) = (device.receive(0..1_024), device.start());
     let (mut store, saved) = device.open();
     for start in (1_024..3_840).step_by(256) {
         device.give(&mut store, start..start + 256);
@@ -248,7 +271,7 @@ fn damage_to_the_pages_changes_no_answer_and_is_gone_at_the_next_start() {
 #[tokio::test]
 async fn a_running_client_outlives_damage_and_replaces_the_file() {
     let device = Device::new(1_300, 8);
-    device.receive(0..1_024);
+    (_, _) = (device.receive(0..1_024), device.start());
     let (mut store, saved) = device.open();
     device.sql("fold.db").execute_batch("DELETE FROM pages").unwrap();
     device.give(&mut store, 1_024..1_300);
