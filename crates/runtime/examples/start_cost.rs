@@ -126,7 +126,10 @@ fn main() {
     for file in ["state.db", "fold.db"] {
         println!("{file}: {} MB", folder.path().join(file).metadata().unwrap().len() / 1_000_000);
     }
-    let pages = rusqlite::Connection::open(folder.path().join("fold.db")).unwrap();
-    pages.execute_batch("DELETE FROM pages WHERE name NOT IN roots").unwrap();
+    let path = folder.path().join("fold.db");
+    let mut bytes = std::fs::read(&path).unwrap();
+    let half = bytes.len() / 2;
+    bytes[half / 2..half].fill(0);
+    std::fs::write(path, bytes).unwrap();
     start("a start that meets a damaged page");
 }

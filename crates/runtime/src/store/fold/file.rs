@@ -1,10 +1,12 @@
-//! The database of pages. Each is sealed, with or without a passphrase, so one that is damaged cannot be taken for sound.
+//! The database of pages. It is always encrypted, so a first passphrase need not rewrite it under its readers.
+//! Each page is also sealed with its name, so one that is damaged or misplaced cannot be taken for sound.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::paged::{Page, PageName};
+use folkmoot_sqlite::Pages;
 use rusqlite::{Connection, OptionalExtension, params};
 
 use crate::limits::{FOLD_PAGE_BYTES, FOLD_WRITING_CACHE_BYTES};
@@ -20,7 +22,8 @@ const SCHEMA: &str = "
     CREATE TABLE roots (name BLOB PRIMARY KEY) WITHOUT ROWID;
 ";
 
-const LAYOUT: Layout = Layout { set_up, ..Layout::durable(SCHEMA, &[]) };
+const LAYOUT: Layout =
+    Layout { set_up, least_pages: Pages::Encrypted, ..Layout::durable(SCHEMA, &[]) };
 
 fn set_up(database: &Connection) -> Result<()> {
     database.pragma_update(None, "page_size", FOLD_PAGE_BYTES)?;
@@ -43,7 +46,8 @@ impl PageFile {
     }
 
     fn create(&self) -> Result<Database> {
-        Location { path: self.path.clone(), layout: &LAYOUT, key: None }.open()
+        let key = Some(self.key.derive("folkmoot/1/fold-file", &[]));
+        Location { path: self.path.clone(), layout: &LAYOUT, key }.open()
     }
 
     pub fn open(&self) -> Result<Database> {

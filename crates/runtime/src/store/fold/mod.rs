@@ -120,6 +120,11 @@ impl FoldCache {
         written.map(|()| Some(slice.root_named(name)))
     }
 
+    #[cfg(test)]
+    pub(super) fn database(&self) -> super::database::Database {
+        self.shared.file.open().unwrap()
+    }
+
     pub(super) fn note(&self, write: &Write) {
         let counts = match write {
             Write::Put { key, value } => keyring_record(key, value).is_some_and(|it| it.is_epoch()),

@@ -12,8 +12,9 @@ use tempfile::TempDir;
 
 use super::aged::Aged;
 use super::*;
-use crate::limits::{FOLD_FROM, FOLD_RUN};
-use crate::store::fold::READ;
+use crate::limits::{FOLD_FROM, FOLD_PAGE_BYTES, FOLD_RUN};
+use crate::store::database::Database;
+use crate::store::fold::{FoldCache, READ};
 
 const ALL: Scope = Scope::Community;
 
@@ -55,18 +56,17 @@ impl Device {
         self.store([])
     }
 
-    fn sql(&self, file: &str) -> Connection {
-        Connection::open(self.folder.path().join(file)).unwrap()
-    }
-
-    fn count(&self, file: &str, sql: &str) -> usize {
-        self.sql(file).query_row(sql, [], |row| row.get(0)).unwrap()
+    fn pages(&self) -> Database {
+        let folder = self.folder.path();
+        let state = StateDatabase::open(folder, self.aged.address.community, &identity());
+        FoldCache::new(folder, &state.unwrap()).database()
     }
 
     /// How many events the saved fold has.
     fn covered(&self) -> usize {
-        self.count(
-            "state.db",
+        let state = Connection::open(self.folder.path().join("state.db")).unwrap();
+        number(
+            &state,
             "SELECT count(*) FROM control WHERE serial <= (SELECT serial FROM fold_root)",
         )
     }
@@ -87,6 +87,10 @@ impl Device {
             assert_eq!(log.height(*id), whole.height(*id));
         }
     }
+}
+
+fn number(database: &Connection, sql: &str) -> usize {
+    database.query_row(sql, [], |row| row.get(0)).unwrap()
 }
 
 fn keyring(saved: &Saved) -> Keyring {
@@ -205,7 +209,7 @@ fn epochs_that_are_opened_later_go_into_pages_too() {
 
 #[tokio::test]
 async fn a_running_client_saves_what_has_come_and_keeps_only_the_pages_in_use() {
-    let pages = |device: &Device| device.count("fold.db", "SELECT count(*) FROM pages");
+    let pages = |device: &Device| number(&device.pages(), "SELECT count(*) FROM pages");
     let device = Device::new(4_096, 8);
     (_, _) = (device.receive(0..1_024), device.start());
     let (mut store, saved) = device.open();
@@ -231,9 +235,8 @@ async fn a_running_client_saves_what_has_come_and_keeps_only_the_pages_in_use() 
 
 #[test]
 fn damage_to_the_pages_changes_no_answer_and_is_gone_at_the_next_start() {
-    let by_sql = |sql: &'static str| {
-        move |device: &Device| device.sql("fold.db").execute_batch(sql).unwrap()
-    };
+    let by_sql =
+        |sql: &'static str| move |device: &Device| device.pages().execute_batch(sql).unwrap();
     let by_bytes = |change: fn(&mut Vec<u8>)| {
         move |device: &Device| {
             let path = device.folder.path().join("fold.db");
@@ -273,7 +276,7 @@ async fn a_running_client_outlives_damage_and_replaces_the_file() {
     let device = Device::new(1_300, 8);
     (_, _) = (device.receive(0..1_024), device.start());
     let (mut store, saved) = device.open();
-    device.sql("fold.db").execute_batch("DELETE FROM pages").unwrap();
+    device.pages().execute_batch("DELETE FROM pages").unwrap();
     device.give(&mut store, 1_024..1_300);
     // The first try meets the damage.
     for _ in 0..2 {
@@ -341,12 +344,16 @@ fn a_start_goes_on_if_the_pages_cannot_be_written() {
 }
 
 #[test]
-fn the_pages_show_no_event_member_or_key() {
+fn the_file_shows_no_table_event_member_or_key() {
     let device = settled(1_024, 0, 8);
     device.start();
     let bytes = std::fs::read(device.folder.path().join("fold.db")).unwrap();
     let (epoch, secret) = &device.aged.epochs[9];
     assert!(bytes.len() > 300_000);
+    assert_eq!(number(&device.pages(), "PRAGMA page_size"), FOLD_PAGE_BYTES as usize);
+    for plain in [&b"SQLite format"[..], b"CREATE TABLE"] {
+        assert!(!bytes.windows(plain.len()).any(|window| window == plain));
+    }
     for hidden in [epoch.0, secret.0.0, secret.text_key().0.0, device.aged.members[0].0] {
         assert!(!bytes.windows(16).any(|window| *window == hidden[..16]));
     }
