@@ -79,5 +79,4 @@ The random test checks it: a fold that was reopened many times must save to the 
 - In a browser a save of up to 16,384 events blocks the worker while it is written.
 - The root has about one bit an event for each of some twenty sets, and an entry for each epoch whose text key is lacking.
 - Staff still read one record for each request key, and every start scans the table that also has kept envelopes and tallies.
-- If a damaged row leaves more events waiting than the fold has room for, nothing after it is saved.
 - If a page and a row that it stood for are both damaged, the client panics once.

@@ -5,6 +5,7 @@
 
 mod backlog;
 mod file;
+mod order;
 mod reader;
 
 use std::path::Path;
@@ -66,9 +67,15 @@ impl FoldCache {
     pub(super) fn load(&self, state: &StateDatabase) -> Result<Saved> {
         let (root, folded) = self.open(state.root()?);
         let backlog = state.backlog(root, usize::MAX)?;
+        let Some(slice) = backlog.slice() else { return Ok(backlog.into_saved(folded)) };
         let mut later = folded.clone();
-        let slice = backlog.slice().filter(|it| it.runs().all(|run| restore(&mut later, run)));
-        let Some(slice) = slice else { return Ok(backlog.into_saved(folded)) };
+        if !slice.runs().all(|run| restore(&mut later, run)) {
+            if !state.put_parents_first().inspect_err(warn_unsaved).unwrap_or(false) {
+                return Ok(backlog.into_saved(folded));
+            }
+            drop((backlog, slice, later));
+            return self.load(state);
+        }
         let later = with_epochs(later, &slice);
         let saved = backlog.after(&slice).into_saved(later.clone());
         *lock(&self.unsaved) = Some((later, slice));

@@ -289,6 +289,24 @@ async fn a_running_client_outlives_damage_and_replaces_the_file() {
 }
 
 #[test]
+fn an_early_entry_that_was_damaged_and_has_been_fetched_again_is_put_back_in_its_place() {
+    const EVENTS: usize = 256 * FOLD_RUN;
+    let device = Device::new(EVENTS, 8);
+    device.receive(0..EVENTS);
+    let state = Connection::open(device.folder.path().join("state.db")).unwrap();
+    state.execute("UPDATE control SET event = x'00' WHERE serial = 101", []).unwrap();
+    let damaged = device.receive(100..101).log;
+    assert!(damaged.events().len() + damaged.waiting().count() < EVENTS - 1, "not all can wait");
+
+    let whole = device.aged.fold(EVENTS);
+    for _ in 0..2 {
+        let log = device.start().log;
+        assert_eq!((log.fingerprint(), log.held()), (whole.fingerprint(), whole.held()));
+        assert_eq!(device.covered(), EVENTS);
+    }
+}
+
+#[test]
 fn an_event_that_is_discarded_leaves_the_pages_too() {
     let device = settled(1_024, 0, 8);
     let before = device.store([Write::Discard(device.aged.events[1_023].id())]);
