@@ -35,6 +35,7 @@ Each of those rotations was asked for, so it also moved every channel. The progr
 | And comparisons | 4.5, 4.5 | 22, 17 |
 
 **The goal of 1 ms is missed.** The profile is flat, and led by decryption and by look-ups of channels. That fits the app's layout, which opens every channel's texts again at each revision. It grows with the channels, and not with age.
+`ChannelList` now keeps the public channels until an edit comes. **What that gains has not been measured.** The app still copies and compares the whole layout, and any edit has it read again.
 
 ## Wrong guesses
 
@@ -45,6 +46,7 @@ Each of those rotations was asked for, so it also moved every channel. The progr
 ## What still grows
 
 - A page names every address that its channel has had, in three searches: 48 bytes to each relay for every 64 epochs. At 40,000 epochs on eight relays that is 250 KB. The test allows exactly that.
+  Asking at the newest addresses first was not built. The tallies' searches cannot go by dates, since a tally may be under any address whatever it covers. Nor can any search with a small quorum, where senders behind a partition stay at an old address.
 - The start of the app lists all members, since the roster is not stored.
 - A comparison of all history names every span. In half an hour at rest a member sent 71 KB at 128 epochs, and 163 KB at 1,280. The test does not cover that.
 - While a counting epoch cannot be opened, a page goes through all rotations to date it. With a void rotation, so do `stranded_epochs` and `keepers::kept`.

@@ -51,7 +51,8 @@ Lookups were 40 to 130 ns slower in the first of these, and no slower in the sec
 | The list of events | A radix tree, indexed by arithmetic | The trial's B-tree, which searches at each level on the fold's hottest path. Not timed |
 | A damaged page | Fold the stored log again inside the read, and go on | Stopping the client, as first proposed. Any thread may hold a view, and in a browser a panic ends every tab |
 | Where the root is named | In `state.db`, where a trigger forgets it when a row that it covers is deleted | In `fold.db`, with the last row's id. That misses a discarded row in the middle, and a restored `state.db` that has gone another way |
-| A passphrase | Each page is always sealed, and named by a keyed hash | SQLite's cipher. The file would have to be rewritten under its readers, and plain homes would need a check of their own |
+| A passphrase | The file always has SQLite's cipher, and each page is sealed and named by a keyed hash | The cipher only under a passphrase: the file would have to be rewritten under its readers. Seals alone, as at first: any SQLite could read the tables, and six tests of a protected home failed once it had pages |
+| When a start saves | It folds all that the pages lack, once, and goes on. It saves that 2 s later, or as it closes | Saving first, in slices, as at first: 28.6 s. Leaving it to the running client's slices: someone who runs only short commands would never get pages |
 | Old pages | Counts of uses, so a save deletes what it has replaced | Marking and sweeping, which reads all pages |
 | Which rules made the pages | A hash of the `protocol` crate's source | A number that someone has to remember to raise. The price is one slow start for each release |
 | Epochs' records | They move to another table once pages have them | An index over `records`. Its pages have no check, so a flipped bit there could hide queued work |
@@ -74,9 +75,9 @@ The random test checks it: a fold that was reopened many times must save to the 
 ## What is left
 
 - A page that has been read stays in memory until the community is closed. A client that goes through everything ends up with what it held before.
-- Making the pages at a start is slower than folding was, and the start waits for it. It could fold once, go on, and save in the background.
+- The start that makes the pages keeps its whole fold in memory until it ends, and a short command ends only once they are written.
 - What the last slice replaced is deleted only by the next save, which is probably most of that save's 1.1 s.
-- In a browser a save of up to 16,384 events blocks the worker while it is written.
+- In a browser a save blocks the worker while it is written. After the first start of a release that is the whole fold.
 - The root has about one bit an event for each of some twenty sets, and an entry for each epoch whose text key is lacking.
 - Staff still read one record for each request key, and every start scans the table that also has kept envelopes and tallies.
 - If a page and a row that it stood for are both damaged, the client panics once.
