@@ -162,6 +162,14 @@ FROM_CLIENT = choice(
     AUTHORS=struct(number=NUMBER, name=fixed(32)),
     DEFINE=struct(authors=many(KEY)),
     DEFER=struct(interval_ms=NUMBER),
+    ALERT=struct(
+        number=NUMBER,
+        addresses=choice(named=struct(name=fixed(32)), listed=struct(addresses=many(ADDRESS))),
+        armed=BYTES,
+        since=NUMBER,
+        first=NUMBER,
+        interval_ms=optional(NUMBER),
+    ),
 )
 FROM_RELAY = choice(
     EVENT=struct(number=NUMBER, event=Type(read_envelope, write_envelope)),
@@ -173,6 +181,7 @@ FROM_RELAY = choice(
     SYNCED=struct(number=NUMBER, offset=NUMBER),
     REFUSED=struct(number=NUMBER, reason=TEXT),
     WANTED=struct(name=fixed(32)),
+    NEWS=struct(number=NUMBER, offset=NUMBER, places=many(NUMBER)),
 )
 
 

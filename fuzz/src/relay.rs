@@ -101,7 +101,7 @@ pub const RECORDS: Target = Target {
             Request::Fetch { request, .. }
             | Request::List { request, .. }
             | Request::Sync { request, .. } => Some(request),
-            Request::Open { .. } | Request::Close { .. } => None,
+            Request::Open { .. } | Request::Close { .. } | Request::Alert { .. } => None,
             Request::Authors { .. } | Request::Define { .. } | Request::Defer { .. } => None,
         });
         let (mut socket, mut unanswered) = (connect(&RELAY.0), Vec::from_iter(asked));

@@ -2,8 +2,8 @@
 
 export const STORED = 4747;
 const EPHEMERAL = 24747;
-const TYPES = ["EVENT", "IDS", "OPENED", "REACHED", "SKIPPED", "END", "SYNCED", "REFUSED"] as const;
-const BYTES = { id: 12, address: 16, key: 32, signature: 64, incarnation: 8, bucket: 1 };
+const TYPES = ["EVENT", "IDS", "OPENED", "REACHED", "SKIPPED", "END", "SYNCED", "REFUSED", "WANTED", "NEWS"] as const;
+const BYTES = { id: 12, address: 16, key: 32, signature: 64, incarnation: 8, bucket: 1, name: 32 };
 
 /** A NIP-01 frame, or a binary record in the same shape. Only an EVENT has the third part. */
 export type Frame = [type: string, subject: string, event?: { kind: number; tags: string[][] }];
@@ -42,7 +42,7 @@ class Reader {
 
   record(): Frame {
     const type = TYPES[this.byte()];
-    const subject = String(this.number());
+    const subject = type === "WANTED" ? this.take(BYTES.name).toString("hex") : String(this.number());
     switch (type) {
       case "EVENT":
         return [type, subject, this.envelope()];
@@ -67,6 +67,12 @@ class Reader {
         break;
       case "REFUSED":
         this.take(this.number());
+        break;
+      case "NEWS":
+        this.number();
+        for (let places = this.number(); places > 0; places--) this.number();
+        break;
+      case "WANTED":
         break;
       case undefined:
         throw new Error("a record has an unknown type");

@@ -12,6 +12,7 @@
 //! assert_eq!(decode::<Request>(&message).collect::<Vec<_>>(), [Ok(request)]);
 //! ```
 
+mod alerts;
 mod authors;
 pub mod checks;
 mod envelope;
@@ -26,6 +27,7 @@ pub mod push;
 mod record;
 mod verify;
 
+pub use alerts::{AddressSet, Addresses, Places};
 pub use authors::{AuthorSet, KnownSets, Namer, Resolver};
 pub use envelope::{EPHEMERAL_KIND, Envelope, KIND, WriteProof};
 pub use filter::{Filter, WriteKey};
@@ -47,6 +49,9 @@ pub const AUTHOR_SETS_EXTENSION: &str = "feeds-author-sets";
 
 /// Listed beside it by a relay that takes [`Request::Defer`].
 pub const DEFERRED_OKS_EXTENSION: &str = "feeds-deferred-oks";
+
+/// Listed beside it by a relay that takes [`Request::Alert`].
+pub const ALERTS_EXTENSION: &str = "feeds-alerts";
 
 /// The most `outages` that the document tells of.
 pub const KEPT_OUTAGES: usize = 32;

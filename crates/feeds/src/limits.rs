@@ -16,6 +16,13 @@ pub const MAX_FILTER_VALUES: usize = 4_096;
 /// The same, over all the open feeds of one connection.
 pub const MAX_CONNECTION_VALUES: usize = 16_384;
 
+/// Alerts that one connection may have open. Each has at most [`MAX_FILTER_VALUES`] addresses, and all of them together
+/// [`MAX_CONNECTION_VALUES`].
+pub const MAX_ALERTS: usize = 16;
+
+/// The most often that an alert may ask a relay to look for news.
+pub const MIN_ALERT_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Records that may wait on one connection for a set of authors.
 pub const MAX_HELD: usize = 1_024;
 

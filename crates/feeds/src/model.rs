@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use crate::limits::{CLOSES_AFTER, REFILLED_AFTER, skip_after};
 use crate::{
-    AuthorSet, Cursor, DateCursor, Envelope, Filter, Form, Incarnation, KnownSets, Position,
-    Priority, Range, Reply, Request, Resolver, SetName, ShortId, Start, WriteKey,
+    AddressSet, Addresses, AuthorSet, Cursor, DateCursor, Envelope, Filter, Form, Incarnation,
+    KnownSets, Places, Position, Priority, Range, Reply, Request, Resolver, SetName, ShortId,
+    Start, WriteKey,
 };
 
 /// A feed's turn ends once it has this much, so that more urgent records can pass.
@@ -39,9 +40,21 @@ struct Feed {
     quiet_until: Duration,
 }
 
+#[derive(Debug, Clone)]
+struct Alert {
+    set: Arc<AddressSet>,
+    armed: Places,
+    since: u64,
+    /// Every match below this has been told of.
+    offset: u64,
+    interval: Option<Duration>,
+    told_at: Duration,
+}
+
 #[derive(Debug, Clone, Default)]
 struct Client {
     resolver: Resolver,
+    alerts: BTreeMap<u32, Alert>,
     feeds: BTreeMap<u32, Feed>,
     answers: BTreeMap<Priority, VecDeque<Reply>>,
     /// The request, priority and offset of each unanswered sync.
@@ -63,6 +76,7 @@ pub struct Relay {
     incarnations: Vec<Position>,
     clients: BTreeMap<usize, Client>,
     sets: BTreeMap<SetName, Arc<AuthorSet>>,
+    address_sets: BTreeMap<SetName, Arc<AddressSet>>,
 }
 
 impl KnownSets for BTreeMap<SetName, Arc<AuthorSet>> {
@@ -88,6 +102,7 @@ impl Relay {
             incarnations,
             clients: BTreeMap::new(),
             sets: BTreeMap::new(),
+            address_sets: BTreeMap::new(),
         }
     }
 
@@ -98,6 +113,7 @@ impl Relay {
         self.incarnations.push(Position { incarnation, offset: self.log.end });
         self.clients.clear();
         self.sets.clear();
+        self.address_sets.clear();
     }
 
     /// The stored envelopes, in the order of their arrival.
@@ -190,8 +206,26 @@ impl Relay {
                 (Priority::Rotation, replies)
             }
             Request::Close { feed } => {
-                self.clients.entry(client).or_default().feeds.remove(&feed);
+                let Client { feeds, alerts, .. } = self.clients.entry(client).or_default();
+                feeds.remove(&feed);
+                alerts.remove(&feed);
                 return;
+            }
+            Request::Alert { alert: number, addresses, armed, since, from, interval_ms } => {
+                let interval = interval_ms.map(|ms| Duration::from_millis(ms.into()));
+                let reply = match self.address_set(addresses) {
+                    None => Reply::Refused { number, reason: "invalid: unknown set".into() },
+                    Some(set) => {
+                        let mut alert =
+                            Alert { set, armed, since, offset: from, interval, told_at: now };
+                        let none =
+                            Reply::News { alert: number, offset: self.log.end, places: Vec::new() };
+                        let first = alert.tell(number, &self.log, now).unwrap_or(none);
+                        self.clients.entry(client).or_default().alerts.insert(number, alert);
+                        first
+                    }
+                };
+                (Priority::Rotation, vec![reply])
             }
             Request::Fetch { request, priority, signatures, ids } => {
                 let form = Form { whole_below: u32::MAX, signatures };
@@ -225,6 +259,16 @@ impl Relay {
             .extend(replies);
     }
 
+    fn address_set(&mut self, addresses: Addresses) -> Option<Arc<AddressSet>> {
+        match addresses {
+            Addresses::Named(name) => self.address_sets.get(&name).cloned(),
+            Addresses::Listed(addresses) => {
+                let set = Arc::new(AddressSet::new(addresses));
+                Some(self.address_sets.entry(set.name()).or_insert(set).clone())
+            }
+        }
+    }
+
     /// When [`Self::poll`] will next have something for a client, if nothing more happens.
     pub fn due(&self, client: usize) -> Option<Duration> {
         let client = self.clients.get(&client)?;
@@ -232,7 +276,9 @@ impl Relay {
             return Some(Duration::ZERO);
         }
         let behind = |feed: &&Feed| self.log.matches(&feed.filter, feed.offset).next().is_some();
-        client.feeds.values().filter(behind).map(|feed| feed.quiet_until).min()
+        let alerts = client.alerts.values().filter(|alert| alert.news(&self.log).next().is_some());
+        let feeds = client.feeds.values().filter(behind).map(|feed| feed.quiet_until);
+        feeds.chain(alerts.filter_map(Alert::due)).min()
     }
 
     /// The records of a client's most urgent turn. A relay with a fast line calls this until there are none.
@@ -263,9 +309,17 @@ impl Relay {
                     return Some((priority, replies));
                 }
             }
-            if let Some((request, _, offset)) = client.syncs.pop_front_if(|sync| sync.1 == priority)
-            {
-                return Some((priority, vec![Reply::Synced { request, offset }]));
+            let sync = client.syncs.pop_front_if(|sync| sync.1 == priority);
+            let is_due = |alert: &Alert| {
+                sync.is_some()
+                    || priority == Priority::Admission && alert.due().is_some_and(|at| at <= now)
+            };
+            let due = client.alerts.iter_mut().filter(|(_, alert)| is_due(alert));
+            let news = due.filter_map(|(&number, alert)| alert.tell(number, &self.log, now));
+            let synced = sync.map(|(request, _, offset)| Reply::Synced { request, offset });
+            let replies = Vec::from_iter(news.chain(synced));
+            if !replies.is_empty() {
+                return Some((priority, replies));
             }
         }
         None
@@ -298,6 +352,30 @@ impl Feed {
         let mut replies = records(feed, turn.into_iter(), self.form, Some(&self.filter));
         replies.push(Reply::Reached { feed, offset: self.offset });
         Some(replies)
+    }
+}
+
+impl Alert {
+    fn due(&self) -> Option<Duration> {
+        Some(self.told_at + self.interval?)
+    }
+
+    fn news<'a>(&'a self, log: &'a Log) -> impl Iterator<Item = u32> {
+        let first = log.entries.partition_point(|entry| entry.offset < self.offset);
+        let envelopes = log.entries[first..].iter().map(|entry| &entry.envelope);
+        let matches = envelopes.filter(|it| !it.ephemeral && it.created_at >= self.since);
+        let places = matches.flat_map(|it| &it.addresses).filter_map(|it| self.set.place(it));
+        places.filter(|&place| self.armed.contains(place))
+    }
+
+    fn tell(&mut self, alert: u32, log: &Log, now: Duration) -> Option<Reply> {
+        let mut places = Vec::from_iter(self.news(log));
+        places.retain(|&place| self.armed.remove(place));
+        self.offset = self.offset.max(log.end);
+        (!places.is_empty()).then(|| {
+            self.told_at = now;
+            Reply::News { alert, offset: log.end, places }
+        })
     }
 }
 

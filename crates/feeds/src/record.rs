@@ -6,7 +6,10 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Envelope, Filter, Incarnation, Key, SetName, ShortId, Signature, WriteProof};
+use crate::{
+    Address, Addresses, Envelope, Filter, Incarnation, Key, Places, SetName, ShortId, Signature,
+    WriteProof,
+};
 
 /// The order in which a connection is served, and in which a client publishes. The most urgent comes first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -115,42 +118,30 @@ pub enum Request {
         start: Start,
         filter: Filter,
     },
-    Close {
-        feed: u32,
-    },
+    /// Ends a feed or an alert.
+    Close { feed: u32 },
     /// Asks for envelopes whole.
-    Fetch {
-        request: u32,
-        priority: Priority,
-        signatures: bool,
-        ids: Vec<ShortId>,
-    },
+    Fetch { request: u32, priority: Priority, signatures: bool, ids: Vec<ShortId> },
     /// Asks for one page of stored envelopes.
-    List {
-        request: u32,
-        priority: Priority,
-        form: Form,
-        limit: u32,
-        range: Range,
-        filter: Filter,
-    },
+    List { request: u32, priority: Priority, form: Form, limit: u32, range: Range, filter: Filter },
     /// Asks the feeds of this priority, and the more urgent ones, to catch up with the present.
-    Sync {
-        request: u32,
-        priority: Priority,
-    },
+    Sync { request: u32, priority: Priority },
     /// Gives the authors of the next record, if that is the `Open` or the `List` with this number.
-    Authors {
-        number: u32,
-        name: SetName,
-    },
+    Authors { number: u32, name: SetName },
     /// Answers [`Reply::Wanted`].
-    Define {
-        authors: BTreeSet<Key>,
-    },
+    Define { authors: BTreeSet<Key> },
     /// From now on, an `OK` that accepts an event may wait this long for a feed's write.
-    Defer {
-        interval_ms: u32,
+    Defer { interval_ms: u32 },
+    /// Asks to be told once, of each armed place, that its address has an envelope which is dated from `since` on and whose
+    /// offset is `from` or more.
+    Alert {
+        alert: u32,
+        addresses: Addresses,
+        armed: Places,
+        since: u64,
+        from: u64,
+        /// With none, news waits for the next sync.
+        interval_ms: Option<u32>,
     },
 }
 
@@ -199,6 +190,12 @@ pub enum Reply {
     /// The relay does not know this set of authors. The record that named it waits, and so do all later ones.
     Wanted {
         name: SetName,
+    },
+    /// These places of an alert have news, and are no longer armed. The others have none below this offset.
+    News {
+        alert: u32,
+        offset: u64,
+        places: Vec<u32>,
     },
 }
 

@@ -32,6 +32,16 @@ fn envelope(content: Vec<u8>, addresses: Vec<[u8; 16]>, has_write_key: bool) -> 
 }
 
 #[test]
+fn an_alert_and_its_news_have_the_specified_bytes() {
+    let (addresses, armed) = (Addresses::Named(SetName([1; 32])), [0, 9].into_iter().collect());
+    let alert = Request::Alert { alert: 7, addresses, armed, since: 5, from: 6, interval_ms: None };
+    let expected: [&[u8]; 3] = [&[8, 7, 0], &[1; 32], &[2, 1, 2, 5, 6, 0]];
+    assert_eq!(bytes(&alert), expected.concat());
+    let news = Reply::News { alert: 7, offset: 3, places: vec![0, 128] };
+    assert_eq!(bytes(&news), [9, 7, 3, 2, 0, 0x80, 1]);
+}
+
+#[test]
 fn an_open_record_has_the_specified_bytes() {
     let filter = Filter {
         write_keys: [(Key([2; 32]), WriteKey::ClosedBy(Address([3; 16])))].into(),

@@ -90,7 +90,11 @@ pub fn with_false_offset(reply: &Reply, seed: u64) -> Option<Reply> {
             let offset = if let Some(Cursor::Offset(offset)) = rest { offset } else { 0 };
             Reply::End { request, rest: Some(Cursor::Offset(false_offset(offset, way))) }
         }
-        Reply::Event { .. } | Reply::Ids { .. } | Reply::Refused { .. } | Reply::Wanted { .. } => {
+        Reply::Event { .. }
+        | Reply::Ids { .. }
+        | Reply::Refused { .. }
+        | Reply::Wanted { .. }
+        | Reply::News { .. } => {
             return None;
         }
     })

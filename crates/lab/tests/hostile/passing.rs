@@ -58,7 +58,8 @@ impl Asked {
             Self::Record(
                 Request::Fetch { request, .. }
                 | Request::List { request, .. }
-                | Request::Sync { request, .. },
+                | Request::Sync { request, .. }
+                | Request::Alert { alert: request, .. },
             ) => Some(request),
             Self::Record(
                 Request::Authors { .. } | Request::Define { .. } | Request::Defer { .. },
@@ -120,6 +121,7 @@ impl Said {
                 Reply::Event { number, .. }
                 | Reply::Ids { number, .. }
                 | Reply::Refused { number, .. }
+                | Reply::News { alert: number, .. }
                 | Reply::Opened { feed: number, .. }
                 | Reply::Reached { feed: number, .. }
                 | Reply::Skipped { feed: number, .. }

@@ -53,6 +53,7 @@ fn describe_request(request: Request) -> String {
         Request::Fetch { request, priority, ids, .. } => {
             format!("FETCH {request} {priority:?} {}", ids.len())
         }
+        Request::Alert { alert, since, from, .. } => format!("ALERT {alert} {since} {from}"),
         other => format!("{other:?}"),
     }
 }

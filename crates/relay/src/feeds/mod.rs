@@ -3,6 +3,7 @@
 //! Every accepted envelope gets an offset in the [`Log`], which keeps the newest in memory. A feed is an offset in that
 //! log and a [`Selector`]. What the log has dropped is on disk, and only a [`Job`] reads it there.
 
+mod alert;
 mod compact;
 mod job;
 mod log;
@@ -12,6 +13,7 @@ mod past;
 mod selector;
 mod sets;
 
+pub use self::alert::{Alert, WatchedSets};
 pub use self::compact::{Arrival, Compact, Excerpt, Records, Summary, parse_envelope};
 pub use self::job::{ByMemory, Job, Loaded, Needs};
 pub use self::log::{Clock, Direction, Entry, Log, Millis};

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use folkmoot_feeds::{Address, Key};
 
-use super::{Compact, Millis};
+use super::{Arrival, Compact, Millis};
 use crate::error::Error;
 use crate::relay::Shared;
 
@@ -34,6 +34,9 @@ pub struct Past {
     known: AtomicBool,
     first_arrival: AtomicU64,
     dropped_end: AtomicU64,
+    /// For an address: the latest date there, and the offset after its last envelope.
+    latest_date: AtomicU64,
+    end: AtomicU64,
 }
 
 impl Past {
@@ -44,6 +47,8 @@ impl Past {
             known: AtomicBool::new(watched_from == 0),
             first_arrival: AtomicU64::new(Millis::MAX),
             dropped_end: AtomicU64::new(0),
+            latest_date: AtomicU64::new(0),
+            end: AtomicU64::new(0),
         }
     }
 
@@ -62,8 +67,15 @@ impl Past {
         self.dropped_end.load(Ordering::Acquire)
     }
 
-    pub(super) fn note_arrival(&self, at: Millis) {
-        self.first_arrival.fetch_min(at, Ordering::AcqRel);
+    /// False only if no envelope at an address is dated from `since` on and has an offset of `from` or more.
+    pub fn may_have(&self, since: u64, from: u64) -> bool {
+        self.end.load(Ordering::Acquire) > from && self.latest_date.load(Ordering::Acquire) >= since
+    }
+
+    pub(super) fn note_arrival(&self, arrival: Arrival, date: u64) {
+        self.first_arrival.fetch_min(arrival.at, Ordering::AcqRel);
+        self.latest_date.fetch_max(date, Ordering::AcqRel);
+        self.end.fetch_max(arrival.offset + 1, Ordering::AcqRel);
     }
 
     pub(super) fn note_dropped(&self, offset: u64) {
@@ -76,10 +88,17 @@ impl Past {
             return Ok(());
         }
         shared.metrics.feed_lookups.add(1);
-        let span =
-            shared.store.tables()?.envelopes.first_and_last(self.topic, self.watched_from)?;
-        if let Some([first, last]) = span {
-            self.note_arrival(first.at);
+        let tables = shared.store.tables()?;
+        if let Some([first, last]) =
+            tables.envelopes.first_and_last(self.topic, self.watched_from)?
+        {
+            let date = match self.topic {
+                Topic::Address(address) => tables.envelopes.latest_date(address)?,
+                Topic::WriteKey(_) => None,
+            };
+            [first, last]
+                .into_iter()
+                .for_each(|it| self.note_arrival(it, date.unwrap_or_default()));
             self.note_dropped(last.offset);
         }
         self.known.store(true, Ordering::Release);

@@ -161,6 +161,7 @@ impl Reader {
             Reply::End { .. }
             | Reply::Synced { .. }
             | Reply::Refused { .. }
+            | Reply::News { .. }
             | Reply::Wanted { .. } => {}
         }
         Some(reply)

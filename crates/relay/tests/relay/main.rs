@@ -1,5 +1,6 @@
 //! The relay as its clients see it, over real sockets and a real database.
 
+mod alerts;
 mod author_sets;
 mod client;
 mod cluster;

@@ -104,7 +104,14 @@ fn the_information_document_has_a_date_and_is_open_to_browsers() {
     let document: Value = serde_json::from_str(body).unwrap();
     assert_eq!(
         document["supported_extensions"],
-        json!(["feeds", "feeds-author-sets", "feeds-deferred-oks", "blossom", "push"])
+        json!([
+            "feeds",
+            "feeds-author-sets",
+            "feeds-deferred-oks",
+            "feeds-alerts",
+            "blossom",
+            "push"
+        ])
     );
     assert_eq!(document["limitation"]["max_limit"], 100);
 

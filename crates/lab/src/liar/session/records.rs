@@ -106,6 +106,7 @@ impl Session {
                 return;
             }
             Request::Sync { .. }
+            | Request::Alert { .. }
             | Request::Authors { .. }
             | Request::Define { .. }
             | Request::Defer { .. } => return,
@@ -170,7 +171,7 @@ impl Session {
                 self.end(&mut answer, number.into());
                 self.subscriptions.remove(&number.into());
             }
-            Reply::Wanted { .. } => {}
+            Reply::Wanted { .. } | Reply::News { .. } => {}
             Reply::Synced { .. } => {
                 let feeds = self.subscriptions.values().filter(|known| known.sort == Sort::Feed);
                 answer.release = feeds.map(|feed| feed.ends_at).fold(now, Duration::max);

@@ -4,7 +4,7 @@ use folkmoot_feeds::{Priority, Resolver};
 
 use super::index::{FeedKey, Index};
 use super::ticks::Ticks;
-use crate::feeds::{Job, Millis};
+use crate::feeds::{Alert, Job, Millis};
 use crate::line::Class;
 use crate::shard::ConnectionKey;
 
@@ -14,6 +14,7 @@ pub const NEVER: Millis = Millis::MAX;
 #[derive(Debug)]
 pub enum Work {
     Feed(FeedKey),
+    Alert(u32),
     Request(u32, Box<Job>),
     Sync { request: u32, offset: u64 },
 }
@@ -21,7 +22,7 @@ pub enum Work {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Waiting {
     Until(Millis),
-    /// For a reader thread: a request for its envelopes, or a feed for its pasts.
+    /// For a reader thread: a request for its envelopes, or a feed or an alert for its pasts.
     ForDisk,
 }
 
@@ -52,29 +53,34 @@ pub struct Agenda {
     pub feeds: Vec<(u32, FeedKey)>,
     /// Of all its feeds' filters.
     pub values: usize,
+    pub alerts: Vec<Alert>,
     pub away: Option<Away>,
     pub resolver: Resolver,
 }
 
 impl Agenda {
     pub fn new(phase: Millis) -> Self {
-        let (turns, feeds, values, away, resolver) = Default::default();
-        Self { turns, alarm: NEVER, phase, ok_interval: 0, feeds, values, away, resolver }
+        let (turns, feeds, values, alerts, away, resolver) = Default::default();
+        Self { turns, alarm: NEVER, phase, ok_interval: 0, feeds, values, alerts, away, resolver }
     }
 
     pub fn memory(&self, index: &Index) -> usize {
         let jobs = self.turns.iter().map(|turn| match &turn.work {
             Work::Request(_, job) => job.memory(),
-            Work::Feed(_) | Work::Sync { .. } => 0,
+            Work::Feed(_) | Work::Alert(_) | Work::Sync { .. } => 0,
         });
         let feeds = self.feeds.iter().map(|&(_, key)| index.memory(key));
         self.turns.capacity() * size_of::<Turn>()
             + self.resolver.memory()
-            + jobs.chain(feeds).sum::<usize>()
+            + jobs.chain(feeds).chain(self.alerts.iter().map(Alert::memory)).sum::<usize>()
     }
 
     pub fn feed(&self, number: u32) -> Option<FeedKey> {
         self.feeds.iter().find(|(open, _)| *open == number).map(|&(_, key)| key)
+    }
+
+    pub fn alert(&self, number: u32) -> Option<&Alert> {
+        self.alerts.iter().find(|alert| alert.number == number)
     }
 
     /// Whether live chat, its ids or a fetch of it is waiting.
@@ -85,7 +91,7 @@ impl Agenda {
     /// The numbers of the unanswered requests.
     pub fn requests(&self) -> impl Iterator<Item = u32> {
         let here = self.turns.iter().filter_map(|turn| match turn.work {
-            Work::Feed(_) => None,
+            Work::Feed(_) | Work::Alert(_) => None,
             Work::Request(request, _) | Work::Sync { request, .. } => Some(request),
         });
         here.chain(if let Some(Away::Request(request)) = self.away { Some(request) } else { None })

@@ -6,7 +6,7 @@ use folkmoot_feeds::Priority;
 
 use super::agenda::{Away, Turn, Waiting, Work};
 use crate::error::{Error, Refusal};
-use crate::feeds::{Job, Past};
+use crate::feeds::{Alert, Job, Past};
 use crate::line::Class;
 use crate::mailbox::ReturnAddress;
 use crate::reader::{Order, Ticket};
@@ -67,6 +67,11 @@ impl Shard<'_> {
             let pasts = feeds.flat_map(|feed| feed.unknown_pasts()).take(PASTS_PER_ERRAND);
             agenda.away = Some(Away::Pasts);
             Errand::Pasts(first.priority, pasts.cloned().collect())
+        } else if let Work::Alert(number) = first.work {
+            let pasts = agenda.alert(number).into_iter().flat_map(Alert::unknown_pasts);
+            let pasts = pasts.take(PASTS_PER_ERRAND).cloned().collect();
+            agenda.away = Some(Away::Pasts);
+            Errand::Pasts(first.priority, pasts)
         } else {
             let Turn { priority, work: Work::Request(number, job), .. } =
                 agenda.turns.remove(place)
@@ -114,12 +119,21 @@ impl Shard<'_> {
             Errand::Pasts(..) => {
                 for turn in agenda.turns.iter_mut().filter(|turn| turn.waiting == Waiting::ForDisk)
                 {
-                    let Work::Feed(feed) = turn.work else { continue };
-                    let feed = &self.feeds.index.feeds[feed];
-                    if feed.unknown_pasts().next().is_none() {
+                    let (number, is_known) = match turn.work {
+                        Work::Feed(feed) => {
+                            let feed = &self.feeds.index.feeds[feed];
+                            (feed.number, feed.unknown_pasts().next().is_none())
+                        }
+                        Work::Alert(number) => {
+                            let own = agenda.alerts.iter().filter(|alert| alert.number == number);
+                            (number, own.flat_map(Alert::unknown_pasts).next().is_none())
+                        }
+                        Work::Request(..) | Work::Sync { .. } => continue,
+                    };
+                    if is_known {
                         turn.waiting = Waiting::Until(0);
                     } else {
-                        failed.push(feed.number);
+                        failed.push(number);
                     }
                 }
             }
@@ -127,6 +141,7 @@ impl Shard<'_> {
         if let Err(why) = outcome {
             for number in failed {
                 self.close_feed(key, number);
+                self.close_alert(key, number);
                 self.refuse(key, number, &why);
             }
             self.flush_replies(key);

@@ -15,7 +15,7 @@ mod tests;
 use std::ops::{Bound, RangeInclusive};
 
 use fjall::{Keyspace, Slice};
-use folkmoot_feeds::{Envelope, KIND, NostrId, ShortId, encode};
+use folkmoot_feeds::{Address, Envelope, KIND, NostrId, ShortId, encode};
 
 pub(super) use self::index::BUFFER_WEIGHT;
 use self::index::Index;
@@ -78,6 +78,13 @@ impl Envelopes {
         let outermost = |direction| self.index.read(list, places, direction).next().transpose();
         let Some(last) = outermost(Direction::NewestFirst)? else { return Ok(None) };
         Ok(Some([outermost(Direction::OldestFirst)?.unwrap_or(last).arrival, last.arrival]))
+    }
+
+    pub fn latest_date(&self, address: Address) -> Result<Option<u64>, Error> {
+        let first = SortKey::date(u64::MAX, ShortId([0; _]));
+        let places = (Bound::Included(first), SortKey::date(0, ShortId([u8::MAX; _])));
+        let latest = self.listing(ListKey::by_date(Term::address(address)), places).next();
+        Ok(latest.transpose()?.map(|posting| posting.summary.created_at))
     }
 
     /// Those of a list by date that lie in `range`.
