@@ -155,7 +155,10 @@ impl Client {
                     reader.note_paging(paging);
                 }
             }
-            Part::Unread => self.unread.drive(core, &self.fold, &self.keys, &self.epochs),
+            Part::Unread => {
+                core.net.keep_beat(self.idle.declared || self.following.is_idle(), &mut core.io);
+                self.unread.drive(core, &self.fold, &self.keys, &self.epochs)
+            }
             Part::Calls => {
                 self.calls.drive(core, &self.fold, &self.keys);
                 self.mention_gap.drive(core, &self.fold, &self.following);

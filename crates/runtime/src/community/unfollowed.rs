@@ -10,14 +10,14 @@ use folkmoot_protocol::ids::ChannelId;
 use super::amendments::first_open;
 use super::{Community, Inner};
 use crate::host::{sleep, timeout};
-use crate::limits::{AMENDMENT_SKEW_S, UNFOLLOWED_LOOK, UNFOLLOWED_ROUNDS};
+use crate::limits::{AMENDMENT_SKEW_S, UNFOLLOWED_LOOK, UNFOLLOWED_ROUNDS, UNFOLLOWED_SOON};
 use crate::store::{Note, Reader};
 use crate::{Error, Result, lock};
 
 pub(super) async fn watch(own: Weak<Inner>) {
-    let mut watched = None;
+    let (mut watched, mut wait) = (None, UNFOLLOWED_SOON);
     for round in 0_u64.. {
-        sleep(UNFOLLOWED_LOOK).await;
+        sleep(wait).await;
         let Some(community) = own.upgrade().map(Community) else { return };
         let is_full = round.is_multiple_of(UNFOLLOWED_ROUNDS);
         if is_full {
@@ -29,17 +29,21 @@ pub(super) async fn watch(own: Weak<Inner>) {
                 }
             });
         }
-        match community.watch_round(&mut watched, is_full).await {
+        wait = match community.watch_round(&mut watched, is_full).await {
             Err(Error::Stopped(_)) => return,
-            Err(error) => tracing::debug!("cannot look for edits and deletions: {error}"),
-            Ok(()) => {}
-        }
+            Err(error) => {
+                tracing::debug!("cannot look for edits and deletions: {error}");
+                UNFOLLOWED_SOON
+            }
+            Ok(false) => UNFOLLOWED_SOON,
+            Ok(true) => UNFOLLOWED_LOOK,
+        };
     }
 }
 
 impl Community {
-    /// `watched` is the Unix second that earlier rounds have reached. A full round also stores that.
-    async fn watch_round(&self, watched: &mut Option<u64>, is_full: bool) -> Result<()> {
+    /// `watched` is the Unix second that earlier rounds have reached. A full round also stores that. Says whether it went well.
+    async fn watch_round(&self, watched: &mut Option<u64>, is_full: bool) -> Result<bool> {
         let (view, mut stored) =
             (self.latest_view().await?, self.read(Reader::stored_channels).await?);
         // A conversation is received unasked.
@@ -48,7 +52,7 @@ impl Community {
         });
         let is_followed = |channel| lock(&self.0.dispatch.waiting).follows.contains_key(&channel);
         if stored.is_empty() || !is_full && stored.iter().all(|it| is_followed(it.channel)) {
-            return Ok(());
+            return Ok(true);
         }
         if watched.is_none() {
             let noted = self.read_note(Note::AmendmentsWatched).await?;
@@ -65,15 +69,14 @@ impl Community {
             since = since.min(open.unwrap_or(each.oldest_ms / 1000));
         }
         let channels = stored.iter().map(|it| it.channel).collect();
-        if let Some(reached) =
-            self.watch_since(channels, since.saturating_sub(AMENDMENT_SKEW_S)).await
-        {
+        let reached = self.watch_since(channels, since.saturating_sub(AMENDMENT_SKEW_S)).await;
+        if let Some(reached) = reached {
             *watched = Some(reached);
             if is_full {
                 self.write_note(Note::AmendmentsWatched, reached.to_le_bytes().into()).await?;
             }
         }
-        Ok(())
+        Ok(reached.is_some())
     }
 
     /// Gives the Unix second up to which all have been stored, unless the relays or the disk have failed.

@@ -1,28 +1,34 @@
 //! Learning that channels have a new post, without following them.
 //!
-//! The relays take turns to be asked. Each is asked only about the time since its own last answer, which is kept on disk, so a
-//! channel that has been quiet for a year costs no more than one that was read yesterday.
+//! A relay with alerts says once that a channel has something, and is then [asked](look) what it is. Other relays take turns to be
+//! asked about all channels. Each is asked only about the time since its own last answer, which is kept on disk, so a channel
+//! that has been quiet for a year costs no more than one that was read yesterday.
 
+mod directory;
 mod look;
 mod tally;
+mod turns;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use folkmoot_pool::Alerts;
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 
+use self::directory::{Directory, Terms};
 use self::look::{Look, Progress};
 use self::tally::Watch;
-use crate::Event;
+use self::turns::Turns;
 use crate::core::Core;
 use crate::keys::Keys;
-use crate::keys::address_use::{self, AddressUse};
+use crate::keys::address_use::AddressUse;
 use crate::keys::epochs::Epochs;
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::net::{Incoming, RelayId, RelaySet};
+use crate::net::{AlertFor, Incoming, RelayId};
 use crate::record::Key;
+use crate::{Connection, Event};
 
 type Secrets = BTreeMap<Scope, Vec<AddressUse>>;
 
@@ -42,8 +48,15 @@ codec_struct!(Quiet { channels, before, premises });
 struct Asking {
     url: String,
     look: Look,
+    /// The channels that it asks about, and whether the relay had answered for each before. Alerts have answered for the rest.
+    listed: BTreeMap<ChannelId, bool>,
     /// What the answer will show, of the channels in which it has no news.
     quiet: Quiet,
+    /// If the relay has alerts, the offset that they had reached.
+    offset: Option<u64>,
+    /// That holds for this connection, and this version of the directory.
+    holds_for: (Option<Connection>, u64),
+    is_first: bool,
 }
 
 #[derive(Debug, Default)]
@@ -56,13 +69,13 @@ pub struct Unread {
     /// By the relays' URLs, as is the time at which each is next stored.
     quiet: BTreeMap<String, Quiet>,
     next_record: BTreeMap<String, Duration>,
-    /// More than one only in the first round, which asks every relay without waiting for any.
+    /// More than one only if a relay is slow, or in the first round of polls, which waits for none.
     asking: BTreeMap<RelayId, Asking>,
-    /// The list of relays in use, and those of them that have been asked in this run.
+    /// The list of relays in use.
     list: Option<EventId>,
-    asked: RelaySet,
-    turn: usize,
-    due: Duration,
+    turns: Turns,
+    directory: Directory,
+    is_resting: bool,
 }
 
 impl Unread {
@@ -80,7 +93,7 @@ impl Unread {
             quiet.channels.retain(|channel| !has_moved_back(channel));
         }
         if self.watched.keys().any(|each| !earlier.contains_key(each) || has_moved_back(each)) {
-            self.due = self.due.saturating_sub(UNREAD_EVERY * 4 / 5);
+            self.turns.hurry();
         }
     }
 
@@ -98,23 +111,37 @@ impl Unread {
 
     pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, epochs: &Epochs) {
         if std::mem::replace(&mut self.list, core.net.list_edit()) != self.list {
-            self.asked = RelaySet::default();
+            self.turns = Turns::default();
+        }
+        if fold.news.in_fold() || keys.have_grown {
+            self.directory.outdate();
+        }
+        let was_resting = std::mem::replace(&mut self.is_resting, core.net.is_resting());
+        if keys.have_grown || was_resting && !self.is_resting {
+            self.turns.review();
         }
         // A key that is about to open may lead to more addresses.
         let may_ask = !self.watched.is_empty() && fold.is_settled() && !epochs.is_opening();
-        if may_ask
-            && core.io.due(self.due)
-            && let Some(relay) = self.next_relay(core)
-            && let Some(mut asking) = self.ask(core, fold, keys, relay)
-        {
-            if !self.asked.contains(relay) {
-                asking.look.take_copies();
+        self.drive_looks(core, fold, keys, epochs);
+        for relay in core.net.reachable().iter().filter(|_| self.watched.is_empty()) {
+            if matches!(core.net.alerts(relay, AlertFor::Posts), Alerts::Standing { .. }) {
+                core.net.set_alerts(relay, AlertFor::Posts, Vec::new(), &core.io);
             }
-            self.asking.insert(relay, asking);
-            self.asked.insert(relay);
-            self.turn += 1;
-            self.rest(core);
         }
+        while may_ask
+            && !self.watched.is_empty()
+            && let Some(relay) = self.turns.next(core, self.asking.keys().copied().collect())
+        {
+            self.directory.update(fold, keys, core.io.now);
+            if let Some(asking) = self.ask(core, fold, keys, relay) {
+                self.turns.begin(core, relay, asking.offset.is_some());
+                self.asking.insert(relay, asking);
+                self.drive_looks(core, fold, keys, epochs);
+            }
+        }
+    }
+
+    fn drive_looks(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, epochs: &Epochs) {
         for (relay, mut asking) in std::mem::take(&mut self.asking) {
             let progress = asking.look.drive(core, fold, keys, epochs);
             for (channel, sent_ms) in asking.look.take_news() {
@@ -126,63 +153,125 @@ impl Unread {
             }
             match progress {
                 Progress::Running => _ = self.asking.insert(relay, asking),
-                Progress::Whole if core.net.emptied().contains(relay) => {}
-                Progress::Whole => self.record(core, asking),
-                Progress::Failed => {}
-            }
-            if progress != Progress::Running && self.unasked(core).is_empty() {
-                self.rest(core);
+                Progress::Whole => {
+                    self.end(core, relay, asking, !core.net.emptied().contains(relay))
+                }
+                Progress::Failed => self.end(core, relay, asking, false),
             }
         }
     }
 
-    fn unasked(&self, core: &Core) -> RelaySet {
-        core.net.reachable() - self.asked
+    /// `counts` says whether the relay's answer shows what it lacks.
+    fn end(&mut self, core: &mut Core, relay: RelayId, asking: Asking, counts: bool) {
+        let Asking { url, look, listed, mut quiet, offset, holds_for, is_first } = asking;
+        let in_vain = Vec::from_iter(listed.iter().filter(|(channel, _)| look.is_quiet(**channel)));
+        // A channel that has just been read must be asked about once, which is not the relay's doing.
+        let again = in_vain.iter().filter(|(_, is_again)| **is_again).count();
+        quiet.channels.retain(|channel| !listed.contains_key(channel) || look.is_quiet(*channel));
+        match offset {
+            None => self.turns.end_poll(core),
+            Some(_) if !counts && !listed.is_empty() => self.turns.rest(core, relay, in_vain.len()),
+            Some(_) if again > 0 && !is_first => self.turns.rest(core, relay, again),
+            Some(_) => {}
+        }
+        if !counts {
+            return;
+        }
+        // The look has seen whatever those channels had below the offset, so that is not told of again.
+        if let Some(from) = offset.filter(|_| !in_vain.is_empty()) {
+            let holds = holds_for == (core.net.connection(relay), self.directory.version);
+            let from = if holds { from } else { 0 };
+            self.arm(core, relay, quiet.channels.iter().copied(), quiet.before, from);
+        }
+        self.record(core, url, quiet);
     }
 
-    fn rest(&mut self, core: &mut Core) {
-        let wait = if self.unasked(core).is_empty() { UNREAD_EVERY } else { UNREAD_FIRST_ROUND };
-        self.due = core.io.now + wait;
-        core.io.wake_at(self.due);
+    fn arm(
+        &self,
+        core: &mut Core,
+        relay: RelayId,
+        channels: impl Iterator<Item = ChannelId>,
+        since: u64,
+        from: u64,
+    ) {
+        let interval = core.net.alert_interval(UNREAD_NEWS_WAIT);
+        let alerts = self.directory.alerts(channels, Terms { since, from, interval });
+        core.net.set_alerts(relay, AlertFor::Posts, alerts, &core.io);
     }
 
-    fn next_relay(&self, core: &Core) -> Option<RelayId> {
-        let reachable = core.net.reachable();
-        let in_turn = || reachable.iter().nth(self.turn.checked_rem(reachable.len())?);
-        let unasked = self.unasked(core).iter().find(|relay| !self.asking.contains_key(relay));
-        unasked.or_else(|| in_turn().filter(|_| self.asking.is_empty()))
-    }
-
-    fn ask(&self, core: &Core, fold: &Fold, keys: &Keys, relay: RelayId) -> Option<Asking> {
-        let (_, url) = core.net.all_urls().find(|&(each, _)| each == relay)?;
-        let secrets: Secrets =
-            fold.scopes.iter().map(|&scope| (scope, address_use::of(fold, keys, scope))).collect();
-        let now = core.io.unix_s();
+    /// Nothing if the relay must first answer its alerts.
+    fn ask(&self, core: &mut Core, fold: &Fold, keys: &Keys, relay: RelayId) -> Option<Asking> {
+        let url = core.net.urls_of(relay.into()).pop().expect("a relay in reach has a URL");
+        let (secrets, now) = (&self.directory.secrets, core.io.unix_s());
         // What one store has shown says nothing of another.
         let store = core.net.incarnation(relay).map_or(0, |run| u32::from_le_bytes(run.store().0));
         let store = u64::from(store);
         // One from the future was noted by a fast clock.
         let earlier = self.quiet.get(&url).filter(|quiet| {
-            quiet.before <= now && quiet.premises == premises(fold, &secrets, quiet.before) ^ store
+            quiet.before <= now && quiet.premises == premises(fold, secrets, quiet.before) ^ store
         });
-        let located = self.watched.iter().filter(|(channel, _)| {
-            let epoch = fold.authority.epoch(channel.scope());
-            secrets.contains_key(&channel.scope())
-                && epoch.is_some_and(|epoch| keys.keyring.text_key(epoch).is_some())
-        });
-        let watches = BTreeMap::from_iter(located.map(|(&channel, &read_ms)| {
+        let mut watches = self.watches(fold, keys, earlier);
+        let channels = Vec::from_iter(watches.keys().copied());
+        let (mut answered_s, mut offset) = (now, None);
+        if !turns::polled(core).contains(relay) {
+            let earliest = watches.values().map(|watch| watch.since()).min();
+            let since = earlier.map(|quiet| quiet.before).or(earliest)?;
+            let interval = core.net.alert_interval(UNREAD_NEWS_WAIT);
+            match core.net.alerts(relay, AlertFor::Posts) {
+                Alerts::Unanswered(_) => return None,
+                Alerts::Standing { alerts, as_of, offset: told }
+                    if self.directory.is_named_by(alerts, since)
+                        && alerts.iter().all(|alert| alert.interval == interval) =>
+                {
+                    // What lies below an alert's offset was judged by the read marks of an earlier look.
+                    let is_whole = alerts.iter().all(|alert| alert.from == 0);
+                    watches.retain(|&channel, watch| {
+                        !(is_whole || watch.quiet_before.is_some())
+                            || !self.directory.is_quiet(alerts, channel, watch.since())
+                    });
+                    answered_s = now.saturating_sub((core.io.now - as_of).as_secs() + 1);
+                    offset = Some(told);
+                }
+                _ => {
+                    self.arm(core, relay, channels.into_iter(), since, 0);
+                    return None;
+                }
+            }
+        }
+        let slack = if core.net.tells_time() { RESUME_SLACK_S } else { UNCORRECTED_SLACK_S };
+        let before = answered_s.saturating_sub(slack);
+        let quiet = Quiet { channels, before, premises: premises(fold, secrets, before) ^ store };
+        let listed =
+            watches.iter().map(|(&it, watch)| (it, watch.quiet_before.is_some())).collect();
+        let holds_for = (core.net.connection(relay), self.directory.version);
+        let mut look = Look::new(core, fold, keys, relay, watches, secrets);
+        let is_first = !self.turns.asked.contains(relay);
+        if is_first {
+            look.take_copies();
+        }
+        Some(Asking { url, look, listed, quiet, offset, holds_for, is_first })
+    }
+
+    /// For the watched channels whose addresses we know, given what a relay has shown earlier.
+    fn watches(
+        &self,
+        fold: &Fold,
+        keys: &Keys,
+        earlier: Option<&Quiet>,
+    ) -> BTreeMap<ChannelId, Watch> {
+        let is_located = |scope: &Scope| {
+            fold.authority.epoch(*scope).is_some_and(|epoch| keys.keyring.text_key(epoch).is_some())
+        };
+        let scopes = BTreeSet::from_iter(self.directory.secrets.keys().copied().filter(is_located));
+        let located = self.watched.iter().filter(|(channel, _)| scopes.contains(&channel.scope()));
+        BTreeMap::from_iter(located.map(|(&channel, &read_ms)| {
             let quiet = earlier.filter(|quiet| quiet.channels.binary_search(&channel).is_ok());
             let read_ms = read_ms.max(self.passed_on.get(&channel).copied().unwrap_or_default());
             (channel, Watch { read_ms, quiet_before: quiet.map(|quiet| quiet.before) })
-        }));
-        let slack = if core.net.tells_time() { RESUME_SLACK_S } else { UNCORRECTED_SLACK_S };
-        let (channels, before) = (watches.keys().copied().collect(), now.saturating_sub(slack));
-        let quiet = Quiet { channels, before, premises: premises(fold, &secrets, before) ^ store };
-        Some(Asking { url, look: Look::new(core, fold, keys, relay, watches, &secrets), quiet })
+        }))
     }
 
-    fn record(&mut self, core: &mut Core, Asking { url, look, mut quiet }: Asking) {
-        quiet.channels.retain(|&channel| look.is_quiet(channel));
+    fn record(&mut self, core: &mut Core, url: String, quiet: Quiet) {
         let next_record = self.next_record.entry(url.clone()).or_default();
         if *next_record <= core.io.now {
             *next_record = core.io.now + UNREAD_RECORD_EVERY;
