@@ -47,6 +47,9 @@ const WINDOW_BYTES: usize = 32 << 10;
 /// The link over which hostile envelopes arrive. Nobody hears its answers.
 const ATTACKER: usize = usize::MAX - 1;
 
+/// The first bytes of the names of the records that have a member's positions and unread marks.
+pub const RESUMED_FROM: [u8; 2] = [59, 60];
+
 pub struct Member {
     pub client: Client,
     pub events: Vec<Event>,
@@ -113,6 +116,9 @@ pub struct Moot {
     pub boast: Boast,
     /// Whether the owner confirms at once when a device of hers asks whether to go on. She does only if a relay has lost data.
     pub owner_confirms: bool,
+    /// Whether a restarted member still has her positions and unread marks. By default she reads the relays afresh, as after
+    /// a day away, since more can be hidden from her then. `RESUME=1` changes that default.
+    pub resumes: bool,
     /// The relays that acknowledge every event and store none.
     pub discarding: Vec<usize>,
     /// If set, they do that only to what this key publishes.
@@ -235,6 +241,7 @@ impl Moot {
             tamper: Box::new(|passing| vec![passing.frame]),
             boast: Box::new(|_, _| {}),
             owner_confirms: true,
+            resumes: std::env::var_os("RESUME").is_some(),
             discarding: Vec::new(),
             discarding_only: None,
             discarded: 0,
@@ -343,6 +350,9 @@ impl Moot {
         self.sever(member);
         self.members[member].on_the_way.clear();
         self.dialling.retain(|each| each.member != member);
+        if !self.resumes {
+            self.members[member].records.retain(|key, _| !RESUMED_FROM.contains(&key[0]));
+        }
         let records = self.members[member].records.clone().into_iter().collect();
         let saved = Saved::new(Arc::new(log), records);
         let Member { is_steward: steward, identity: whose, .. } = self.members[member];

@@ -40,6 +40,8 @@ pub struct Sync {
     /// Answered with this offset, and waiting for what was named before it.
     unsettled: Option<(Question, u64)>,
     synced_at: Option<Duration>,
+    /// What that sync was answered with.
+    offset: u64,
     last_asked: Option<Duration>,
     /// The quickest answer. The slower ones measure queues, which waiting longer would not help.
     round_trip: Option<Duration>,
@@ -50,6 +52,10 @@ pub struct Sync {
 impl Sync {
     pub fn synced_at(&self) -> Option<Duration> {
         self.synced_at
+    }
+
+    pub fn synced_offset(&self) -> Option<u64> {
+        self.synced_at.map(|_| self.offset)
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
@@ -121,7 +127,7 @@ impl Sync {
             each.is_listening(stream) && each.has_all_below(offset, &reading.arrivals)
         });
         if settled {
-            (self.unsettled, self.synced_at) = (None, Some(question.at));
+            (self.unsettled, self.synced_at, self.offset) = (None, Some(question.at), offset);
         }
         settled
     }

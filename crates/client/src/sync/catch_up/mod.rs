@@ -18,6 +18,7 @@ use self::searching::by_id;
 use super::first_answers::FirstAnswers;
 use super::ledger::flooders;
 use super::orphans;
+use super::resume::Resume;
 use super::{Dig, Readiness};
 use crate::core::Core;
 use crate::keys::Keys;
@@ -65,6 +66,7 @@ struct Shortfall {
 pub struct CatchUp {
     pub first_answers: FirstAnswers,
     pub dig: Dig,
+    pub resume: Resume,
     pass: Option<Pass>,
     /// We started with some of the log, or the first search for packs has ended.
     has_had_packs: bool,
@@ -142,6 +144,14 @@ impl CatchUp {
             is_member: fold.is_member(),
             is_outdated: fold.authority.is_outdated(),
             is_behind_link: core.awaited_epoch(fold).is_some(),
+        }
+    }
+
+    /// For whenever the streams of control events have been set. A start with stored positions is a reconnection.
+    pub fn resume(&mut self, core: &mut Core, fold: &Fold) {
+        if self.resume.begin(core, fold) {
+            self.dig.resume();
+            self.resumes_until = core.io.now + RESUMING;
         }
     }
 
@@ -352,6 +362,7 @@ impl CatchUp {
         }
         self.complain(core, fold, keys);
         self.follow_unresolved_heads(core, fold);
+        self.resume.drive(core, fold, log, &mut self.dig);
     }
 
     fn judge_orphans(&mut self, core: &Core, fold: &Fold) {

@@ -111,6 +111,21 @@ impl Dig {
         self.incomplete
     }
 
+    /// The relays on which nothing can lie buried under what their streams have brought.
+    pub fn unbroken_relays(&mut self, core: &Core, fold: &Fold) -> RelaySet {
+        if self.stage != Stage::Done || !self.has_dug || self.is_searching() {
+            return RelaySet::default();
+        }
+        self.crowding.judge(fold);
+        let doubted = if self.crowding.among_rotations { RelaySet::ALL } else { self.incomplete };
+        core.net.with_feeds() - doubted
+    }
+
+    /// This run goes on from positions that an earlier one took on such relays.
+    pub fn resume(&mut self) {
+        self.has_dug = true;
+    }
+
     pub fn is_searching(&self) -> bool {
         self.stage == Stage::Listing
             || self.bursts.is_searching()
