@@ -19,7 +19,7 @@ use folkmoot_protocol::message::{Body, Message};
 use folkmoot_protocol::wire::{Received, Tag};
 
 use super::Secrets;
-use super::tally::{Seen, Tally, Watch};
+use super::tally::{News, Seen, Tally, Watch};
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::keys::epochs::Epochs;
@@ -127,7 +127,7 @@ impl Look {
     }
 
     /// See [`Tally::take_news`].
-    pub fn take_news(&mut self) -> BTreeMap<ChannelId, u64> {
+    pub fn take_news(&mut self) -> BTreeMap<ChannelId, News> {
         self.tally.take_news()
     }
 

@@ -5,6 +5,7 @@
 //! that has been quiet for a year costs no more than one that was read yesterday.
 
 mod directory;
+mod kept;
 mod look;
 mod tally;
 mod turns;
@@ -17,6 +18,7 @@ use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 
 use self::directory::{Directory, Terms};
+use self::kept::{KeptMark, KeptMarks};
 use self::look::{Look, Progress};
 use self::tally::Watch;
 use self::turns::Turns;
@@ -73,6 +75,7 @@ pub struct Unread {
     asking: BTreeMap<RelayId, Asking>,
     /// The list of relays in use.
     list: Option<EventId>,
+    pub kept: KeptMarks,
     turns: Turns,
     directory: Directory,
     is_resting: bool,
@@ -122,6 +125,10 @@ impl Unread {
         }
         // A key that is about to open may lead to more addresses.
         let may_ask = !self.watched.is_empty() && fold.is_settled() && !epochs.is_opening();
+        if may_ask {
+            let unread = self.kept.take_unread(&mut core.io, fold, &self.watched);
+            unread.into_iter().for_each(|(channel, sent_ms)| self.report(core, channel, sent_ms));
+        }
         self.drive_looks(core, fold, keys, epochs);
         for relay in core.net.reachable().iter().filter(|_| self.watched.is_empty()) {
             if matches!(core.net.alerts(relay, AlertFor::Posts), Alerts::Standing { .. }) {
@@ -141,14 +148,22 @@ impl Unread {
         }
     }
 
+    fn report(&mut self, core: &mut Core, channel: ChannelId, sent_ms: u64) {
+        self.watched.remove(&channel);
+        self.reported.insert(channel, sent_ms.min(core.io.unix_ms()));
+        core.io.emit(Event::Unread(channel));
+    }
+
     fn drive_looks(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, epochs: &Epochs) {
         for (relay, mut asking) in std::mem::take(&mut self.asking) {
             let progress = asking.look.drive(core, fold, keys, epochs);
-            for (channel, sent_ms) in asking.look.take_news() {
+            for (channel, (sent_ms, post)) in asking.look.take_news() {
                 if self.watched.get(&channel).is_some_and(|&read_ms| read_ms < sent_ms) {
-                    self.watched.remove(&channel);
-                    self.reported.insert(channel, sent_ms.min(core.io.unix_ms()));
-                    core.io.emit(Event::Unread(channel));
+                    self.report(core, channel, sent_ms);
+                    if let Some((author, id)) = post {
+                        let mark = KeptMark { author, id, sent_ms, found_s: core.io.unix_s() };
+                        self.kept.keep(&mut core.io, channel, mark);
+                    }
                 }
             }
             match progress {

@@ -38,6 +38,9 @@ pub enum Seen {
     Unopened,
 }
 
+/// The latest Unix millisecond that a channel's news may be from, with the author and id of its post unless it could not be opened.
+pub type News = (u64, Option<(MemberKey, MessageId)>);
+
 #[derive(Debug, Default)]
 pub struct Tally {
     /// The channels with no news so far, each with the bytes that it has brought.
@@ -46,7 +49,7 @@ pub struct Tally {
     /// The unread posts of the present answer, which may yet bring their deletions.
     posts: Vec<(ChannelId, (MemberKey, MessageId), u64)>,
     deleted: BTreeSet<(ChannelId, (MemberKey, MessageId))>,
-    news: BTreeMap<ChannelId, u64>,
+    news: BTreeMap<ChannelId, News>,
 }
 
 impl Tally {
@@ -80,7 +83,7 @@ impl Tally {
             Seen::Post { sent_ms, .. } if sent_ms <= watch.read_ms => {}
             Seen::Post { author, id, sent_ms } => self.posts.push((channel, (author, id), sent_ms)),
             Seen::Deletion { author, of } => _ = self.deleted.insert((channel, (author, of))),
-            Seen::Unopened => self.add_news(channel, u64::MAX),
+            Seen::Unopened => self.add_news(channel, (u64::MAX, None)),
         }
     }
 
@@ -88,19 +91,19 @@ impl Tally {
     pub fn end_answer(&mut self) {
         for (channel, post, sent_ms) in std::mem::take(&mut self.posts) {
             if !self.deleted.contains(&(channel, post)) {
-                self.add_news(channel, sent_ms);
+                self.add_news(channel, (sent_ms, Some(post)));
             }
         }
     }
 
-    fn add_news(&mut self, channel: ChannelId, sent_ms: u64) {
+    fn add_news(&mut self, channel: ChannelId, news: News) {
         self.quiet.remove(&channel);
         let newest = self.news.entry(channel).or_default();
-        *newest = sent_ms.max(*newest);
+        *newest = news.max(*newest);
     }
 
-    /// The channels that have shown news since the last call, each with the latest Unix millisecond that it may be from.
-    pub fn take_news(&mut self) -> BTreeMap<ChannelId, u64> {
+    /// The channels that have shown news since the last call.
+    pub fn take_news(&mut self) -> BTreeMap<ChannelId, News> {
         std::mem::take(&mut self.news)
     }
 }
