@@ -75,7 +75,7 @@ fn watch(moot: &mut Moot, channels: &[ChannelId], read_ms: u64) {
     moot.command(YUL, Command::WatchUnread(channels.iter().map(|&id| (id, read_ms)).collect()));
 }
 
-fn send(moot: &mut Moot, member: usize, channel: ChannelId, body: Body) -> MessageId {
+pub fn send(moot: &mut Moot, member: usize, channel: ChannelId, body: Body) -> MessageId {
     let now = moot.now();
     match moot.members[member].client.handle_command(now, Command::Send { channel, body }) {
         Ok(Accepted::Message(id)) => id,
@@ -83,7 +83,7 @@ fn send(moot: &mut Moot, member: usize, channel: ChannelId, body: Body) -> Messa
     }
 }
 
-fn say(moot: &mut Moot, member: usize, channel: ChannelId) -> MessageId {
+pub fn say(moot: &mut Moot, member: usize, channel: ChannelId) -> MessageId {
     let id = send(moot, member, channel, Body::text("said"));
     moot.wait(1);
     id
