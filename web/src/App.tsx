@@ -1,4 +1,5 @@
 import { useEffect, useLayoutEffect } from "react";
+import { call } from "./api/connection";
 import { UnopenedNotice } from "./shell/Banner";
 import { Shell } from "./shell/Shell";
 import { BrokenDown } from "./site/BrokenDown";
@@ -6,7 +7,7 @@ import { ClearedScreen } from "./site/ClearedScreen";
 import { usePreferences } from "./state/preferences";
 import { useRoute } from "./state/route";
 import { useStore } from "./state/store";
-import { useZone } from "./state/time";
+import { useLongHidden, useZone } from "./state/time";
 import { dropRepeatedClicks } from "./ui/aim";
 import { Boundary } from "./ui/Boundary";
 import { Button } from "./ui/Button";
@@ -24,12 +25,26 @@ export function App() {
   }, [theme]);
   useEffect(dropRepeatedClicks, []);
   useZone();
+  useHiding();
   return (
     <Boundary fallback={crashed}>
       <Screen />
       <Toasts />
     </Boundary>
   );
+}
+
+/** Spares the line the unread marks that nobody would see. A new connection counts as in sight. */
+function useHiding() {
+  const hidden = useLongHidden();
+  const linked = useStore((store) => store.link === "open");
+  useEffect(() => {
+    if (!hidden || !linked) return;
+    call("hide", { on: true }).catch(console.warn);
+    return () => {
+      if (useStore.getState().link === "open") call("hide", { on: false }).catch(console.warn);
+    };
+  }, [hidden, linked]);
 }
 
 function Screen() {

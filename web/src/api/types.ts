@@ -18,7 +18,7 @@ uncounted: boolean | null, } | { "method": "countBackup", file: string, } | { "m
  */
 force: boolean | null, };
 
-export type DeviceCall = { "method": "offerLink", current: string | null, } | { "method": "confirmLink", digits: string, } | { "method": "awaitReceipt" } | { "method": "withdrawLink" } | { "method": "requestLink", code: string, } | { "method": "awaitLink" } | { "method": "restore", from: string, } | { "method": "syncDevices" } | { "method": "prefer", key: string, value: string | null, };
+export type DeviceCall = { "method": "offerLink", current: string | null, } | { "method": "confirmLink", digits: string, } | { "method": "awaitReceipt" } | { "method": "withdrawLink" } | { "method": "requestLink", code: string, } | { "method": "awaitLink" } | { "method": "restore", from: string, } | { "method": "syncDevices" } | { "method": "hide", on: boolean, } | { "method": "prefer", key: string, value: string | null, };
 
 export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, 
 /**

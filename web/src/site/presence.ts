@@ -26,6 +26,7 @@ const HARMLESS = new Set([
   "markSeen",
   "readMark",
   "typing",
+  "hide",
   "follow",
   "unfollow",
 ]);

@@ -50,6 +50,7 @@ test("a hidden tab stops following its channel, and has all of it on waking", as
 
   await hide(true);
   await expect.poll(() => profile.clock.fastForward("01:00").then(() => calls.jsonValue())).toContain("unfollow");
+  await expect.poll(() => calls.jsonValue()).toContain("hide");
   await ada.bot.say("Before the new key");
   await ada.bot.call("rotate", {});
   const mentions = (await ada.bot.call("select", {})).map(({ key }) => key);

@@ -122,6 +122,7 @@ impl Account {
             }
         };
         lock(&self.seats).push(seat.clone());
+        self.review_audience(|_| {});
         lock(&self.unopened).remove(&community.id());
         community.set_name(&home.name()).await?;
         // A connection that began meanwhile was too late for its first pushes, and too early to find it here.

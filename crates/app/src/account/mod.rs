@@ -18,6 +18,7 @@ use folkmoot_session::names::Listing;
 use serde_json::{Value, json};
 
 use self::communities::{Link, Unopened, watch_home};
+use super::audience::Audience;
 use super::devices::{Devices, Grant, Linking, keep_in_step};
 use super::seat::{Followers, Seat};
 use super::{Pushes, blocking, lock};
@@ -42,6 +43,7 @@ pub struct Account {
     linking: Linking,
     is_closed: AtomicBool,
     seats: Mutex<Vec<Arc<Seat>>>,
+    audience: Mutex<Audience>,
     unopened: Mutex<BTreeMap<CommunityId, Unopened>>,
     followers: Mutex<BTreeMap<CommunityId, Arc<Followers>>>,
     /// The name that the communities were last told. Held while they are.
@@ -67,6 +69,7 @@ impl Account {
             linking: Linking::default(),
             is_closed: AtomicBool::new(false),
             seats: Mutex::default(),
+            audience: Mutex::default(),
             unopened: Mutex::default(),
             followers: Mutex::default(),
             name_in_use: tokio::sync::Mutex::default(),
@@ -145,6 +148,13 @@ impl Account {
 
     pub(crate) fn seats(&self) -> Vec<Arc<Seat>> {
         lock(&self.seats).clone()
+    }
+
+    /// Tells every seat how the audience stands after `change`.
+    pub(crate) fn review_audience(&self, change: impl FnOnce(&mut Audience)) {
+        let mut audience = lock(&self.audience);
+        change(&mut audience);
+        self.seats().iter().for_each(|seat| seat.set_hidden(audience.is_hidden()));
     }
 
     pub(crate) fn seat(&self, id: CommunityId) -> Result<Arc<Seat>> {
@@ -242,6 +252,8 @@ impl Account {
                 return Ok(json!(self.devices()?.restore(self, &relays).await?));
             }
             DeviceCall::SyncDevices => self.devices()?.ask(),
+            // Its connection has seen to it.
+            DeviceCall::Hide { .. } => {}
             DeviceCall::Prefer { key, value } => self.devices()?.set(&key, value).await?,
         }
         self.push_summary();

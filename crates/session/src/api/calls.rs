@@ -96,6 +96,10 @@ pub enum DeviceCall {
     },
     /// The member has come to this device, or is leaving it.
     SyncDevices,
+    /// Says whether this connection is out of sight. While all are, the app does not look for unread channels.
+    Hide {
+        on: bool,
+    },
     /// Sets or removes a setting, on every device.
     Prefer {
         key: String,
