@@ -11,6 +11,8 @@ bytes a mention, and shows a relay that a message has one. We saw no alternative
 
 ## Unread marks
 
+Relays with alerts are [no longer polled](an-open-app-on-the-wire.md). What follows still holds for the others.
+
 Both options are in the client, since the first is just following. `cargo test -p moot-lab --test hostile three_silent --
 --nocapture` plays the first row: 20 s of chat over 1,200 channels and 45 s of quiet, on a virtual clock, with three of
 eight relays hiding everything from the reader. The second row is the same with eight times the messages. Each way marked
