@@ -27,6 +27,19 @@ So memory meets the goal, and time misses it by 1.2 to 2.4 times. Neither a brow
 **The floor** is an estimate. That screen needs the root, 4,140 editions, 230 grants and 50 admissions, about 0.7 MB. Decrypting and decoding that would take about 2 ms.
 We read twelve times as much, since a lookup takes a whole page of ours, and that one or two of SQLite's.
 
+### A real `moot status`
+
+A member who has just recovered `old-harbour`'s past, with six of its relays. Ours is a debug build and a0c9632e a release build, run in turns on four cores. a0c9632e says that it is too old for this community, but folds it.
+
+| | Until it ends | Processor | Memory |
+| --- | --- | --- | --- |
+| a0c9632e, three runs | 3.2 to 3.8 s | 2.9 to 3.3 s | 310 MB |
+| The start that makes the pages, one run | 7.9 s, with its first line at 5.7 | 7.7 s | 519 MB |
+| With pages, as first built, three runs | 3.3 to 5.0 s | 2.9 to 4.5 s | 244 MB |
+| With the links of the newest rotations followed, three runs | 2.1 to 2.4 s | 1.7 to 1.9 s | 125 MB |
+
+Her only key was that of a rotation beyond the last whole run, so each start followed every link again. `start_cost` missed that, since its member has every key. **The goal is still far off**, and the rest has not been traced.
+
 ## What each change gained alone
 
 | Change | Gain |
@@ -76,6 +89,7 @@ The random test checks it: a fold that was reopened many times must save to the 
 
 - A page that has been read stays in memory until the community is closed. A client that goes through everything ends up with what it held before.
 - The start that makes the pages keeps its whole fold in memory until it ends, and a short command ends only once they are written.
+- If a newcomer's key comes after her pages were made, each start follows all links until 128 more events have been saved.
 - What the last slice replaced is deleted only by the next save, which is probably most of that save's 1.1 s.
 - In a browser a save blocks the worker while it is written. After the first start of a release that is the whole fold.
 - The root has about one bit an event for each of some twenty sets, and an entry for each epoch whose text key is lacking.

@@ -29,9 +29,11 @@ pub struct Root {
     pub name: PageName,
     pub events: u64,
     pub epochs: u64,
+    /// The last serial of `control` whose links its keyring has followed.
+    pub links: u64,
 }
 
-codec_struct!(Root { name, events, epochs });
+codec_struct!(Root { name, events, epochs, links });
 
 /// What is stored beyond a root.
 pub struct Backlog {
@@ -47,6 +49,8 @@ pub struct Backlog {
 pub struct Slice {
     pub root: Option<Root>,
     rows: Vec<Row>,
+    /// The settled rows that make no whole run. A newcomer's only key is often that of a rotation among them.
+    pub tail: Vec<Row>,
     pub epochs: Vec<keys::Record>,
     last_paged: u64,
     /// The keys of those of the epochs' records that have yet to move.
@@ -71,6 +75,7 @@ impl Backlog {
         is_worth_it.then(|| Slice {
             root: self.root,
             rows: self.rows[..settled - settled % FOLD_RUN].to_vec(),
+            tail: self.rows[settled - settled % FOLD_RUN..settled].to_vec(),
             epochs: self.paged.1.iter().chain(&self.records).filter_map(epoch_in).collect(),
             last_paged: self.paged.0,
             moving: moving.map(|(key, _)| key.clone()).collect(),
@@ -102,7 +107,8 @@ impl Slice {
 
     pub fn root_named(&self, name: PageName) -> Root {
         let events = self.rows.last().map_or(self.root.unwrap_or_default().events, |row| row.0);
-        Root { name, events, epochs: self.last_paged + self.moving.len() as u64 }
+        let links = self.tail.last().map_or(events, |row| row.0);
+        Root { name, events, epochs: self.last_paged + self.moving.len() as u64, links }
     }
 }
 

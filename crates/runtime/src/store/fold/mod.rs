@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use folkmoot_client::{Saved, Write, keyring_record};
+use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::ids::{CommunityId, Scope};
 use folkmoot_protocol::paged::Folded;
 use tokio::sync::Notify;
@@ -194,12 +195,18 @@ fn warn_unsaved(error: &Error) {
 
 /// Takes a fold that has the slice's events.
 fn with_epochs(Folded { log, keyring }: Folded, slice: &Slice) -> Folded {
-    let mut keyring = keyring.resume(slice.epochs.iter().cloned(), &log);
+    let mut keyring = keyring.resume(slice.epochs.iter().cloned(), &followed_by(&log, &slice.tail));
     let is_opened =
         |&scope: &Scope| log.epoch(scope).is_some_and(|it| keyring.text_key(it).is_some());
     let scopes = Vec::from_iter(log.private_channels().map(Scope::Channel).filter(is_opened));
     keyring.survey(&log, &scopes);
     Folded { log, keyring }
+}
+
+fn followed_by(log: &Authority, rows: &[Row]) -> Authority {
+    let mut log = log.clone();
+    log.restore_all(rows.iter().map(|(_, event)| event.clone()));
+    log
 }
 
 /// Says whether the fold had room for all. If not, it must not be saved as having them.

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, Weak};
 use folkmoot_protocol::paged::{Disk, Folded, PageName, Pages};
 
 use super::backlog::{Root, epoch_in};
-use super::{Shared, restore};
+use super::{Shared, followed_by, restore};
 use crate::limits::FOLD_RUN;
 use crate::store::database::Database;
 use crate::{Result, lock};
@@ -72,10 +72,12 @@ impl Reader {
         }
         self.cache.is_due.notify_one();
         let mut rows = state.events_after(0, usize::MAX)?;
-        rows.retain(|&(serial, _)| serial <= self.root.events);
+        rows.retain(|&(serial, _)| serial <= self.root.links);
+        let tail = rows.split_off(rows.partition_point(|&(serial, _)| serial <= self.root.events));
         rows.chunks(FOLD_RUN).for_each(|run| _ = restore(&mut folded, run));
         let epochs = state.epochs_under(self.root)?;
-        folded.keyring = folded.keyring.resume(epochs.iter().filter_map(epoch_in), &folded.log);
+        let log = followed_by(&folded.log, &tail);
+        folded.keyring = folded.keyring.resume(epochs.iter().filter_map(epoch_in), &log);
         let (_, pages) = folded.save(&self.cache.file.key);
         Ok(pages.into_iter().map(|page| (page.name, page.bytes)).collect())
     }

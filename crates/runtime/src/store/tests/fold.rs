@@ -196,6 +196,21 @@ fn an_event_that_is_discarded_before_the_start_has_saved_is_not_in_the_pages() {
 }
 
 #[test]
+fn the_pages_have_all_that_a_newcomers_only_key_leads_to_though_they_lack_its_rotation() {
+    let device = Device::new(1_124, 8);
+    let (mut writes, mut epochs): (Vec<_>, Vec<_>) =
+        device.writes.concat().into_iter().partition(|write| matches!(write, Write::Control(_)));
+    writes.extend(epochs.pop());
+    let ((first, secret), (last, _)) = (&device.aged.epochs[0], device.aged.epochs.last().unwrap());
+    assert!(!device.aged.fold(1_024).is_placed(*last));
+    (_, _) = (device.store(writes), device.start());
+    for damage in ["", "DELETE FROM pages WHERE name NOT IN roots"] {
+        device.pages().execute_batch(damage).unwrap();
+        assert_eq!(device.start().keyring.text_key(*first), Some(&secret.text_key()));
+    }
+}
+
+#[test]
 fn epochs_that_are_opened_later_go_into_pages_too() {
     let device = Device::new(1_024, 8);
     let (events, epochs): (Vec<_>, Vec<_>) =
