@@ -45,3 +45,16 @@ would hold every community on it. The leak needs a restore of such a folder just
 
 **What is left.** A whole machine's snapshot, a container with no volume for the notes, an original that returns on another machine to a member whose log lacks the reset, clusters, and stock relays.
 Two unrelated folders that take turns at one address rename each other.
+
+## Notes only accuse
+
+The second row of the table above was [wrong](attacks-on-the-second-fixes.md#stale-note-blesses-a-copy): a folder can serve without its notes, and then be put back to the state that they describe.
+
+| Option | Verdict |
+| --- | --- |
+| Bless only the very same files, by inode | A copy that is put back in place has them too, as has an original that was moved aside and back |
+| Bless a copy while its original lies unchanged at the noted path | Sound, but `mv` and a new mount leave no original |
+| Refuse to start until the operator says which it was | A relay that is down needs a person, and one that is renamed heals by itself |
+| **Never bless** | Chosen. The files' dates decide, as in a0c9632e, and `moot relay moved` overrules them |
+
+The price is that `healthy-store-is-renamed` and `hard-link-renames-the-store` hold on every relay again. A note no longer has a date.

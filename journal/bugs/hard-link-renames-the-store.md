@@ -21,3 +21,5 @@ Going by the number of links was rejected: a link would then hide a restore.
 **Cost.** Two `fstat` calls a second.
 
 **Later.** A relay that has [its notes](../notes-outside-the-folder.md) keeps its name after a crash too. The expected failure is that of a store without them.
+
+**Later still.** [Notes bless no folder any more](../notes-outside-the-folder.md#notes-only-accuse), so this holds with them too.

@@ -12,3 +12,5 @@
 **Test.** `a_new_mode_and_a_new_neighbour_are_no_move`, in `crates/relay/src/store/tests.rs`, shows (b) and is expected to fail.
 
 **Later.** A relay that has [its notes](../notes-outside-the-folder.md) keeps its name in (b). For (a), and without notes, the operator can run `moot relay moved` before the start.
+
+**Later still.** [Notes bless no folder any more](../notes-outside-the-folder.md#notes-only-accuse), so this holds with them too.

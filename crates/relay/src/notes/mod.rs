@@ -1,13 +1,12 @@
 //! What a relay writes down outside its folder, so that a rollback of the folder does not take it along.
 //!
-//! One note for each store says how far it had come, and one for each address which store served there last. A missing note
-//! proves nothing (journal/notes-outside-the-folder.md).
+//! One note for each store says how far it had come, and one for each address which store served there last. Notes can show that
+//! a folder is behind, but never that it is whole: it may have served without them (journal/notes-outside-the-folder.md).
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use folkmoot_feeds::{Position, StoreId};
 use parking_lot::Mutex;
@@ -19,27 +18,12 @@ use crate::error::Error;
 use crate::event::to_hex;
 use crate::store::Tables;
 
-/// A note whose file has changed longer than this after the date in it has been put back from a copy.
-const SAME_WRITE: Duration = Duration::from_millis(250);
-
-/// What the notes say of a folder that is about to serve.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Finding {
-    /// It has all that was acknowledged under its name, whatever has been done to its files.
-    Whole,
-    /// Its store went on after this state, or another has served in its place since.
-    Behind,
-    Unknown,
-}
-
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Contents {
     address: String,
     /// The run, and the offset below which every envelope was on the disk.
     reached: Position,
     commits: u64,
-    /// Since the Unix epoch.
-    written_at: Duration,
 }
 
 /// The note of an address.
@@ -58,21 +42,13 @@ fn of_address(address: &str) -> String {
     format!("address-{}", address.replace(|it: char| !it.is_ascii_alphanumeric(), "-"))
 }
 
-impl Contents {
-    fn is_untouched(&self, file: &std::fs::Metadata) -> bool {
-        let changed = u64::try_from(file.ctime()).map(Duration::from_secs).unwrap_or_default()
-            + Duration::from_nanos(file.ctime_nsec().unsigned_abs());
-        changed.abs_diff(self.written_at) <= SAME_WRITE
-    }
-}
-
 /// A service's account often has a home that it cannot use.
 fn read<T: DeserializeOwned>(folder: &Path, name: &str) -> Option<T> {
     let warn = |error: &io::Error| tracing::warn!(%error, "cannot read in {}", folder.display());
     Slot::read(folder, name).inspect_err(warn).ok()?
 }
 
-/// Notes inside `data` would go back with it, and then call an old state whole. A service's account often has its home there.
+/// Notes inside `data` would go back with it, and so show nothing. A service's account often has its home there.
 pub fn is_apart(folder: &Path, data: &Path) -> bool {
     let folder = std::path::absolute(folder).unwrap_or_else(|_| folder.into());
     let nearest = folder.ancestors().find_map(|it| it.canonicalize().ok());
@@ -87,28 +63,15 @@ pub fn is_apart(folder: &Path, data: &Path) -> bool {
     !is_inside
 }
 
-pub fn examine(folder: &Path, address: SocketAddr, tables: &Tables) -> Result<Finding, Error> {
-    let Some(run) = tables.last_run()? else { return Ok(Finding::Unknown) };
-    let (name, address) = (of_store(run.store()), address.to_string());
-    let Some(note) = read::<Contents>(folder, &name) else { return Ok(Finding::Unknown) };
-    let last_here = match read(folder, &of_address(&address)) {
-        Some(Place::LastServedBy(store)) => Some(StoreId(store)),
-        Some(Place::Shared) | None => None,
-    };
+/// Whether the folder's store went on after this state, or another has served in its place since.
+pub fn is_behind(folder: &Path, address: SocketAddr, tables: &Tables) -> Result<bool, Error> {
+    let Some(run) = tables.last_run()? else { return Ok(false) };
+    let Some(note) = read::<Contents>(folder, &of_store(run.store())) else { return Ok(false) };
     // A store that is new to this address has had no place here for another to take.
-    let was_here = note.address == address;
-    if !tables.has_reached(note.reached)?
-        || tables.commits()? < note.commits
-        || was_here && last_here.is_some_and(|it| it != run.store())
-    {
-        return Ok(Finding::Behind);
-    }
-    // A copy that serves elsewhere must not take the name from its original.
-    let is_whole = was_here
-        && last_here.is_some()
-        && note.reached.incarnation == run
-        && note.is_untouched(&folder.join(name).metadata()?);
-    Ok(if is_whole { Finding::Whole } else { Finding::Unknown })
+    let is_replaced = note.address == address.to_string()
+        && read(folder, &of_address(&note.address))
+            .is_some_and(|it| matches!(it, Place::LastServedBy(other) if other != run.store().0));
+    Ok(is_replaced || !tables.has_reached(note.reached)? || tables.commits()? < note.commits)
 }
 
 /// The note of the store that is serving.
@@ -129,15 +92,11 @@ struct State {
 
 impl State {
     fn write(&mut self) -> io::Result<()> {
-        self.contents.written_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         self.is_synced = false;
         self.slot.write(&self.contents)
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        if !self.contents.is_untouched(&self.slot.0.metadata()?) {
-            self.write()?;
-        }
         if !std::mem::replace(&mut self.is_synced, true) {
             self.slot.sync()?;
         }
@@ -156,13 +115,11 @@ impl Note {
         std::fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let (store, address) = (reached.incarnation.store(), address.to_string());
         let (slot, place) = (Slot::open(folder, &of_store(store))?, of_address(&address));
-        let contents = Contents { address, reached, commits, written_at: Duration::ZERO };
+        let contents = Contents { address, reached, commits };
         let mut state = State { slot, contents, is_synced: false };
-        state.sync()?;
-        if read(folder, &place) != Some(Place::Shared)
-            && let Err(error) = disk::write_value(folder, &place, &Place::LastServedBy(store.0))
-        {
-            return disk::remove(folder, &of_store(store)).and(Err(error));
+        state.write().and_then(|()| state.sync())?;
+        if read(folder, &place) != Some(Place::Shared) {
+            disk::write_value(folder, &place, &Place::LastServedBy(store.0))?;
         }
         Ok(Self { folder: folder.into(), store, state: Some(state).into() })
     }
@@ -188,16 +145,13 @@ impl Note {
         });
     }
 
-    /// The relay serves on without its note. One that had stopped short would call an old copy whole.
+    /// The relay serves on without its note. What that says so far stays true.
     fn attempt(&self, work: impl FnOnce(&mut State) -> Result<(), Error>) {
         let mut state = self.state.lock();
         if let Some(Err(error)) = state.as_mut().map(work) {
             let path = self.folder.join(of_store(self.store));
             tracing::warn!(%error, "cannot keep {} up to date", path.display());
             *state = None;
-            if let Err(error) = std::fs::remove_file(&path) {
-                tracing::error!(%error, "delete {} before the next start", path.display());
-            }
         }
     }
 }

@@ -144,29 +144,51 @@ fn a_folder_in_whose_place_another_has_served_takes_a_new_name() {
         let machine = Machine::new();
         crate::backup(&machine.path("data"), &machine.path("backup")).unwrap();
         machine.copy("-a", "data", "copy");
-        // The backup has opened the folder, and the copy is whole.
-        assert_eq!(machine.serve(other) == machine.first, other == "copy");
+        assert_ne!(machine.serve(other)["id"], machine.first["id"]);
         machine.assert_rolled_back(&machine.serve("data"));
     }
 }
 
 #[test]
-fn a_whole_folder_keeps_its_name_whatever_is_done_to_its_files() {
+fn a_whole_folder_keeps_its_name_if_it_is_linked_or_the_operator_says_that_it_has_moved() {
     let machine = Machine::new();
-    // As after a kill.
-    fs::remove_file(machine.path("data/stopped")).unwrap();
     machine.copy("-al", "data", "links");
     assert_eq!(machine.serve("data"), machine.first);
 
-    run("chmod", "-R", [Path::new("go-rwx"), &machine.path("data")]);
-    fs::write(machine.path("neighbour"), []).unwrap();
-    assert_eq!(machine.serve("data"), machine.first);
-
-    run("mv", "-T", [&machine.path("data"), &machine.path("moved")]);
-    assert_eq!(machine.serve("moved"), machine.first);
-
-    machine.copy("-r", "moved", "other disk");
+    machine.copy("-r", "data", "other disk");
+    assert!(crate::keep_name(&machine.path("other disk")).unwrap());
     assert_eq!(machine.serve("other disk"), machine.first);
+}
+
+/// As under an earlier release, or another account.
+#[test]
+fn a_note_blesses_no_old_state_of_a_folder_that_has_served_without_it() {
+    for way in ["in place", "copied back", "moved back"] {
+        let machine = Machine::new();
+        let [data, copy] = ["data", "copy"].map(|name| machine.path(name));
+        machine.copy("-a", "data", "copy");
+        let served = if way == "moved back" { "copy" } else { "data" };
+        let relay =
+            Relay::start(Config { listen: machine.address, ..Config::new(machine.path(served)) })
+                .unwrap();
+        save(&relay);
+        relay.stop();
+        match way {
+            "in place" => {
+                fs::remove_dir_all(data.join("keyspaces")).unwrap();
+                machine.copy("-a", "copy", "data");
+            }
+            "copied back" => {
+                fs::remove_dir_all(&data).unwrap();
+                run("mv", "-T", [&copy, &data]);
+            }
+            _ => {
+                run("mv", "-T", [&data, &machine.path("aside")]);
+                run("mv", "-T", [&machine.path("aside"), &data]);
+            }
+        }
+        assert_ne!(machine.serve("data")["id"], machine.first["id"], "{way}");
+    }
 }
 
 #[test]
