@@ -58,3 +58,9 @@ The second row of the table above was [wrong](attacks-on-the-second-fixes.md#sta
 | **Never bless** | Chosen. The files' dates decide, as in a0c9632e, and `moot relay moved` overrules them |
 
 The price is that `healthy-store-is-renamed` and `hard-link-renames-the-store` hold on every relay again. A note no longer has a date.
+
+## A store takes a place by saving something
+
+A second on a mistyped `--data` renamed the real store. Now an address's note lists the stores that have started there, and a run's first commit strikes out the others.
+Two folders that both save events still rename each other. We weighed comparing the addresses that each had been sent. But a member can give an empty relay a channel's first post before she gives it the log,
+and the returning store would then pass for unrelated while it lacks that post.

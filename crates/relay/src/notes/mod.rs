@@ -1,6 +1,6 @@
 //! What a relay writes down outside its folder, so that a rollback of the folder does not take it along.
 //!
-//! One note for each store says how far it had come, and one for each address which store served there last. Notes can show that
+//! One note for each store says how far it had come, and one for each address which stores lack nothing that was saved there. Notes can show that
 //! a folder is behind, but never that it is whole: it may have served without them (journal/notes-outside-the-folder.md).
 
 use std::io;
@@ -27,11 +27,24 @@ struct Contents {
 }
 
 /// The note of an address.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 enum Place {
-    LastServedBy([u8; 4]),
+    /// It has saved something there, and no other has started there since.
+    SavedBy([u8; 4]),
     /// Two stores have served there at once, so the notes are shared between machines or containers.
     Shared,
+    /// The last that saved something there, and those that have started there since, in the order of their last starts.
+    ServedBy(Vec<[u8; 4]>),
+}
+
+/// `None` if the address is shared.
+fn stores(place: Option<Place>) -> Option<Vec<[u8; 4]>> {
+    match place {
+        None => Some(Vec::new()),
+        Some(Place::SavedBy(store)) => Some(vec![store]),
+        Some(Place::ServedBy(stores)) => Some(stores),
+        Some(Place::Shared) => None,
+    }
 }
 
 fn of_store(store: StoreId) -> String {
@@ -63,14 +76,14 @@ pub fn is_apart(folder: &Path, data: &Path) -> bool {
     !is_inside
 }
 
-/// Whether the folder's store went on after this state, or another has served in its place since.
+/// Whether the folder's store went on after this state, or another has saved something in its place since.
 pub fn is_behind(folder: &Path, address: SocketAddr, tables: &Tables) -> Result<bool, Error> {
     let Some(run) = tables.last_run()? else { return Ok(false) };
     let Some(note) = read::<Contents>(folder, &of_store(run.store())) else { return Ok(false) };
     // A store that is new to this address has had no place here for another to take.
     let is_replaced = note.address == address.to_string()
-        && read(folder, &of_address(&note.address))
-            .is_some_and(|it| matches!(it, Place::LastServedBy(other) if other != run.store().0));
+        && stores(read(folder, &of_address(&note.address)))
+            .is_some_and(|all| !all.is_empty() && !all.contains(&run.store().0));
     Ok(is_replaced || !tables.has_reached(note.reached)? || tables.commits()? < note.commits)
 }
 
@@ -88,6 +101,7 @@ struct State {
     slot: Slot,
     contents: Contents,
     is_synced: bool,
+    has_saved: bool,
 }
 
 impl State {
@@ -116,10 +130,12 @@ impl Note {
         let (store, address) = (reached.incarnation.store(), address.to_string());
         let (slot, place) = (Slot::open(folder, &of_store(store))?, of_address(&address));
         let contents = Contents { address, reached, commits };
-        let mut state = State { slot, contents, is_synced: false };
+        let mut state = State { slot, contents, is_synced: false, has_saved: false };
         state.write().and_then(|()| state.sync())?;
-        if read(folder, &place) != Some(Place::Shared) {
-            disk::write_value(folder, &place, &Place::LastServedBy(store.0))?;
+        if let Some(mut all) = stores(read(folder, &place)) {
+            all.retain(|&other| other != store.0);
+            all.push(store.0);
+            disk::write_value(folder, &place, &Place::ServedBy(all))?;
         }
         Ok(Self { folder: folder.into(), store, state: Some(state).into() })
     }
@@ -129,20 +145,33 @@ impl Note {
         self.attempt(|state| {
             (state.contents.reached.offset, state.contents.commits) =
                 (tables.next_offset()?, tables.commits()?);
-            Ok(state.write()?)
+            state.write()?;
+            if !std::mem::replace(&mut state.has_saved, true) {
+                let place = of_address(&state.contents.address);
+                if self.has_its_place(&place)? {
+                    disk::write_value(&self.folder, &place, &Place::SavedBy(self.store.0))?;
+                }
+            }
+            Ok(())
         });
     }
 
     /// To be called every second or so.
     pub fn sync(&self) {
         self.attempt(|state| {
-            let place = of_address(&state.contents.address);
-            let last_here = Slot::read(&self.folder, &place)?;
-            if matches!(last_here, Some(Place::LastServedBy(store)) if store != self.store.0) {
-                disk::write_value(&self.folder, &place, &Place::Shared)?;
-            }
+            self.has_its_place(&of_address(&state.contents.address))?;
             Ok(state.sync()?)
         });
+    }
+
+    /// If another store has started at its address meanwhile, that is marked as shared.
+    fn has_its_place(&self, place: &str) -> io::Result<bool> {
+        let Some(all) = stores(Slot::read(&self.folder, place)?) else { return Ok(false) };
+        let is_shared = all.last().is_some_and(|&last| last != self.store.0);
+        if is_shared {
+            disk::write_value(&self.folder, place, &Place::Shared)?;
+        }
+        Ok(!is_shared)
     }
 
     /// The relay serves on without its note. What that says so far stays true.

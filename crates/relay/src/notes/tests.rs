@@ -150,6 +150,16 @@ fn a_folder_in_whose_place_another_has_served_takes_a_new_name() {
 }
 
 #[test]
+fn one_that_has_saved_nothing_there_takes_no_name_away() {
+    let machine = Machine::new();
+    let idle = |name| store_of(&machine.start(name));
+    let mistyped = idle("mistyped");
+    assert_eq!([idle("data"), idle("data")].each_ref(), [&machine.first; 2]);
+    assert_eq!(machine.serve("mistyped")["id"], mistyped["id"]);
+    machine.assert_rolled_back(&machine.serve("data"));
+}
+
+#[test]
 fn a_whole_folder_keeps_its_name_if_it_is_linked_or_the_operator_says_that_it_has_moved() {
     let machine = Machine::new();
     machine.copy("-al", "data", "links");
