@@ -27,6 +27,10 @@ A post that is found is listed as unconfirmed, as before. Offering the found env
 
 Staff who may ban and not rotate wait for a steward after such a ban. No preset is like that.
 
+If the removal is held, or turns out void, the posts and edits that were waiting behind it [went out to its target](attacks-on-the-second-fixes.md#post-passes-a-held-ban). Those are now held, where the target could read them.
+Later ones go, so that she is not silenced until she looks at her outbox.
+Seed 1 under load met this at once, and `sends_complete` called the two held posts stuck. The black box now excuses a held post whose device had been given a removal before it that was not saved.
+
 ## Reactions
 
 A reaction is now a subject of its own, by post and emoji, and is held behind a contrary one that its device had not seen.

@@ -26,6 +26,8 @@ const SENT_BEFORE: &str =
 const EDITED: &str = "you edited that message on another device while this waited";
 const REACTED: &str = "you did the opposite with that reaction on another device while this waited";
 pub const ITS_POST_IS_HELD: &str = "the message that it belongs to is held";
+pub const REMOVAL_FAILED: &str =
+    "a kick or ban that you gave before it has not taken effect, so its target would read this";
 const NAME_TAKEN: &str = "another channel or role was given that name while it waited";
 const ASKED_OTHERWISE: &str = "you asked for the opposite on another device while it waited";
 const BLOCKED: &str = "you blocked them on another device while it waited";

@@ -24,6 +24,7 @@ use folkmoot_protocol::{codec_enum, codec_struct};
 pub use self::basis::{Basis, Rival, Subject};
 pub use self::overtaken::{Known, bears_on};
 use self::reading::Reading;
+pub use self::removals::FailedRemoval;
 use crate::core::Core;
 use crate::io::{Amended, Recent, Toggle};
 use crate::limits::{AMENDED_POSTS, WATCHED};
@@ -208,6 +209,8 @@ pub struct Queue {
     pub decided: BTreeMap<Scope, u64>,
     /// See [`Key::LateRemoval`].
     pub late_removals: BTreeSet<EventId>,
+    /// Their messages have yet to be held.
+    pub failed_removals: Vec<FailedRemoval>,
     /// When the member's last amendment of each of some posts was written.
     amended: Recent<MessageId, u64>,
 }
@@ -226,6 +229,7 @@ impl Default for Queue {
             is_away: true,
             decided: BTreeMap::new(),
             late_removals: BTreeSet::new(),
+            failed_removals: Vec::new(),
             amended: Recent::new(AMENDED_POSTS),
         }
     }
@@ -350,6 +354,10 @@ impl Queue {
         entry.item.store(core);
         let item = entry.item.clone();
         self.held.insert(id);
+        // All of a copied home's work is held.
+        if item.held.as_deref() != Some(judge::COPIED) {
+            self.note_held(&item);
+        }
         self.stop(core, &item);
     }
 

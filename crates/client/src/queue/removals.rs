@@ -2,24 +2,39 @@
 //!
 //! After a prompt one, its author is told that the account can read until the key changes. After a late one nobody is there to be
 //! told, and she may have written more in the belief that it was out. So this device seals nothing until the key has changed.
+//! If the removal fails, what she wrote behind it is held.
 
 use std::collections::BTreeSet;
 
 use folkmoot_protocol::control::{Action, ControlEvent};
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
-use super::Queue;
+use super::{Item, Queue};
 use crate::core::Core;
 use crate::log::fold::Fold;
 use crate::record::Key;
 use crate::{StaffCommand, WorkId};
 
-fn removes(command: &StaffCommand) -> bool {
+/// A kick or a ban that has been held or is void.
+#[derive(Debug)]
+pub struct FailedRemoval {
+    pub scope: Scope,
+    pub targets: Vec<MemberKey>,
+    /// The messages that were waiting behind it.
+    pub messages: BTreeSet<WorkId>,
+}
+
+fn removed(command: &StaffCommand) -> Option<(Scope, &[MemberKey])> {
     match command {
-        StaffCommand::Revoking { removal, .. } => removes(removal),
-        StaffCommand::Ban { .. } | StaffCommand::Kick { scope: Scope::Community, .. } => true,
-        _ => false,
+        StaffCommand::Revoking { removal, .. } => removed(removal),
+        StaffCommand::Ban { targets, .. } => Some((Scope::Community, targets)),
+        StaffCommand::Kick { scope, targets, .. } => Some((*scope, targets)),
+        _ => None,
     }
+}
+
+fn removes(command: &StaffCommand) -> bool {
+    matches!(removed(command), Some((Scope::Community, _)))
 }
 
 impl Queue {
@@ -31,6 +46,19 @@ impl Queue {
     /// Whether one has yet to be signed.
     pub fn has_late_removal(&self, core: &Core) -> bool {
         self.active().any(|it| it.command().is_some_and(removes) && self.is_late(core, it.id))
+    }
+
+    /// For an item that is being held.
+    pub(super) fn note_held(&mut self, item: &Item) {
+        if let Some((scope, targets)) = item.command().and_then(removed) {
+            let messages = self.going_messages(|it| it.place > item.place);
+            self.failed_removals.push(FailedRemoval { scope, targets: targets.into(), messages });
+        }
+    }
+
+    fn going_messages(&self, picks: impl Fn(&Item) -> bool) -> BTreeSet<WorkId> {
+        let going = self.items().filter(|it| it.is_message() && it.held.is_none());
+        going.filter(|it| picks(it)).map(|it| it.id).collect()
     }
 
     /// For an event of ours that was signed late, or has been slow to be saved.
@@ -53,6 +81,16 @@ impl Queue {
     ) -> bool {
         if self.late_removals.is_empty() {
             return false;
+        }
+        let is_void = |id: &EventId| {
+            fold.is_settled() && fold.authority.verdict(*id).is_some_and(|it| !it.counts())
+        };
+        for id in Vec::from_iter(self.late_removals.extract_if(.., is_void)) {
+            core.io.delete(Key::LateRemoval(id));
+            let event = fold.authority.event(id);
+            let targets = event.map(|it| it.action().removed().to_vec()).unwrap_or_default();
+            let messages = self.going_messages(|it| self.is_late(core, it.id));
+            self.failed_removals.push(FailedRemoval { scope: Scope::Community, targets, messages });
         }
         let pending = fold.authority.pending_removals(Scope::Community);
         let pending = BTreeSet::from_iter(pending.iter().map(|it| it.event.id()));

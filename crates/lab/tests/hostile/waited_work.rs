@@ -140,6 +140,37 @@ fn a_post_behind_a_prompt_or_cancelled_ban_changes_no_key() {
     }
 }
 
+#[test]
+fn a_post_behind_a_ban_that_fails_is_held_until_its_author_resumes_it() {
+    for (was_signed, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut moot = audited(3, true);
+        if was_signed {
+            moot.swallowing = vec![0, 1, 2];
+            moot.command(MEG, Command::Staff(ban(moot.key(XAN))));
+            moot.wait(2);
+            go_offline(&mut moot, MEG);
+            moot.swallowing.clear();
+            moot.wait(15);
+        } else {
+            go_offline(&mut moot, MEG);
+            moot.command(MEG, Command::Staff(ban(moot.key(XAN))));
+        }
+        let post = send(&mut moot, MEG, Body::text(SECRET));
+        moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+        moot.wait(30);
+        if restarts {
+            moot.restart_with_records(MEG);
+        }
+        reconnect(&mut moot, MEG);
+        send(&mut moot, MEG, Body::text("later"));
+        moot.wait(10);
+        assert_eq!(readable_by(&moot, XAN), ["later"], "{was_signed} {restarts}");
+        moot.command(MEG, Command::ResumeWork(post.into()));
+        moot.wait(10);
+        assert!(moot.shown(YUL).contains(&SECRET), "{was_signed} {restarts}");
+    }
+}
+
 pub fn admit_without_history(moot: &mut Moot) -> usize {
     let terms = InviteTerms { withholds_history: true, ..InviteTerms::default() };
     let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else {
