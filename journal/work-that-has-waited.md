@@ -14,6 +14,8 @@ The queue held every such post, and every deletion too. That happened in 3 of th
 | Look under the first 16 keys, as a0c9632e did | It misses a copy that was sent later |
 | **Look under every key since it was queued, 16 to a search** | Chosen. A private channel takes each pair of batches. It is done only if the audience has grown |
 
+The search passed over a key that had not come within 10 s, and the post then counted as checked. It now waits for each key since the post was given, and after 60 s the post is held.
+
 A post that is found is listed as unconfirmed, as before. Offering the found envelope again would let it be called saved, but was not built.
 
 ## A post behind a queued ban

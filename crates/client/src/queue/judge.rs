@@ -19,7 +19,7 @@ use crate::{Refusal, StaffCommand, View, Work, WorkId};
 pub const COPIED: &str = "it was queued before this home was copied, moved or restored";
 pub const LAPSED: &str = "the role or your standing changed before a steward answered";
 pub const UNCHECKED: &str =
-    "the relays did not show whether you have changed its message elsewhere";
+    "the relays did not show whether you have sent or changed that elsewhere";
 const REMOVED: &str = "you left or were removed while it waited";
 const SENT_BEFORE: &str =
     "it has been sent before, and a new copy would reach members who came since";

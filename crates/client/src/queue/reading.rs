@@ -23,7 +23,8 @@ use crate::log::fold::Fold;
 use crate::membership::decisions::Position;
 use crate::net::{Need, Purpose, Search, SearchId};
 use crate::outbox::Outbox;
-use crate::outbox::own_posts::{awaits_secrets, in_batches, search};
+use crate::outbox::own_posts::{awaits_secrets, in_batches, in_use, search};
+use crate::outbox::resending::keyed_by;
 use crate::sync::Readiness;
 use crate::wake::{Change, Part};
 use crate::withdrawals::Withdrawals;
@@ -57,6 +58,8 @@ struct Look {
     items: Vec<WorkId>,
     /// For [`Topic::Own`], the epochs that are still to be searched. The last batch is the present one.
     batches: Vec<[Vec<EventId>; 2]>,
+    /// Those of them that the member can have sent these items under. No batch is searched without their keys.
+    needed: BTreeSet<EventId>,
     search: Option<SearchId>,
     again_at: Duration,
 }
@@ -253,11 +256,17 @@ fn looks<'a>(
 ) -> BTreeMap<Topic, Look> {
     let (amendable, mut looks) = (outbox.amendable(core), BTreeMap::new());
     let mut want = |item: &Item, topic, since| {
-        let (items, batches) = (Vec::new(), Vec::new());
-        let new = Look { since, items, batches, search: None, again_at: core.io.now };
+        let (items, batches, needed) = Default::default();
+        let new = Look { since, items, batches, needed, search: None, again_at: core.io.now };
         let look = looks.entry(topic).or_insert(new);
         look.since = look.since.min(since);
         look.items.push(item.id);
+        if let Topic::Own(channel) = topic {
+            let since_given = keyed_by(channel.scope()).flat_map(|it| in_use(fold, it, since));
+            look.needed
+                .extend(since_given.filter(|&it| !item.basis.log.includes(&fold.authority, it)));
+            look.needed.extend(item.first_epochs(fold, channel));
+        }
     };
     for item in items {
         // No later than it was given. Its device's clock may have been fast, but the log's dates were given online.
@@ -331,8 +340,15 @@ impl Look {
         channel: ChannelId,
     ) -> bool {
         while let Some(under) = self.batches.last() {
+            let is_lacking = |epoch: &EventId| {
+                self.needed.contains(epoch)
+                    && keys.keyring.secret(*epoch).is_none()
+                    && missing_keys::is_owed(core, fold, keys, *epoch)
+            };
+            let lacks_one = under.iter().flatten().any(is_lacking);
             if awaits_secrets(core, fold, (keys, epochs), under)
                 && !core.io.due(self.again_at + HISTORY_KEY_WAIT)
+                || lacks_one
             {
                 return true;
             }

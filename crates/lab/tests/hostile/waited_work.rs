@@ -6,6 +6,7 @@ use folkmoot_client::{Command, Event, InviteTerms, Outcome, Queued, StaffCommand
 use folkmoot_protocol::control::{Action, Permissions, Rank};
 use folkmoot_protocol::ids::{MessageId, Scope};
 use folkmoot_protocol::message::Body;
+use folkmoot_protocol::wire::Payload;
 
 use crate::member_roles::{audited, view};
 use crate::moot::*;
@@ -13,7 +14,7 @@ use crate::moves::{VAULT, stop, with_a_private_channel};
 use crate::old_decisions::{ban, set_steward};
 use crate::queued_work::{Backup, back_up};
 use crate::successions::readable_by;
-use crate::traffic::BOTH_KINDS;
+use crate::traffic::{BOTH_KINDS, withhold};
 
 const SECRET: &str = "the door code is 4711";
 
@@ -240,6 +241,35 @@ fn a_rolled_back_disk_resends_no_post_however_many_keys_later_it_was_saved() {
         let nia = admit_without_history(&mut moot);
         roll_back(&mut moot, MEG, backup);
         assert_eq!((readable_by(&moot, nia), queue(&moot, MEG)), (vec![], vec![]), "{feeds}");
+    }
+}
+
+#[test]
+fn nor_if_its_keys_come_late_or_not_at_all() {
+    for (feeds, late_s) in [(false, 0), (true, 0), (false, 90)] {
+        let mut moot = audited(3, feeds);
+        go_offline(&mut moot, MEG);
+        send(&mut moot, MEG, Body::text(SECRET));
+        moot.wait(1);
+        let backup = back_up(&moot, MEG);
+        rotate(&mut moot, 1);
+        reconnect(&mut moot, MEG);
+        assert!(moot.shown(YUL).contains(&SECRET));
+        stop(&mut moot, [MEG]);
+        let nia = admit_without_history(&mut moot);
+        let control = moot.address.control.clone();
+        let lies = withhold(&mut moot, move |it| {
+            let payload = it.envelope().and_then(|envelope| control.open(&envelope.content).ok());
+            matches!(payload, Some(Payload::Piece(_) | Payload::Delivery(_)))
+        });
+        roll_back(&mut moot, MEG, backup);
+        moot.wait(late_s);
+        lies.assert_told();
+        moot.tamper = Box::new(|passing| vec![passing.frame]);
+        moot.wait(180);
+        send(&mut moot, MEG, Body::text("later"));
+        moot.wait(10);
+        assert_eq!(readable_by(&moot, nia), ["later"], "{feeds} {late_s}");
     }
 }
 
