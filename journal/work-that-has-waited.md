@@ -37,7 +37,7 @@ Seed 1 under load met this at once, and `sends_complete` called the two held pos
 
 A reaction is now a subject of its own, by post and emoji, and is held behind a contrary one that its device had not seen.
 Counting toggles in place of dates needs no question, but lets the device that toggled more often win, even with true clocks.
-Reactions have no address of their own, so one that has waited costs a search for the member's own messages in that channel. If that fails it goes all the same.
+Reactions have no address of their own, so one that has waited costs a search for the member's own messages in that channel. If that fails it is held, as an edit is. At first it went all the same, and so by its date.
 
 Writing this showed that an edit of a held post was cancelled as it was given, by the rule that an edit replaces the held ones.
 

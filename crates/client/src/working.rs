@@ -410,10 +410,7 @@ impl Client {
             (Verdict::Ended(refusal), &Work::Message { id, .. }) => {
                 self.outbox.give_up(&mut self.core, id, refusal)
             }
-            // A reaction is not worth a question to which there may be no reason.
-            _ if !is_checked && item.toggle.is_none() => {
-                return Some((id, judge::UNCHECKED.into()));
-            }
+            _ if !is_checked => return Some((id, judge::UNCHECKED.into())),
             // It may yet have to wait for its turn.
             _ if item.wish().is_some() => {
                 let mut item = item.clone();

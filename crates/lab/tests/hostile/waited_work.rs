@@ -14,7 +14,7 @@ use crate::moves::{VAULT, stop, with_a_private_channel};
 use crate::old_decisions::{ban, set_steward};
 use crate::queued_work::{Backup, back_up};
 use crate::successions::readable_by;
-use crate::traffic::{BOTH_KINDS, withhold};
+use crate::traffic::{BOTH_KINDS, general_address, withhold};
 
 const SECRET: &str = "the door code is 4711";
 
@@ -369,6 +369,31 @@ fn an_offline_reaction_is_held_only_behind_a_contrary_one_whatever_the_clock() {
         moot.command(laptop, Command::ResumeWork(id));
         moot.wait(10);
         assert!(has_reacted(&moot, "a") && queue(&moot, laptop).is_empty());
+    }
+}
+
+#[test]
+fn nor_does_it_go_if_the_relays_do_not_show_whether_there_is_one() {
+    for feeds in BOTH_KINDS {
+        let mut moot = audited(3, feeds);
+        let (to, laptop) = (send(&mut moot, YUL, Body::text("post")), moot.second_device(XAN));
+        moot.wait(10);
+        go_offline(&mut moot, laptop);
+        moot.members[laptop].fast_ms = 3_600_000;
+        moot.restart_with_records(laptop);
+        for (device, on) in [(laptop, true), (XAN, true), (XAN, false)] {
+            send(&mut moot, device, Body::React { to, emoji: "a".into(), on });
+            moot.wait(12);
+        }
+        let address = general_address(&mut moot);
+        let lies = withhold(&mut moot, move |it| it.member == laptop && it.cause.reads(address));
+        reconnect(&mut moot, laptop);
+        moot.wait(60);
+        lies.assert_told();
+        assert!(!has_reacted(&moot, "a"), "{feeds}");
+        // A relay with feeds that leaves a request open is dialled again, and so the reading begins again.
+        let held = Vec::from_iter(queue(&moot, laptop).iter().map(|it| it.held.is_some()));
+        assert_eq!(held, [!feeds]);
     }
 }
 
