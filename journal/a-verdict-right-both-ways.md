@@ -24,6 +24,11 @@ We guessed at a race within one second. In fact a list of relays counted for 30 
 | **After the switch, a change of owner is an action that earlier programs cannot read.** They never learn of the heir, so they stay stopped | `heir-unstops-older-programs` | The heir signing the switch again: earlier programs go on until she has been online |
 | **A search or an export always fetches the last 15 s, and asks again for time that it had found lost** | `search-lacks-the-newest-post`, and one cause of `untraced-false-alarms` | |
 
+## A purge ends her word after all
+
+Keeping a purged member's earlier tallies let a read exit with 0 without a post that she had left out (`purge-keeps-a-false-tally`). No reader can tell whether she did, and a warning would leave the exit code wrong.
+So they count for nothing again, and the owner's acceptance ends the doubt, as for a thief's keys. It arises only if nobody else tallied that time and most of its relays have since been replaced. A ban without a purge keeps her tallies.
+
 ## What an early tally risks
 
 A post can reach the relays some seconds after its date, and so after an early tally has claimed that date. If its holders are then replaced one at a time, each refill copies it. If they are replaced at once, the seconds just before that are untallied,

@@ -359,14 +359,8 @@ impl Audit {
             BTreeMap::from_iter(evidence.relays.keys().map(|url| (source(url), url)))
         });
         let check = |&(signer, ref tally): &(MemberKey, Tally)| {
-            // Nobody can tally again what only a purged member had. But her word counts for no later time, and raises no alarm.
-            let purged_at = rules::is_purged(authority, signer).then(|| {
-                let removals = authority.removals(Scope::Community, signer);
-                removals.iter().map(|it| it.event.at()).max().unwrap_or(0)
-            });
             let [read, read_after_loss] = [&own, &after_loss].map(|urls| {
                 let read = tally.read.iter();
-                let read = read.filter_map(|it| it.within(&(0..=purged_at.unwrap_or(u64::MAX))));
                 Vec::from_iter(
                     read.filter_map(|it| Some(((*urls.get(&it.source)?).clone(), it.seconds()))),
                 )
@@ -382,13 +376,13 @@ impl Audit {
             };
             let dates = kept.first().zip(kept.last()).map(|(&first, &last)| first..=last);
             let shows_loss = dates.filter(|dates| {
-                purged_at.is_none()
-                    && has_been_staff(authority, signer)
-                    && !may_be_elsewhere(dates.clone())
+                has_been_staff(authority, signer) && !may_be_elsewhere(dates.clone())
             });
             Checked { signer, shows_loss, read, read_after_loss, missing }
         };
-        self.tallies.values().map(check).collect()
+        // A purged member may have left posts out, so her word neither accounts for a relay nor raises an alarm.
+        let believed = self.tallies.values().filter(|it| !rules::is_purged(authority, it.0));
+        believed.map(check).collect()
     }
 }
 

@@ -137,7 +137,7 @@ fn an_acceptance_outlasts_a_move_and_wipes_in_turn() {
 }
 
 #[test]
-fn the_tallies_of_someone_who_is_purged_still_account_for_her_time() {
+fn time_that_only_someone_who_is_purged_has_tallied_is_in_doubt_until_the_owner_accepts_it() {
     let mut moot = with_a_quiet_channel(3);
     stop_everyone(&mut moot);
     set_steward(&mut moot, ANN, true);
@@ -145,14 +145,34 @@ fn the_tallies_of_someone_who_is_purged_still_account_for_her_time() {
     wipe_in_turn(&mut moot, 75);
     stop_everyone(&mut moot);
     moot.restart_with_records(OWNER);
+    assert_eq!(firm_gaps(&mut moot), []);
     let (targets, reason) = (vec![moot.key(ANN)], String::new());
     moot.order(OWNER, StaffCommand::Ban { targets, purge: true, reason });
+    moot.wait(30);
+    let (general, now_s) = (moot.general(), moot.unix_s());
+    assert!(loss(&mut moot, general).is_some(), "she may have left a post out");
+    accept(&mut moot, now_s);
     moot.wait(30);
     assert_eq!(firm_gaps(&mut moot), []);
     wipe(&mut moot, [0]);
     moot.wait(60);
     stop(&mut moot, [1]);
-    assert_eq!(firm_gaps(&mut moot), [], "a refill copies them");
+    assert_eq!(firm_gaps(&mut moot), []);
+}
+
+#[test]
+fn a_purge_of_the_only_tallier_leaves_no_doubt_while_most_relays_have_their_stores() {
+    let mut moot = with_a_quiet_channel(3);
+    stop_everyone(&mut moot);
+    set_steward(&mut moot, ANN, true);
+    post(&mut moot, "while only Ann tallies");
+    wipe(&mut moot, [0]);
+    moot.wait(75);
+    stop_everyone(&mut moot);
+    moot.restart_with_records(OWNER);
+    let (targets, reason) = (vec![moot.key(ANN)], String::new());
+    moot.order(OWNER, StaffCommand::Ban { targets, purge: true, reason });
+    assert_eq!(firm_gaps(&mut moot), []);
 }
 
 #[test]
