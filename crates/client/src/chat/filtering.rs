@@ -69,7 +69,7 @@ impl Filtering {
                 self.count((author, Lane::Fetched), &as_dated, (&filters, set_by)).is_none()
             });
         let links = match posting.gist {
-            Some(Gist::Links(links)) => Some(links),
+            Some(Gist::Links { links, .. }) => Some(links),
             _ => None,
         };
         let is_watched = self.is_guarding && !is_direct && held.way != Way::History;

@@ -7,7 +7,7 @@ use folkmoot_protocol::message::{Body, Content};
 use smallvec::SmallVec;
 
 use crate::PostMark;
-use crate::limits::{GREETING_BYTES, PACE_USES};
+use crate::limits::{GREETING_BYTES, PACE_USES, PAGE_REPEATS};
 use crate::log::filters::{self, Filters, Limit};
 use crate::wording::{Gist, digest};
 
@@ -17,6 +17,7 @@ const LINKS: u8 = 1;
 const MENTION: u8 = 2;
 /// An `@name` in an edit, which lists no mentions.
 const NAME: u8 = 3;
+const PAGES: u8 = 4;
 
 /// One thing that a post has used up.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -77,15 +78,19 @@ impl<'a> Posting<'a> {
 
     fn uses(&self) -> SmallVec<[Use; 4]> {
         let gist = self.gist.map(|gist| match gist {
-            Gist::Links(what) => (LINKS, what),
+            Gist::Links { links, .. } => (LINKS, links),
             Gist::Text(what) => (TEXT, what),
         });
+        let pages = match self.gist {
+            Some(Gist::Links { pages, .. }) => Some((PAGES, pages)),
+            _ => None,
+        };
         let mentions = self.body.mentions().iter().map(|key| (MENTION, digest([key.0])));
         let edited = if let Body::Edit { text, .. } = self.body { text } else { "" };
         let prose = edited.split('`').step_by(2).flat_map(str::split_whitespace);
         let names = prose.flat_map(|word| word.split('@').skip(1).filter(|it| !it.is_empty()));
         let names = names.take(MAX_MENTIONS).map(|name| (NAME, digest([name])));
-        let all = gist.into_iter().chain(mentions).chain(names);
+        let all = gist.into_iter().chain(pages).chain(mentions).chain(names);
         all.map(|(kind, what)| Use { kind, what, ..self.blank }).collect()
     }
 }
@@ -105,8 +110,8 @@ impl Ledger {
     ) -> Result<(), PostMark> {
         let (at, new) = (posting.blank.at, posting.uses());
         self.0.retain(|old| old.at.abs_diff(at) < window);
-        let exceeds = |limit, counts: &dyn Fn(&Use) -> bool, by: fn(&Use) -> u64| {
-            let most = filters.limit_at(limit, set_by) as usize;
+        let most = |limit| filters.limit_at(limit, set_by) as usize;
+        let exceeds = |most: usize, counts: &dyn Fn(&Use) -> bool, by: fn(&Use) -> u64| {
             let older = self.0.iter().filter(|old| !new.iter().any(|it| it.is_same(**old)));
             let uses = older.chain(&new).filter(|it| counts(it)).map(|it| (by(it), it.at));
             most > 0 && new.iter().any(counts) && is_over(uses.collect(), most, at, window)
@@ -114,12 +119,16 @@ impl Ledger {
         let gist = new.first().filter(|it| it.kind <= LINKS).map(|it| (it.kind, it.what));
         let repeats = |it: &Use| Some((it.kind, it.what)) == gist;
         let places = |it: &Use| if it.kind == LINKS { it.post } else { it.channel.into() };
-        if !posting.is_a_greeting() && exceeds(Limit::Repeats, &repeats, places)
-            || exceeds(Limit::AnyRepeats, &repeats, |it| it.post)
+        let pages = new.iter().find(|it| it.kind == PAGES).map(|it| (it.kind, it.what));
+        let varies = |it: &Use| Some((it.kind, it.what)) == pages;
+        if !posting.is_a_greeting() && exceeds(most(Limit::Repeats), &repeats, places)
+            || exceeds(PAGE_REPEATS * most(Limit::Repeats), &varies, |it| it.post)
+            || exceeds(most(Limit::AnyRepeats), &repeats, |it| it.post)
         {
             return Err(PostMark::Repeated);
         }
-        let mentions = |kind| exceeds(Limit::Mentions, &|it| it.kind == kind, |it| it.what.into());
+        let mentions =
+            |kind| exceeds(most(Limit::Mentions), &|it| it.kind == kind, |it| it.what.into());
         if mentions(MENTION) || mentions(NAME) {
             return Err(PostMark::TooManyMentions);
         }

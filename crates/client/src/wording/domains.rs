@@ -159,6 +159,18 @@ pub fn links(text: &str) -> impl Iterator<Item = &str> {
     links.filter(|link| !link.is_empty())
 }
 
+/// A link without its query and fragment.
+pub fn page(link: &str) -> &str {
+    link.split(['?', '#']).next().unwrap_or(link).trim_end_matches('/')
+}
+
+/// Its page, and those parts of the rest that can lead somewhere else: `v=1` and `/rooms/1` can, and `1` or `utm_id=1` cannot.
+pub fn telling_parts(link: &str) -> impl Iterator<Item = &str> {
+    let rest = link[page(link).len()..].trim_start_matches('/').split(['?', '&', '#']);
+    let tells = |part: &&str| part.contains(['=', '/']) && !part.starts_with("utm_");
+    [page(link)].into_iter().chain(rest.filter(tells))
+}
+
 /// Also one that has to be copied.
 pub fn has_link(text: &str) -> bool {
     let (is_hidden, text) = (hides_a_host(text), unescaped(text));

@@ -10,7 +10,7 @@ use std::fmt;
 use std::hash::{BuildHasher, Hasher};
 
 pub use self::domains::has_link;
-use self::domains::{Domains, links};
+use self::domains::{Domains, links, page, telling_parts};
 use self::words::Words;
 use crate::Refusal;
 
@@ -100,7 +100,11 @@ fn as_drawn(text: &str) -> Option<String> {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Gist {
     /// Whatever is written round them.
-    Links(u32),
+    Links {
+        links: u32,
+        /// The same without their queries, which cost nothing to vary.
+        pages: u32,
+    },
     Text(u32),
 }
 
@@ -109,7 +113,11 @@ impl Gist {
     pub fn of(text: &str) -> Option<Self> {
         let text = letters::without_disguise(text.trim());
         if text.contains("://") && links(&text).next().is_some() {
-            return Some(Self::Links(digest(links(&text))));
+            let pages = digest(links(&text).map(page));
+            return Some(Self::Links {
+                links: digest(links(&text).flat_map(telling_parts)),
+                pages,
+            });
         }
         (!text.is_empty()).then(|| Self::Text(digest([&*text])))
     }

@@ -144,6 +144,11 @@ fn names_of_files_are_no_links() {
 fn a_repeat_is_the_same_links_or_else_the_same_text() {
     assert_eq!(Gist::of("1 https://a.example/x!"), Gist::of("HTTP://A.example/x number 2"));
     assert_ne!(Gist::of("https://a.example/1"), Gist::of("https://a.example/2"));
+    for end in ["?1", "#2", "/?3&4#5", "?utm_id=6"] {
+        assert_eq!(Gist::of(&format!("https://a.example/x{end}")), Gist::of("https://a.example/x"));
+    }
+    assert_ne!(Gist::of("https://a.example/watch?v=1"), Gist::of("https://a.example/watch?v=2"));
+    assert_ne!(Gist::of("https://a.example/#/1"), Gist::of("https://a.example/#/2"));
     assert_eq!(Gist::of("Buy my coin"), Gist::of(" buy my с\u{200b}oin"));
     assert_ne!(Gist::of("entry 1"), Gist::of("entry 2"));
     assert_eq!(Gist::of(" "), None);

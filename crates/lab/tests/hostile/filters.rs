@@ -481,3 +481,14 @@ fn a_stretch_of_posts_is_removed_unseen_and_only_of_a_junior() {
     moot.order(MEG, view(&moot, MEG).restoring_posts(moot.key(XAN)).unwrap());
     assert_eq!(read_afresh(&mut moot, channel).len(), 4);
 }
+
+#[test]
+fn a_link_is_repeated_whatever_its_query_though_a_few_videos_are_not() {
+    for (end, allowed) in [("?", 6), ("#", 6), ("?v=", 18)] {
+        let mut moot = Moot::on(3, true);
+        let general = moot.general();
+        let link = |number| Body::text(format!("https://a.example/watch{end}{number}"));
+        let sent = (0..30).filter(|&it| send(&mut moot, XAN, general, link(it)).is_ok());
+        assert_eq!(sent.count(), allowed, "{end}");
+    }
+}
