@@ -29,6 +29,7 @@ The price has a cost too: an honest member who shares the stranger's address has
 - **A link that differs by `?1`, `?2` or `#1` is no repeat**, so the default limit and the guard miss such a flood until its domain is blocked. Counting hosts would catch a bot that links to builds.
   It ended so: such endings are ignored. `?v=1` can name another video, so links to one page have three times the limit. Dropping all queries would have refused a list of seven videos. A link that differs in its path is still another.
 - **Six permitted posts with one link in 10 s are a flood**, if `--flood-timeout` is on. A bot that prints six failed tests with the link to their run was timed out. That is how a flood through the ordinary program shows, so such a bot needs an exempt role.
+  It ended so: they are a flood only with one text, or in five channels. A flooder who varies her words in one channel is held to the limit, and no longer timed out.
 - **Some disguises pass:** letters as flags (`🇸🇨🇦🇲`), `ѕсам` with a small `м`, a small `l` for `I` (`KlLL`), and overrides of direction inside each other.
 - **Some innocent text is caught:** `ass` catches `as[s]`, `sol` catches `s01`, and any word matches between the `-` and `_` of a link's id.
 - A member cannot begin a conversation with staff by quoting a blocked word.

@@ -63,6 +63,9 @@ pub struct Suspect {
     pub written_ms: u64,
     /// A hash of them, if it has any.
     pub links: Option<u32>,
+    /// A hash of all of it.
+    pub text: u32,
+    pub channel: folkmoot_protocol::ids::ChannelId,
     pub is_filtered: bool,
 }
 

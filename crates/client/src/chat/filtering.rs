@@ -12,7 +12,7 @@ use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::filters::{self, Filters};
 use crate::log::fold::Fold;
-use crate::wording::Gist;
+use crate::wording::{Gist, digest};
 
 /// Each has a ledger of its own, since any relay can replay an old post, and must not use up what its author may say now.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -86,7 +86,9 @@ impl Filtering {
             let is_listed = matches!(mark, Some(PostMark::BlockedWord | PostMark::BlockedDomain));
             let is_excused = is_only_late || is_listed && may_not_have_known(case, &filters);
             let is_filtered = mark.is_some() && !is_excused;
-            let suspect = Suspect { author, post, sent_ms, written_ms, links, is_filtered };
+            let (text, channel) = (digest(filters::text_of(&content.body)), content.channel);
+            let suspect =
+                Suspect { author, post, sent_ms, written_ms, links, text, channel, is_filtered };
             core.io.notify(Notice::Suspect(suspect));
         }
         Some((mark?, is_only_late.then_some(case.now + READERS_PACE_WINDOW_S)))

@@ -1,6 +1,6 @@
 //! Timing out a flooder, and locking down during a burst of joins, where staff have allowed their stewards to.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use folkmoot_protocol::authority::Authority;
@@ -51,9 +51,13 @@ impl Guard {
             it.links == new.links && it.written_ms.abs_diff(new.written_ms) <= LINK_BURST_MS
         };
         let allowed = Limit::Repeats.of(authority).number as usize;
+        let burst = Vec::from_iter(all.iter().filter(is_burst));
+        let channels = BTreeSet::from_iter(burst.iter().map(|it| it.channel));
+        // A bot's reports share a link too, but they differ, and stay in a channel or two.
         let is_at_limit = new.links.is_some()
             && allowed > 0
-            && all.iter().filter(is_burst).count() >= allowed.max(FLOOD_POSTS);
+            && burst.len() >= allowed.max(FLOOD_POSTS)
+            && (channels.len() >= FLOOD_POSTS || burst.iter().all(|it| it.text == new.text));
         if is_at_limit || all.iter().filter(|it| it.is_filtered).count() >= FLOOD_POSTS {
             self.flooders.insert(author, core.io.now);
             core.io.raise(Change::Progress(Part::Steward));

@@ -123,6 +123,22 @@ fn nobody_is_timed_out_for_posts_that_a_relay_has_kept_back_or_that_were_blocked
 }
 
 #[test]
+fn reports_that_share_a_link_are_a_flood_only_across_many_channels() {
+    for (channels, is_flood) in [(1, false), (2, false), (6, true)] {
+        let mut moot = Moot::on(3, true);
+        allow_timeouts(&mut moot);
+        let rooms = rooms(&mut moot);
+        moot.wait(60);
+        for (number, &channel) in rooms[..channels].iter().cycle().take(6).enumerate() {
+            let report = Body::text(format!("test {number} failed: https://ci.example/run/7"));
+            assert_eq!(send(&mut moot, XAN, channel, report), Ok(()));
+        }
+        moot.wait(10);
+        assert_eq!(is_timed_out(&moot, YUL), is_flood, "{channels}");
+    }
+}
+
+#[test]
 fn a_steward_guards_its_private_channels_and_stands_in_for_one_that_has_died() {
     let mut moot = vault(true, true);
     allow_timeouts(&mut moot);
