@@ -46,7 +46,7 @@ One race remains. A relay acknowledges a post and is wiped, the sender does not 
 | A member gives a wiped stock relay the log before any staff see it empty (`emptied-relays-answer-is-final`) | A relay that was never given the post, for every later reader | Members hold back while an absent relay may be the last holder. Otherwise the refill has copied from every holder that is left, so a post is lost only if all of them were wiped. Staff's tallies show that. Taking a member's word for a wipe would let any member mark all history as lost |
 
 A post that its sender repeats after its date was tallied (`repeat-is-in-no-tally`) is now tallied by a steward who meets it as it comes from stock relays. On relays with feeds her client lets it pass, and the cause was not found.
-We guessed that it looked like the end of a stall, and then that the other relays named it too late. Neither steady chat nor asking again for 8 s helped. Such a post is like the late one above.
+We guessed that it looked like the end of a stall, and then that the other relays named it too late. Neither steady chat nor asking again for 8 s helped. They had named it too early: the pool forgot who had announced an id once its envelope came, so the post seemed to be on a minority. It now keeps that for late envelopes.
 
 ## Cost with age
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 use folkmoot_client::{Cause, Command, StaffCommand};
 use folkmoot_protocol::publish::Publisher;
 
-use crate::known_bug::known_bug;
 use crate::lost_posts::{QUIET, accept, back_up, loss, post, restore, with_a_quiet_channel};
 use crate::moot::*;
 use crate::moves::{self, Move, NEW, OLD, urls};
@@ -231,9 +230,6 @@ fn a_steward_who_follows_tallies_a_post_that_is_repeated_after_its_date_was() {
         }
         OLD.for_each(|relay| moot.publish_to(relay, &envelope.frame));
         moot.wait(120);
-        match (feeds, tallied_ids(&mut moot, 0)) {
-            (false, count) => assert_eq!(count, 151),
-            (true, count) => known_bug("repeat-is-in-no-tally", count == 151),
-        }
+        assert_eq!(tallied_ids(&mut moot, 0), 151, "{feeds}");
     }
 }
