@@ -31,7 +31,9 @@ SQLite takes a damaged frame for the end of its log.
 | A second file with the work | A stale copy would bring back cancelled work |
 | **Empty the log when work has waited for 500 ms. Offline, do so before answering, if the commit took under 100 ms** | Chosen (`store/logged_work.rs`) |
 
-What is left takes a kill in that half second and then damage to the log. A flipped bit in the database's own row of work is reported as damage, as before.
+Later it was also emptied before answering online, at most twice a second. That covers a person's posts, and costs a bot six syncs a second. Sending does not wait for it.
+
+What is left takes a burst or a slow disk, a kill in that half second, and then damage to the log. A flipped bit in the database's own row of work is reported as damage, as before.
 
 ## A kill
 
