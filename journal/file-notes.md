@@ -32,4 +32,5 @@ A loan cannot be false, since the rotation commits to the key, so a liar cannot 
 - Files from earlier releases have no note. Their authors could write them, but the owner could not tell when all had.
 - `copy-is-deleted-by-its-uploader`, found by reading. A copier counts any sound copy as in place, and Blossom does not say whose it is. So a member who knows a hash can upload the file to the new servers first, and delete it after the move. That was always so for public channels.
   The cure is for the owner to upload her own copy whatever is there. It doubles the room of each file that an author or member has carried, and repeats every upload when an interrupted change is given again.
+  It ended so: she uploads one copy, and only of a file that a server which goes still has. A private channel's file then has four copies where it had three, or two on a single server.
 - A member can note files that do not exist. They count as lost, and hold a change while an old server is down. So can a post.

@@ -593,3 +593,26 @@ fn copy_outlives_its_copier() {
     posts.iter().for_each(|id| _ = ana.ok(["delete", id]));
     assert_eq!(spare.files(), 0);
 }
+
+#[test]
+fn a_file_outlasts_a_copy_that_another_member_had_put_on_the_new_server() {
+    let (world, mut old, new) = on_a_server();
+    let ([ana], olive) = (world.admit(["ana"]), &world.owner);
+    let id = post(&ana, ["send", "general"]);
+    let only = |folder: std::path::PathBuf| {
+        let mut all = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        all.find(|path| {
+            !path.ends_with("incoming") && path.read_dir().map_or(true, |it| it.count() > 0)
+        })
+    };
+    let original = (0..3).try_fold(old.data().join("files"), |folder, _| only(folder)).unwrap();
+    let theirs = new.data().join(original.strip_prefix(old.data()).unwrap());
+    let theirs = theirs.with_file_name("ab".repeat(32));
+    std::fs::create_dir_all(theirs.parent().unwrap()).unwrap();
+    std::fs::copy(original, &theirs).unwrap();
+
+    olive.ok(["servers", "set", &as_server(&new)]);
+    old.kill();
+    std::fs::remove_file(theirs).unwrap();
+    assert_eq!(olive.ok(["download", &id, "--to", "-"]), "minutes");
+}

@@ -41,6 +41,8 @@ pub(super) struct Copying<'a> {
     retired: Vec<Server>,
     /// It need only see that nothing is left on the other servers alone.
     is_retiring: bool,
+    /// Only the owner retires servers.
+    is_the_owners: bool,
     fates: BTreeMap<[u8; 32], Fate>,
     /// The files that are where they should be.
     placed: BTreeSet<FileHash>,
@@ -53,7 +55,9 @@ impl<'a> Copying<'a> {
         in_use.extend(to.clone());
         retired.retain(|server| !to.contains(server));
         let (fates, placed) = Default::default();
-        Self { community, to, proof, in_use, retired, is_retiring: false, fates, placed }
+        let is_the_owners = view.authority().owner() == Some(view.me());
+        let is_retiring = false;
+        Self { community, to, proof, in_use, retired, is_retiring, is_the_owners, fates, placed }
     }
 
     pub fn retiring(self, is_retiring: bool) -> Self {
@@ -195,9 +199,9 @@ impl<'a> Copying<'a> {
         let claims = self.to.iter().zip(answers).filter(|(_, holds)| *holds == Some(true));
         let claims = Vec::from_iter(claims.map(|(server, _)| server));
         let holders = blossom.proven(&claims, &blob, self.proof).await;
-        if holders.len() >= serving.clamp(1, COPIES)
-            && blossom.outlasting(&self.to, &holders).await.is_empty()
-        {
+        let has_enough = holders.len() >= serving.clamp(1, COPIES);
+        let wants_own = has_enough && self.is_leaving_its_server(&blob).await;
+        if has_enough && !wants_own && blossom.outlasting(&self.to, &holders).await.is_empty() {
             return Ok(Fate::InPlace);
         }
         let from = [&self.in_use[..], &self.retired];
@@ -208,12 +212,26 @@ impl<'a> Copying<'a> {
             sealed => sealed?,
         };
         let signer = self.community.signer().await?.shared_with(author);
-        blossom.put(&(blob.clone(), sealed), &signer, &self.to, &holders, |_| ()).await?;
+        let file = (blob.clone(), sealed);
+        if wants_own {
+            blossom.put_on_one(&file, &signer, &holders).await?;
+        }
+        blossom.put(&file, &signer, &self.to, &holders, |_| ()).await?;
         // A server may answer an upload with the damaged copy that it has, and keep that.
         if !claims.is_empty() && holders.is_empty() {
             blossom.get(&blob, &[&self.to], Keep::Ciphertext, |_| ()).await?;
         }
         Ok(Fate::Copied)
+    }
+
+    /// Whether we are about to retire a server that has it. Whoever uploaded the copies that stay can delete them, and servers do
+    /// not say who that was. So one must be our own.
+    async fn is_leaving_its_server(&self, blob: &impl Ciphertext) -> bool {
+        let going = self.in_use.iter().filter(|server| !self.to.contains(server));
+        let asked = going.map(|server| self.community.0.blossom.still_has(server, blob));
+        self.is_retiring
+            && self.is_the_owners
+            && join_all(Vec::from_iter(asked)).await.contains(&true)
     }
 
     /// For a file that no server gave. Out of reach is not lost.

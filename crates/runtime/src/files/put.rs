@@ -60,6 +60,23 @@ impl Blossom {
         Ok(())
     }
 
+    /// Gives it to the first of `servers` that takes it.
+    pub async fn put_on_one(
+        &self,
+        file: &(impl Ciphertext, Spool),
+        signer: &Signer,
+        servers: &[&Server],
+    ) -> Result<()> {
+        let mut outcome = Err(FileError::NoServers.into());
+        for &server in servers {
+            outcome = self.put(file, signer, std::slice::from_ref(server), &[], |_| ()).await;
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
     /// Those of `servers` that show soon that they have a file.
     pub async fn prompt_holders<'a>(&self, blob: &Blob, servers: &'a [Server]) -> Vec<&'a Server> {
         let ask = |server| async move {

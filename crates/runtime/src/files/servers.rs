@@ -434,6 +434,11 @@ impl Blossom {
         Some(self.lists(server, blob).await && self.prove(server, blob, proof).await.is_ok())
     }
 
+    /// Whether a server that may be gone for good says that it has a file.
+    pub async fn still_has(&self, server: &Server, blob: &impl Ciphertext) -> bool {
+        self.ask_after(server, blob, 0).await.is_ok()
+    }
+
     /// Whether it says that it has a file.
     pub async fn lists(&self, server: &Server, blob: &impl Ciphertext) -> bool {
         let reply = self.ask(Method::HEAD, server.at(blob.hash()), &[]).await;
