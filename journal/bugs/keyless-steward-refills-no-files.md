@@ -18,3 +18,6 @@ Found by a model that tested the owner's tools from outside.
 **Test.** `e2e::moved_files::keyless_steward_refills_no_files`. 
 
 **How it ended.** [File notes](../file-notes.md) name no author, and carry deletions. A steward without the keys refills by them, and the author can delete her copies. What is left is files from earlier releases, which have no note.
+
+**Later.** An author's device notes her earlier files once (`runtime/community/file_noting.rs`). Staff cannot do it for her: a note names her uploader's key, which only she can derive, and without it she could neither delete a copy nor end the note.
+What is left is the earlier files of authors who do not return.

@@ -1,10 +1,10 @@
-//! Reading the notes of the files whose posts we cannot open, and noting the member's own deletions. The outbox notes her posts.
+//! Reading the notes of the files whose posts we cannot open, and noting the member's own deletions and older files. The outbox notes her posts.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use folkmoot_feeds::{Priority, WriteKey};
-use folkmoot_protocol::file::{Blob, FileNote};
+use folkmoot_protocol::file::FileNote;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::wire::{NostrId, Received};
 
@@ -46,15 +46,14 @@ impl FileNotes {
         self.readings.push_back(Reading { task, scopes, search: None, patience, bytes: 0, files });
     }
 
-    pub fn note_deleted(
+    pub fn publish(
         &mut self,
         (core, fold, keys): (&mut Core, &Fold, &Keys),
         task: Task,
         scope: Scope,
-        blobs: &[Blob],
+        note: &FileNote,
     ) {
-        let note = FileNote::deleted(blobs.iter().take(FileNote::MOST_FILES), &core.me);
-        let envelope = file_notes::seal(core, fold, keys, scope, &note);
+        let envelope = file_notes::seal(core, fold, keys, scope, note);
         let envelope = envelope.map(|envelope| core.net.publish(Priority::Admission, envelope));
         self.unsaved.push((task, envelope, core.io.now + CHAT_LIFETIME));
     }

@@ -1,6 +1,9 @@
 //! No file is left behind by a change of relays or of servers, and none outlasts its post.
 
+use std::collections::BTreeSet;
+
 use folkmoot_protocol::message::PostParts;
+use folkmoot_protocol::wire::Received;
 use folkmoot_runtime::files::NewFile;
 use folkmoot_runtime::{Duty, Home};
 
@@ -615,4 +618,40 @@ fn a_file_outlasts_a_copy_that_another_member_had_put_on_the_new_server() {
     old.kill();
     std::fs::remove_file(theirs).unwrap();
     assert_eq!(olive.ok(["download", &id, "--to", "-"]), "minutes");
+}
+
+#[test]
+fn an_author_notes_her_earlier_files_and_a_keyless_steward_then_refills_them() {
+    let mut world = World::on(Kind::Ours, 3);
+    let (ada, olive) = (world.home("ada").init(), world.owner.clone());
+    let address = |event: &String| Received::parse(event).unwrap().addresses[0];
+    olive.say("words");
+    let mut events = world.relays[0].events();
+    let used = BTreeSet::from_iter(events.iter().map(address));
+    post(&olive, ["send", "general"]);
+    until("a relay has the post and its note", || {
+        events = world.relays[0].events();
+        events.iter().any(|it| !used.contains(&address(it)))
+    });
+    // As an earlier release leaves them.
+    let notes = Vec::from_iter(events.extract_if(.., |it| !used.contains(&address(it))));
+    for relay in &mut world.relays {
+        let (files, aside) = (relay.data().join("files"), relay.data().with_extension("files"));
+        std::fs::rename(&files, &aside).unwrap();
+        relay.restore(&events);
+        std::fs::rename(aside, files).unwrap();
+    }
+    olive.ok(["relays", "go-on"]);
+
+    let (link, admitting) = (olive.invite(["--no-history"]), olive.steward());
+    until("she has noted it", || {
+        let is_a_note = |it: &String| notes.iter().any(|note| address(note) == address(it));
+        world.relays.iter().all(|relay| relay.events().iter().any(is_a_note))
+    });
+    ada.ok(["join", &link]);
+    olive.ok(["grant", "ada", "admin"]);
+    drop(admitting);
+    let _keyless = ada.steward();
+    world.relays[0].restore(&[]);
+    until("the refill has brought the file", || world.relays[0].files() == 1);
 }

@@ -157,6 +157,7 @@ fn next_pause(pause: Duration, is_done: bool) -> Duration {
 pub(super) async fn tend(community: Weak<Inner>, duty: Duty) -> Option<()> {
     let mut pause = if duty == Duty::StandIn { SHORT_COMMAND } else { TENDING_INTERVAL };
     let (mut followed, mut runs, mut repeated) = (None, None, Instant::now());
+    let mut noting = (duty != Duty::StandIn).then(Instant::now);
     loop {
         sleep(pause).await;
         let community = Community(community.upgrade()?);
@@ -174,6 +175,13 @@ pub(super) async fn tend(community: Weak<Inner>, duty: Duty) -> Option<()> {
             if followed != present {
                 community.follow_file_servers().await?;
                 followed = present;
+            }
+            if let Some(due) = noting.as_mut().filter(|due| **due <= Instant::now()) {
+                // Each try reads all notes.
+                *due = Instant::now() + MEMBER_SAMPLES_EVERY;
+                if community.note_earlier_files(&view).await? {
+                    noting = None;
+                }
             }
             Ok(is_done)
         };

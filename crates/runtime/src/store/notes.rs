@@ -25,16 +25,19 @@ pub(crate) enum Note {
     DeletedFiles,
     /// The Unix second up to which the edits and deletions of all stored channels have been asked for.
     AmendmentsWatched,
+    /// Not empty once the relays have a note of each file that the member had posted.
+    FilesNoted,
 }
 
 impl Note {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::VoidActionsTold,
         Self::TendedServers,
         Self::ReadBack,
         Self::ReadSoFar,
         Self::DeletedFiles,
         Self::AmendmentsWatched,
+        Self::FilesNoted,
     ];
 
     fn file(self) -> &'static str {
@@ -45,6 +48,7 @@ impl Note {
             Self::ReadSoFar => "file-read-so-far",
             Self::DeletedFiles => "deleted-files",
             Self::AmendmentsWatched => "amendments-watched",
+            Self::FilesNoted => "files-noted",
         }
     }
 }
