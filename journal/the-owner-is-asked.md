@@ -30,3 +30,6 @@ Members wait for her as before, so `replaced-relays-wait-for-the-owner` and `rew
 So a needless question still fails them.
 
 **What is left.** A device that is cut off, misses a ban, and meets wiped relays, all within 30 s. And a wrong confirmation.
+
+The first has no cure that leaves a steward unattended. A connection that is cut looks like a relay that is killed, and the new stores know nothing of the seconds between. A close frame proves nothing either, since a proxy sends one, and a relay can serve again before its wipe.
+So the choice is between this leak and asking after every loss of most relays. `going_on::so_is_one_who_was_cut_off_for_only_a_moment` expects to fail.

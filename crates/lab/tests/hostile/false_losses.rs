@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Cause, Command, StaffCommand};
+use folkmoot_client::{Cause, Command, RelayList, Setting, StaffCommand};
+use folkmoot_protocol::control::Field;
 use folkmoot_protocol::publish::Publisher;
 
+use crate::known_bug::known_bug;
 use crate::lost_posts::{QUIET, accept, back_up, loss, post, restore, with_a_quiet_channel};
 use crate::moot::*;
 use crate::moves::{self, Move, NEW, OLD, urls};
@@ -77,6 +79,30 @@ fn added_relays_answer_for_the_first_as_soon_as_the_change_has_ended() {
     stop_everyone(&mut moot);
     stop(&mut moot, [0]);
     assert_eq!(firm_gaps(&mut moot), []);
+}
+
+/// Each is dead, and is given up as by `--anyway`. Until 30 s after the first change, a post can be saved on the two dead ones alone.
+#[test]
+fn two_relays_that_are_replaced_in_turn_have_lost_nothing() {
+    let is_whole = |apart_s| {
+        let mut moot = with_a_quiet_channel(3);
+        for (dead, wait_s) in [(0, apart_s), (1, 90)] {
+            stop(&mut moot, [dead]);
+            let mut change = Move::new(&mut moot);
+            let gone = urls(dead..dead + 1);
+            let list = RelayList::new(urls(dead + 1..dead + 4), gone.clone());
+            let text = list.abandoning(&gone, Vec::new()).to_text();
+            let edit = (Field::Relays, Setting::Text(text));
+            change.finish(Command::Staff(StaffCommand::Edit(vec![edit])));
+            change.list(dead + 1..dead + 4, 0..0);
+            change.finish(Command::Fill(urls(dead + 3..dead + 4)));
+            drop(change);
+            moot.wait(wait_s);
+        }
+        firm_gaps(&mut moot).is_empty()
+    };
+    assert!(is_whole(90));
+    known_bug("whole-history-is-called-lost", is_whole(5));
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use folkmoot_client::{Command, Hold, Refusal, StaffCommand};
 use folkmoot_protocol::ids::Scope;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{self, Move, NEW, OLD};
 use crate::traffic::BOTH_KINDS;
@@ -71,6 +72,22 @@ fn an_owner_who_was_away_is_asked_however_she_was_away() {
             assert_all_wait_for_her_word(&mut moot, &format!("{feeds}, {relays}, {number}"));
         }
     }
+}
+
+#[test]
+fn so_is_one_who_was_cut_off_for_only_a_moment() {
+    let mut moot = unattended(3, true);
+    moves::stop(&mut moot, [MEG, XAN, YUL]);
+    let old = moot.epoch();
+    moot.part(OWNER, 0..3);
+    lock_xan_out(&mut moot, ANN);
+    moves::stop(&mut moot, [ANN]);
+    wipe(&mut moot, 0..3);
+    moot.part(OWNER, []);
+    moot.wait(60);
+    say(&mut moot, OWNER);
+    moot.wait(30);
+    known_bug("stale-owner-vouches", !sealed_under(&moot, OWNER).contains(&old));
 }
 
 #[test]

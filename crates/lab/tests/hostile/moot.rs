@@ -114,7 +114,7 @@ pub struct Moot {
     pub rng: ChaCha20Rng,
     pub tamper: Tamper,
     pub boast: Boast,
-    /// Whether the owner confirms at once when a device of hers asks whether to go on. She does only if a relay has lost data.
+    /// Whether the owner confirms at once when a device of hers asks whether to go on. She does only if most relays have lost data.
     pub owner_confirms: bool,
     /// Whether a restarted member still has her positions and unread marks. By default she reads the relays afresh, as after
     /// a day away, since more can be hidden from her then. `RESUME=1` changes that default.
@@ -850,11 +850,14 @@ impl Moot {
     }
 
     fn confirm_if_asked(&mut self, member: usize) {
-        if self.owner_confirms
-            && self.relays.iter().flatten().any(|relay| relay.has_lost_data)
-            && self.members[member].client.status().hold == Some(folkmoot_client::Hold::Unconfirmed)
-        {
-            self.command(member, Command::GoOn);
+        let lost = self.relays.iter().flatten().filter(|relay| relay.has_lost_data).count();
+        if self.owner_confirms && lost > 0 {
+            let status = self.members[member].client.status();
+            if status.hold == Some(folkmoot_client::Hold::Unconfirmed)
+                && lost > status.relays.len() / 2
+            {
+                self.command(member, Command::GoOn);
+            }
         }
     }
 

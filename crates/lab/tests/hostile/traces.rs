@@ -647,6 +647,22 @@ fn a_former_members_keys_open_no_trace_of_a_post() {
     }
 }
 
+/// Standing traces would expire before the posts that they speak for, so each post leaves its own.
+#[test]
+fn nor_do_they_beside_a_relay_that_expires_chat() {
+    let (mut moot, _, old_key) = with_xan_in_the_vault();
+    moot.boast = Box::new(|_, info| info.features.retention_s = Some(86_400));
+    crate::witnesses::restart(&mut moot, 0..3);
+    moot.wait(30);
+    crate::private_channels::remove(&mut moot, ANN, YUL);
+    moot.wait(30);
+    let before = traces_under(&moot, &old_key);
+    say_in_the_vault(&mut moot);
+    moot.wait(60);
+    assert_eq!(crate::hidden_pasts::sealed_under(&moot, XAN).len(), 1);
+    crate::known_bug::known_bug("private-traces", traces_under(&moot, &old_key) == before);
+}
+
 #[test]
 fn a_standing_trace_marks_a_page_from_long_after_it() {
     let (mut moot, since, _) = with_xan_in_the_vault();
