@@ -672,3 +672,17 @@ Many of the new tests were never run without their fixes.
 | `erased-text-outlasts-a-kill` | No test shows that the log is emptied sooner |
 | `join-is-run-again` | No test for `use`, `recover`, `relays retire` or `relays rescue` |
 | `gaps-in-reactions-and-mentions` | The mentions are as late as before. The app says so, which its test shows with a rewritten push |
+
+### What became of the weaker ones
+
+Nobody but their author has read these yet.
+
+| Test | Now |
+| --- | --- |
+| The simulated owner's confirmation | It takes a majority's loss |
+| Two quick replacements | An expected failure: `false_losses::two_relays_that_are_replaced_in_turn_have_lost_nothing` |
+| `private-traces` | An expected failure: `traces::nor_do_they_beside_a_relay_that_expires_chat` |
+| File notes in the black box | `no_stale_key` judges those of posts |
+
+Two promises changed with their tests. The relay's `notes::tests` no longer require that a copied or moved folder keeps its name without `relay moved`, and require that an old one never does.
+`false_losses` required a whole read after the only tallier's purge, and now requires a loss until the owner accepts it.
