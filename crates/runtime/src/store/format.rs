@@ -1,6 +1,7 @@
 //! What every database is given when it is opened.
 
 use folkmoot_sqlite::Pages;
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, TransactionBehavior};
 
 use crate::limits::{LOCK_PATIENCE, LOG_EMPTYING_PATIENCE};
@@ -70,6 +71,8 @@ pub(super) fn prepare(database: &mut Connection, layout: &Layout) -> Result<()> 
     database.busy_timeout(LOCK_PATIENCE)?;
     database.set_transaction_behavior(TransactionBehavior::Immediate);
     database.set_prepared_statement_cache_capacity(32);
+    // Otherwise the planner reads bound values, and a cached statement is parsed again each time that it is used.
+    database.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     database.pragma_update(None, "synchronous", synchronous)?;
     // A freed page could otherwise keep a copy of the recovery key, or of deleted words.
     database.pragma_update(None, "secure_delete", "ON")?;
