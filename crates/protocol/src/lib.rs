@@ -4,6 +4,7 @@
 
 pub mod attestation;
 pub mod authority;
+pub mod checkpoint;
 pub mod codec;
 pub mod control;
 pub mod crypto;

@@ -138,3 +138,21 @@ pub const MAX_DELIVERED: usize = 700;
 
 /// Members whose deliveries share an envelope. Each downloads all of it, and some relays limit an event's tags.
 pub const MAX_RECIPIENTS: usize = 30;
+
+/// The hash that stands for an account in a checkpoint. Among 65,000 of them, a key that matches one takes 2^64 tries.
+pub const ACCOUNT_TAG_BYTES: usize = 10;
+
+/// Parts of one checkpoint: enough for a million accounts.
+pub const MAX_CHECKPOINT_PARTS: usize = 256;
+
+/// The offset of a checkpoint's base. No log is that long, and later offsets cannot overflow.
+pub const MAX_CHECKPOINT_OFFSET: u64 = 1 << 48;
+
+/// Keys in a warrant, the owner's included. A newcomer asks for the manifests of all with one filter.
+pub const MAX_VOUCHERS: usize = 64;
+
+/// Rotations that a voucher tries as a base. Each try goes through all later events.
+pub const BASE_CANDIDATES: usize = 256;
+
+/// Edits that a checkpoint holds of one timeout or list of removed posts: as many as a reader goes through.
+pub const CHECKPOINT_EDITS_ABOUT_A_MEMBER: usize = 16;

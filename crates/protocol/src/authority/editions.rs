@@ -37,9 +37,24 @@ pub(super) fn edits(node: &Node) -> &[Edit] {
     }
 }
 
-fn edit_of(node: &Node, field: Field) -> &Edit {
+pub(super) fn edit_of(node: &Node, field: Field) -> &Edit {
     let edits = edits(node);
     &edits[edits.partition_point(|edit| edit.field < field)]
+}
+
+/// Whether an edit outranks each term that `member` held when it was signed.
+pub(super) fn outranked_then(view: View<'_>, edit: Slot, member: MemberKey) -> bool {
+    let graph = view.graph;
+    // A checkpoint has only those that did, and not the terms to tell by.
+    if graph.covered.as_ref().is_some_and(|covered| edit < covered.base) {
+        return true;
+    }
+    let ended = |term: &TermState| term.endings.meets(&graph[edit].past);
+    let held_then = |&&grant: &&Slot| {
+        !graph.in_past(edit, grant) && view.terms.get(grant).is_some_and(|term| !ended(term))
+    };
+    let mut then = graph.grants(member).iter().filter(held_then);
+    then.all(|&grant| graph[edit].rank() > graph.term(grant).1.rank)
 }
 
 impl Editions {
@@ -59,7 +74,16 @@ impl Editions {
         }
     }
 
-    fn winner(
+    /// Every field that a traced event sets, in order.
+    pub fn fields(&self) -> impl Iterator<Item = Field> {
+        self.candidates.keys().copied()
+    }
+
+    pub fn candidates(&self, field: Field) -> &[Slot] {
+        self.candidates.get(&field).map_or(&[], |slots| slots)
+    }
+
+    pub fn winner(
         &self,
         view: View<'_>,
         field: Field,
@@ -138,16 +162,8 @@ impl Authority {
 
     fn outranks(&self, field: Field, member: MemberKey) -> impl Fn(Slot) -> bool {
         let is_for_good = field.removes_posts_of().is_some();
-        let (graph, rank) =
-            (&self.graph, if is_for_good { Rank::MEMBER } else { self.rank(member) });
-        let held_then = move |grant: Slot, edit: Slot| {
-            let ended = |term: &TermState| term.endings.meets(&graph[edit].past);
-            !graph.in_past(edit, grant) && self.terms.get(grant).is_some_and(|term| !ended(term))
-        };
-        move |edit: Slot| {
-            let then = graph.grants(member).iter().filter(|&&grant| held_then(grant, edit));
-            graph[edit].rank() > then.map(|&grant| graph.term(grant).1.rank).fold(rank, Ord::max)
-        }
+        let rank = if is_for_good { Rank::MEMBER } else { self.rank(member) };
+        move |edit| self.graph[edit].rank() > rank && outranked_then(self.view(), edit, member)
     }
 
     /// The counting edit that first set a field: the one with the lowest offset, and then the lowest id.

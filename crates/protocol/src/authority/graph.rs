@@ -1,14 +1,16 @@
 //! The placed events, and everything about them that their own past decides. Nothing here is ever revised.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use imbl::OrdMap;
 
 use super::event_set::{EventSet, Slot};
+use super::provisional::Covered;
 use super::trie::Trie;
 use super::verdict::{Forbidden, Power, Void};
 use crate::control::{Action, ControlEvent, Rank};
-use crate::ids::{ChannelId, EventId, MemberKey, Scope};
+use crate::ids::{ChannelId, EventId, MemberKey, PublicKey, Scope};
 use crate::paged::{List, Map, stored};
 
 /// Slots in the order of placing.
@@ -143,6 +145,8 @@ pub(super) struct Graph {
     pub unknown: OrdMap<MemberKey, EventSet>,
     /// The events that can bear on a term: those rotations, and whatever names the holder of a grant.
     pub staffing: EventSet,
+    /// Only in a provisional fold.
+    pub covered: Option<Arc<Covered>>,
     mentions: Trie<Slots>,
     channel_mentions: Map<(MemberKey, ChannelId), Slots>,
     grants: Trie<Slots>,
@@ -165,7 +169,7 @@ stored!(Graph {
     channel_mentions,
     grants,
     acts
-});
+} fresh { covered });
 
 /// Some placed events in order. Those that it skips are not read.
 pub(super) struct Events<'a> {
@@ -215,6 +219,11 @@ impl Graph {
         self.slots.get(&id.0).copied()
     }
 
+    /// The slot of an event that may be cited. Of what a checkpoint brings, that is the base alone.
+    pub fn parent(&self, id: EventId) -> Option<Slot> {
+        self.slot(id).filter(|&slot| self.covered.as_ref().is_none_or(|it| slot >= it.base))
+    }
+
     pub fn node(&self, id: EventId) -> Option<&Node> {
         self.slot(id).map(|slot| &self[slot])
     }
@@ -238,16 +247,28 @@ impl Graph {
     }
 
     pub fn mentions(&self, scope: Scope, key: MemberKey) -> &[Slot] {
+        self.shared_mentions(scope, key).map_or(&[], |slots| slots)
+    }
+
+    fn shared_mentions(&self, scope: Scope, key: MemberKey) -> Option<&Slots> {
         match scope {
             Scope::Community => self.mentions.get(&key.0),
             Scope::Channel(channel) => self.channel_mentions.get(&(key, channel)),
         }
-        .map_or(&[], |slots| slots)
+        .or_else(|| self.covered.as_ref()?.mentions(scope, key))
+    }
+
+    /// Every account that a traced event names, in any scope.
+    pub fn mentioned(&self) -> BTreeSet<MemberKey> {
+        let in_channels = self.channel_mentions.keys().map(|(key, _)| *key);
+        self.mentions.iter().map(|(key, _)| PublicKey(*key)).chain(in_channels).collect()
     }
 
     pub fn channels_mentioning(&self, key: MemberKey) -> impl Iterator<Item = ChannelId> {
         let all = (key, ChannelId([0; 16]))..=(key, ChannelId([0xff; 16]));
-        self.channel_mentions.range(all).map(|((_, channel), _)| *channel)
+        let named = self.channel_mentions.range(all).map(|((_, channel), _)| *channel);
+        let covered = self.covered.iter().flat_map(|covered| covered.channels_mentioning(key));
+        BTreeSet::from_iter(named.chain(covered)).into_iter()
     }
 
     pub fn mentions_anywhere(&self, key: MemberKey) -> impl Iterator<Item = Slot> {
@@ -285,7 +306,7 @@ impl Graph {
 
     /// Works out what `event` would be in the graph, or nothing if a parent is not placed.
     pub fn link(&self, event: &Arc<ControlEvent>) -> Option<Node> {
-        let parents = event.parents().iter().map(|&parent| self.slot(parent));
+        let parents = event.parents().iter().map(|&parent| self.parent(parent));
         let parents = parents.collect::<Option<Vec<_>>>()?;
         let mut past = parents.iter().fold(EventSet::default(), |past, &p| past.or(&self[p].past));
         parents.iter().for_each(|&parent| past.insert(parent));
@@ -295,7 +316,7 @@ impl Graph {
     }
 
     /// Rule 1, but for whether the grant counts.
-    fn trace(&self, event: &ControlEvent, past: &EventSet) -> Result<Traced, Void> {
+    pub fn trace(&self, event: &ControlEvent, past: &EventSet) -> Result<Traced, Void> {
         let own_reign = Traced { term: self.nodes.len() as Slot, power: Power::OWNER };
         // Only the genesis has no parents, so it is placed first.
         let Some(founder) = self.founder else { return Ok(own_reign) };
@@ -356,21 +377,22 @@ impl Graph {
         let only = Slots::from([slot]);
         if let Some((holder, _)) = node.grant() {
             self.all_grants.insert(slot);
-            if let (None, Some(earlier)) =
-                (self.grants.get(&holder.0), self.mentions.get(&holder.0))
-            {
+            if let (None, Some(earlier)) = (
+                self.grants.get(&holder.0),
+                self.shared_mentions(Scope::Community, holder).cloned(),
+            ) {
                 earlier.iter().for_each(|&earlier| self.staffing.insert(earlier));
             }
             self.grants.insert(holder.0, extended(self.grants.get(&holder.0), &only));
         }
         let (scope, keys) = node.accounts();
         for key in keys {
+            let slots = extended(self.shared_mentions(scope, key), &only);
             if let Scope::Channel(channel) = scope {
-                let slots = extended(self.channel_mentions.get(&(key, channel)), &only);
                 self.channel_mentions.insert((key, channel), slots);
                 continue;
             }
-            self.mentions.insert(key.0, extended(self.mentions.get(&key.0), &only));
+            self.mentions.insert(key.0, slots);
             if self.grants.contains(&key.0) {
                 self.staffing.insert(slot);
             }

@@ -11,6 +11,8 @@
 //! | `epochs` | rules 7 and 8 |
 //! | `request_keys` | the key that requests to join are sealed to |
 //! | `editions`, `heads` | the settings, and what to cite and pack next |
+//!
+//! `summary` makes a checkpoint of a fold, and `stand_ins` and `provisional` a fold of a checkpoint.
 
 #[cfg(test)]
 mod age_tests;
@@ -22,10 +24,13 @@ mod graph;
 mod heads;
 mod insert;
 mod lookups;
+mod provisional;
 mod quota;
 mod request_keys;
 mod roster;
 mod staff;
+mod stand_ins;
+mod summary;
 mod terms;
 pub(crate) mod trie;
 mod verdict;
@@ -39,8 +44,10 @@ pub(crate) use changes::RotationsMoment;
 pub(crate) use epochs::Precedence;
 pub use epochs::{Audience, Rotation, Unsendable, rotated_scope};
 pub use insert::{InsertError, Inserted};
+pub use provisional::Footing;
 pub use roster::{MemberSet, Removal};
 pub use staff::Term;
+pub use summary::NoCheckpoint;
 pub use verdict::{Forbidden, Shield, Verdict, Void};
 
 use self::event_set::Slot;
@@ -70,6 +77,7 @@ pub struct Authority {
     entries: roster::Entries,
     editions: editions::Editions,
     heads: heads::Heads,
+    named: provisional::Named,
     request_keys: Arc<request_keys::Answers>,
     fingerprint: OnceLock<[u8; 32]>,
     exposed: OnceLock<usize>,
@@ -79,7 +87,7 @@ pub struct Authority {
 
 stored!(Authority {
     community, parking, uncited, graph, lookups, terms, staff, realms, banned, entries, editions, heads
-} fresh { request_keys, fingerprint, exposed, opened });
+} fresh { named, request_keys, fingerprint, exposed, opened });
 
 impl std::fmt::Debug for Authority {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -107,6 +115,7 @@ impl Authority {
             entries: Default::default(),
             editions: Default::default(),
             heads: Default::default(),
+            named: Default::default(),
             request_keys: Default::default(),
             fingerprint: OnceLock::new(),
             exposed: OnceLock::new(),

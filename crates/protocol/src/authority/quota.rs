@@ -147,7 +147,7 @@ impl Parking {
     pub fn release(&mut self, graph: &Graph, placed: EventId) -> Vec<Parked> {
         self.missing.set(placed.0, false);
         let is_ready =
-            |child: &&Parked| child.event.parents().iter().all(|&p| graph.slot(p).is_some());
+            |child: &&Parked| child.event.parents().iter().all(|&p| graph.parent(p).is_some());
         let ready: Vec<_> =
             self.children(placed).filter(is_ready).map(|child| child.event.id()).collect();
         ready.into_iter().filter_map(|id| self.take(id)).collect()

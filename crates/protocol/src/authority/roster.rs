@@ -212,6 +212,9 @@ impl Authority {
     }
 
     pub fn is_member(&self, scope: Scope, key: MemberKey) -> bool {
+        if self.is_provisional() {
+            return self.view().account(scope, key).member;
+        }
         self.realms.get(scope).is_some_and(|realm| realm.roster.members.contains(&key.0))
     }
 
@@ -232,9 +235,13 @@ impl Authority {
 
     pub fn member_count(&self, scope: Scope) -> usize {
         self.realms.get(scope).map_or(0, |realm| realm.roster.members.len())
+            + self.named.others(&self.graph, scope)
     }
 
     pub fn is_banned(&self, key: MemberKey) -> bool {
+        if self.is_provisional() {
+            return !self.view().account(Scope::Community, key).unlifted_bans.is_empty();
+        }
         self.banned.contains(&key.0)
     }
 

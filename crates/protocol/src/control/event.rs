@@ -1,3 +1,4 @@
+use std::cmp::Reverse;
 use std::ops::Deref;
 
 use super::{Action, Rank};
@@ -174,6 +175,15 @@ impl Unverified {
         ControlEvent(self)
     }
 
+    /// Stands for what a checkpoint covers. It has no signature, and `id` is not its hash.
+    pub(crate) fn stand_in(id: EventId, signer: MemberKey, draft: Draft) -> ControlEvent {
+        ControlEvent(Self { id, signer, draft, signature: [0; 64], size: 0 })
+    }
+
+    pub(crate) fn erase_signature(&mut self) {
+        self.signature = [0; 64];
+    }
+
     pub fn id(&self) -> EventId {
         self.id
     }
@@ -203,6 +213,14 @@ impl Unverified {
         match *self.action() {
             Action::Genesis { .. } => Some(self.signer()),
             Action::Grant { to, .. } | Action::Succeed { heir: to, .. } => Some(to),
+            _ => None,
+        }
+    }
+
+    /// Of two successions, the one with the greater claim wins.
+    pub fn claim(&self) -> Option<(u64, Reverse<EventId>)> {
+        match *self.action() {
+            Action::Succeed { number, .. } => Some((number, Reverse(self.id))),
             _ => None,
         }
     }

@@ -71,6 +71,7 @@ impl Folded {
 
     /// The name of the root, and the pages that have changed since it was opened, children first. Without `key`, names tell nothing.
     pub fn save(&self, key: &Secret) -> (PageName, Vec<Page>) {
+        assert!(!self.log.is_provisional(), "pages would pass a checkpoint off as verified");
         // That settles whether each scope is sendable, which every start asks.
         self.log.fingerprint();
         let mut out = Output { key, bytes: Vec::new(), children: Vec::new(), pages: Vec::new() };

@@ -4,6 +4,7 @@
 
 mod cases;
 mod cast;
+mod checkpoints;
 mod decoders;
 mod floods;
 mod generator;
