@@ -5,10 +5,14 @@
 //! from it, and later makes it again from the whole log. `journal/checkpoints.md` says whom she trusts meanwhile.
 
 mod accounts;
+mod manifest;
 mod parts;
+mod warrant;
 
 pub(crate) use accounts::{Accounts, Standing};
+pub use manifest::Manifest;
 pub use parts::{Contents, Offer, Part, PartName};
+pub use warrant::Warrant;
 
 use crate::codec::{Codec, DecodeError};
 use crate::control::{Action, ControlError, Edit, Rank, Unverified};

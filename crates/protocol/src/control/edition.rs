@@ -134,7 +134,7 @@ impl Field {
                 | Self::AppUrl
                 | Self::InviteKey(_)
                 | Self::ChannelPosters(_)
-                | Self::Extension(Extension::POSTS_REMOVED, _)
+                | Self::Extension(Extension::POSTS_REMOVED | Extension::WARRANT, _)
         )
     }
 

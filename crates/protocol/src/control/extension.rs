@@ -26,6 +26,8 @@ impl Extension {
     pub const ACCEPTED: Self = Self::new(None, 1);
     /// Flag, beside a list of file servers: those that it replaces are still read.
     pub const FILES_MOVING: Self = Self::new(None, 2);
+    /// Plain: who may vouch for checkpoints. See [`Warrant`](crate::checkpoint::Warrant).
+    pub const WARRANT: Self = Self::new(None, 3);
     /// Flag: a relay's store began afresh in some second.
     pub const RESET: Self = Self::new(Some(Permissions::ROTATE), 0);
     /// Number: the Unix millisecond before which an account's posts stay purged though it is pardoned, or 0.

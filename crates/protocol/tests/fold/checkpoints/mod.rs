@@ -3,6 +3,7 @@
 mod cases;
 mod hostile;
 mod random;
+mod warrants;
 
 use std::sync::Arc;
 
