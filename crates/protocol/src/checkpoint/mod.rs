@@ -15,7 +15,7 @@ pub use parts::{Contents, Offer, Part, PartName};
 pub use warrant::Warrant;
 
 use crate::codec::{Codec, DecodeError};
-use crate::control::{Action, ControlError, Edit, Rank, Unverified};
+use crate::control::{Action, ControlError, Edit, Rank, Unverified, Value};
 use crate::crypto;
 use crate::ids::{CommunityId, EventId, MemberKey};
 use crate::{codec_enum, codec_struct};
@@ -132,6 +132,14 @@ impl Checkpoint {
         let (editions, accounts) = (self.editions.to_bytes().len(), self.accounts.to_bytes().len());
         let rest = self.to_bytes().len() - grants - editions - accounts;
         [("accounts", accounts), ("editions", editions), ("grants", grants), ("the rest", rest)]
+    }
+
+    pub(crate) fn sealed_texts(&self) -> impl Iterator<Item = &[u8]> {
+        let edits = self.editions.iter().filter_map(Edition::edits).flatten();
+        edits.filter_map(|edit| match &edit.value {
+            Value::Text(sealed) => Some(&**sealed),
+            _ => None,
+        })
     }
 
     fn signed_events(&mut self) -> impl Iterator<Item = &mut Unverified> {

@@ -14,6 +14,7 @@ mod forest;
 mod groundwork;
 mod header;
 mod keyring;
+mod older_texts;
 mod path;
 mod piece;
 mod plan;

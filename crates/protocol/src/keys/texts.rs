@@ -12,7 +12,7 @@ use crate::ids::{EventId, Scope};
 use crate::publish::Destination;
 
 /// How much of its epoch's id a text starts with. Ids that share it are all tried, so grinding gains nothing.
-const REFERENCE_BYTES: usize = 6;
+pub(super) const REFERENCE_BYTES: usize = 6;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum TextError {
@@ -38,16 +38,16 @@ impl Keyring {
 
     /// It goes up whenever more texts may open.
     pub fn text_keys_known(&self) -> usize {
-        self.epochs.len()
+        self.epochs.len() + self.older.len()
     }
 
     pub fn open_text(&self, context: &[u8], sealed: &[u8]) -> Result<Vec<u8>, TextError> {
         let (reference, sealed) =
             sealed.split_at_checked(REFERENCE_BYTES).ok_or(TextError::Damaged)?;
-        let mut keys = self.epochs.starting_with(reference).peekable();
+        let known = self.epochs.starting_with(reference).map(|(_, it)| it.text_key.sealing_key());
+        let mut keys = known.chain(self.older_keys(reference)).peekable();
         keys.peek().ok_or(TextError::NoKey)?;
-        keys.find_map(|(_, known)| known.text_key.sealing_key().open(sealed, context).ok())
-            .ok_or(TextError::Damaged)
+        keys.find_map(|key| key.open(sealed, context).ok()).ok_or(TextError::Damaged)
     }
 
     /// How many epochs we have the text keys of. It only grows.

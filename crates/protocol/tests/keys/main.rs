@@ -1,6 +1,7 @@
 //! Tests of key distribution, on really signed and folded histories.
 
 mod attacker;
+mod checkpoints;
 mod fuzz;
 mod hostile;
 #[path = "../fold/memory_disk.rs"]
