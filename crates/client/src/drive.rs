@@ -92,6 +92,7 @@ impl Client {
                     self.queue_own(StaffCommand::Edit(vec![(field, setting)]));
                 }
                 Notice::Suspect(it) => self.steward.guard.note(&mut self.core, &self.fold, it),
+                Notice::WholeLogWanted => self.checkpoint.hurry(&mut self.core.io),
                 Notice::JunkWeighed => self.reader.junk = 0,
                 Notice::Said(said) => self.direct.note_said(&mut self.core, &mut self.fold, said),
                 Notice::Announced(channel, sent_ms) => {

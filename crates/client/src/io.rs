@@ -97,6 +97,9 @@ pub enum Notice {
     Suspect(Suspect),
     /// A rotation has been dealt with the reader's count of junk in mind, so that begins again.
     JunkWeighed,
+    /// Something waits that a fold which began from a checkpoint cannot answer. It is verified at full speed.
+    #[allow(dead_code)]
+    WholeLogWanted,
 }
 
 /// We lack an epoch's key, and have a use for it.

@@ -8,10 +8,11 @@ use rand::CryptoRng;
 
 use crate::attestation::Attestation;
 use crate::authority::Authority;
+use crate::checkpoint::{Manifest, Part, Warrant};
 use crate::codec::Codec;
 use crate::control::{Action, ControlEvent, Unverified};
 use crate::crypto::{Secret, SecretKey};
-use crate::ids::{MemberKey, PublicKey, Scope};
+use crate::ids::{CommunityId, MemberKey, PublicKey, Scope};
 use crate::keys::{Piece, PieceName, Prefix};
 use crate::limits::{MAX_MENTIONS, MAX_PAYLOAD_BYTES, MAX_RECIPIENTS};
 use crate::message::Content;
@@ -68,8 +69,11 @@ impl Publisher<'_> {
         let rotation = matches!(event.action(), Action::Rotate { .. } | Action::Succeed { .. })
             .then_some(Place::Rotations);
         let removal = event.action().is_removal().then_some(Place::Removals);
-        let places: Vec<_> =
+        let mut places: Vec<_> =
             places.into_iter().chain(rotation).chain(removal).chain(succession).collect();
+        if Warrant::is_in(event) {
+            places.extend([Place::Warrants, Place::Archive]);
+        }
         self.payload(&Payload::Control(Box::new(event.clone())), &places, rng)
     }
 
@@ -92,6 +96,21 @@ impl Publisher<'_> {
             self.payload(&Payload::Pack(packed.bytes.into()), &places, rng)
         };
         pack(events).into_iter().map(envelope).collect()
+    }
+
+    /// The publisher is the manifest's voucher. Its parts should be saved first.
+    pub fn manifest(
+        &self,
+        manifest: &Manifest,
+        community: CommunityId,
+        rng: &mut impl CryptoRng,
+    ) -> Envelope {
+        let signed = manifest.sign(self.key, community);
+        self.expiring(&Payload::Manifest(signed), &[Place::Manifests], rng)
+    }
+
+    pub fn part(&self, part: &Part, rng: &mut impl CryptoRng) -> Envelope {
+        self.expiring(&Payload::Part(part.0.clone()), &[Place::Part(part.name())], rng)
     }
 
     /// Key material, pushed to the members on `route` if there is one.

@@ -211,6 +211,7 @@ pub fn out_of_date(status: &Status) -> Option<String> {
                 Hold::NoKey
                     | Hold::CatchingUp
                     | Hold::BehindLink
+                    | Hold::Unverified
                     | Hold::Outdated
                     | Hold::RelaysEmptied { .. }
                     | Hold::Unconfirmed

@@ -193,6 +193,9 @@ pub enum Hold {
     BehindLink,
     #[error("the community now needs a newer version of Folkmoot, so update it")]
     Outdated,
+    /// See [`super::Verification::Pending`].
+    #[error("waiting until this device has checked the community's whole history")]
+    Unverified,
     #[error("waiting for slow mode")]
     SlowMode,
     #[error("waiting for its turn under the community's limits on repeats and mentions")]

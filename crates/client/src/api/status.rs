@@ -33,6 +33,9 @@ pub struct Status {
     /// What former staff signed without a term is still being looked for. None of it counts, so no send waits for it.
     pub seeks_void: bool,
     pub witnesses: Witnessing,
+    pub verification: Verification,
+    /// Set while the whole log is being read, for a first join or to verify a checkpoint.
+    pub log_progress: Option<LogProgress>,
     /// The disk is full or has stalled, and the log is shown only as far as it has that. Whoever keeps the disk sets this.
     pub disk_behind: bool,
     /// What a message to a public channel would wait for. `None` when the member can send and read.
@@ -83,6 +86,32 @@ pub struct Status {
     /// Those who say that they hold the key of an epoch which we cannot open, as far as we have asked.
     /// Empty unless a move lacks keys.
     pub attesters: Vec<MemberKey>,
+}
+
+/// Whether this device has checked the whole log for itself.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Verification {
+    /// It takes nothing on anyone's word.
+    #[default]
+    Verified,
+    /// It began from a checkpoint, and takes the voucher's word for the past of the rotation `base`, of the Unix second `at`.
+    Pending { voucher: MemberKey, base: EventId, at: u64 },
+    /// It has since read the whole log and goes by that, which shows that this voucher's checkpoint was false.
+    Refuted { voucher: MemberKey },
+}
+
+/// How much of the log has been folded. Both are [offsets](folkmoot_protocol::authority::Authority::offset), so roughly bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LogProgress {
+    pub folded: u64,
+    /// Never less than `folded`. It may grow.
+    pub of: u64,
+}
+
+impl LogProgress {
+    pub fn percent(self) -> u8 {
+        (self.folded.saturating_mul(100) / self.of.max(1)).min(100) as u8
+    }
 }
 
 /// Whether enough relays have kept their disks for their answers to hold all that was saved. If not, messages are still sent

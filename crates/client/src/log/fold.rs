@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::checkpoint::Offer;
 use folkmoot_protocol::control::{Action, ControlEvent, Field};
-use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 
 use super::backdated::Arrivals;
 use super::conversations::Conversations;
@@ -17,6 +18,8 @@ use crate::lent::Lent;
 #[derive(Debug)]
 pub struct Fold {
     pub authority: Lent<Arc<Authority>, Owner>,
+    /// Set for as long as `authority` [is provisional](Authority::is_provisional).
+    pub vouched: Lent<Option<Arc<Vouched>>, Owner>,
     /// When the events arrived that claim to be much older.
     pub arrivals: Lent<Arc<Arrivals>, Owner>,
     pub conversations: Lent<Arc<Conversations>, Owner>,
@@ -33,11 +36,22 @@ pub struct Fold {
     pub work: Box<dyn Work>,
 }
 
+/// The checkpoint that a fold began from.
+#[derive(Debug)]
+pub struct Vouched {
+    pub voucher: MemberKey,
+    pub offer: Offer,
+    /// See [`Contents::text_keys`](folkmoot_protocol::checkpoint::Contents::text_keys).
+    #[allow(dead_code)]
+    pub text_keys: Box<[u8]>,
+}
+
 impl Fold {
     /// All that a client starts with is news.
     pub fn new(authority: Arc<Authority>) -> Self {
         Self {
             authority: Lent::new(authority, OWNER),
+            vouched: Lent::default(),
             arrivals: Lent::default(),
             conversations: Lent::default(),
             filters: Lent::default(),

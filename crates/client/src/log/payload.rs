@@ -40,6 +40,7 @@ pub enum DecodedPayload {
     Attestation,
     Loan,
     Claim,
+    Checkpoint,
 }
 
 impl DecodedPayload {
@@ -65,6 +66,7 @@ impl DecodedPayload {
             Payload::Attestation(_) => Self::Attestation,
             Payload::Loan(_) => Self::Loan,
             Payload::Claim { .. } => Self::Claim,
+            Payload::Manifest(_) | Payload::Part(_) => Self::Checkpoint,
         })
     }
 

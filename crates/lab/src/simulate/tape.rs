@@ -24,7 +24,7 @@ pub enum Observation {
     Reach(Reach),
     Asked(Command, Result<Accepted, Refusal>),
     Told(Event),
-    Status(Status),
+    Status(Box<Status>),
     Shown(Arc<Message>),
     Stored(Write),
     Sent(usize, Frame),
@@ -131,7 +131,8 @@ impl Tape {
                 }
                 Observation::Told(Event::Status) => return None,
                 Observation::Told(event) => format!("{event:.200?}"),
-                Observation::Status(Status { membership, hold, epoch, .. }) => {
+                Observation::Status(status) => {
+                    let Status { membership, hold, epoch, .. } = &**status;
                     let line = format!("is {membership:?}, hold {hold:?}, epoch {epoch:?}");
                     (std::mem::replace(&mut last_statuses[*account], line.clone()) != line)
                         .then_some(line)?

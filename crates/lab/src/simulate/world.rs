@@ -188,7 +188,7 @@ impl World {
 
     fn observe_status(&mut self, account: usize) {
         if let Some(status) = self.members[account].awake().map(|process| process.client.status()) {
-            self.observe(account, Observation::Status(status));
+            self.observe(account, Observation::Status(Box::new(status)));
         }
     }
 

@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 
 use crate::authority::{Authority, Term};
-use crate::control::{Action, ControlEvent, Edit, Extension, Field, Permissions, Value};
+use crate::control::{
+    Action, ControlEvent, Edit, Extension, Field, Permissions, Unverified, Value,
+};
 use crate::ids::{EventId, MemberKey};
 use crate::limits::MAX_VOUCHERS;
 
@@ -61,6 +63,11 @@ impl Warrant {
         let lines = [number.to_string(), relays.to_string()].into_iter();
         let text = Vec::from_iter(lines.chain(vouchers.iter().map(MemberKey::to_string)));
         (!is_so).then(|| Edit { field: Self::FIELD, value: Value::Plain(text.join("\n")) })
+    }
+
+    /// Whether an event sets one, or tries to.
+    pub fn is_in(event: &Unverified) -> bool {
+        matches!(event.action(), Action::Edit { edits } if edits.iter().any(|it| it.field == Self::FIELD))
     }
 
     pub fn names(&self, key: MemberKey) -> bool {

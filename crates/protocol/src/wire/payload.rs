@@ -4,6 +4,7 @@ use rand::CryptoRng;
 
 use super::{EPHEMERAL_KIND, Envelope, EnvelopeError, KIND, ShortId, Tag, pad, unpad};
 use crate::attestation::Attestation;
+use crate::checkpoint::PartName;
 use crate::codec::Codec;
 use crate::codec_enum;
 use crate::control::Unverified;
@@ -68,6 +69,12 @@ pub enum Place<'a> {
     Claims(InviteId),
     /// The owner's word, for relays that carry only some communities, of who is staff.
     Appointments,
+    /// Every [warrant](crate::checkpoint::Warrant), which is at the control address too.
+    Warrants,
+    /// The vouchers' manifests.
+    Manifests,
+    /// One part of a checkpoint.
+    Part(PartName),
 }
 
 /// What an envelope under the control key holds.
@@ -123,6 +130,10 @@ pub enum Payload {
         applicants: Vec<[u8; 32]>,
         held: bool,
     },
+    /// A [`crate::checkpoint::Manifest`], as its voucher has signed it.
+    Manifest(Box<[u8]>),
+    /// A [`crate::checkpoint::Part`].
+    Part(Box<[u8]>),
 }
 
 codec_enum!(Payload {
@@ -140,6 +151,8 @@ codec_enum!(Payload {
     9 => Attestation(attestation),
     10 => Loan(sealed),
     25 => Claim { invite, name, applicants, held },
+    26 => Manifest(signed),
+    27 => Part(bytes),
 });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -179,6 +192,9 @@ impl ControlKey {
             Place::Successions => (35, &[]),
             Place::Claims(invite) => (25, &invite.0),
             Place::Appointments => (36, &[]),
+            Place::Warrants => (49, &[]),
+            Place::Manifests => (50, &[]),
+            Place::Part(name) => (51, &name.0),
         };
         Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
     }

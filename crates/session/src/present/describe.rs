@@ -201,7 +201,7 @@ pub fn hold(hold: Hold) -> api::Hold {
         Hold::Offline { .. } => api::HoldKind::Offline,
         Hold::RelaysEmptied { .. } => api::HoldKind::RelaysEmptied,
         Hold::Unconfirmed => api::HoldKind::Unconfirmed,
-        Hold::CatchingUp => api::HoldKind::CatchingUp,
+        Hold::CatchingUp | Hold::Unverified => api::HoldKind::CatchingUp,
         Hold::NotAdmitted => api::HoldKind::NotAdmitted,
         Hold::NoKey => api::HoldKind::NoKey,
         Hold::AwaitingRotation => api::HoldKind::AwaitingRotation,
