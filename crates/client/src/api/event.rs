@@ -59,6 +59,8 @@ pub enum Event {
     WantsKept,
     /// Answer with [`crate::Client::handle_tallies`].
     WantsTallies,
+    /// Answer with [`crate::Client::handle_summary`].
+    WantsSummary(super::SummaryJob),
     /// Call [`crate::Client::handle_stored`] once every write so far would survive a power cut.
     WantsStored,
     Finished {

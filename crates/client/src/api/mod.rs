@@ -8,6 +8,7 @@ mod gaps;
 mod io;
 mod noted_files;
 mod status;
+mod summary;
 mod work;
 
 pub use command::*;
@@ -18,4 +19,6 @@ pub use gaps::Gaps;
 pub use io::*;
 pub use noted_files::NotedFiles;
 pub use status::*;
+pub(crate) use summary::{Answer, Question};
+pub use summary::{Summary, SummaryJob};
 pub use work::*;

@@ -7,6 +7,7 @@ mod pen;
 pub mod removals;
 mod reread;
 pub mod steps;
+pub mod warrants;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -12,7 +12,7 @@ use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::limits::MAX_PARENTS;
 
 use super::reread::ends_a_term;
-use super::{EndingPermit, Signer, confirmation};
+use super::{EndingPermit, Signer, confirmation, warrants};
 use crate::core::Core;
 use crate::log::fold::Fold;
 use crate::log::{self, Step};
@@ -94,7 +94,7 @@ impl<'a> Pen<'a> {
         Ok(self.place_new(core, fold, event))
     }
 
-    /// Signs all of `actions`, each after the one before, or none.
+    /// Signs all of `actions`, each after the one before, or none. A warrant that must go first is the last of the ids.
     pub fn sign_all(
         &mut self,
         core: &mut Core,
@@ -103,12 +103,16 @@ impl<'a> Pen<'a> {
         permit: Option<&EndingPermit>,
     ) -> Result<Vec<EventId>, Refusal> {
         let (mut parents, mut events) = (self.parents(core, fold)?, Vec::new());
-        for action in actions {
+        let warrant = warrants::before(&fold.authority, core.key(), &actions);
+        let warrants = usize::from(warrant.is_some());
+        for action in warrant.into_iter().chain(actions) {
             let event = draft(core, fold, parents, action, permit)?;
             parents = vec![event.id()];
             events.push(event);
         }
-        Ok(events.into_iter().map(|event| self.place_new(core, fold, event)).collect())
+        let mut ids = Vec::from_iter(events.into_iter().map(|it| self.place_new(core, fold, it)));
+        ids.rotate_left(warrants);
+        Ok(ids)
     }
 
     fn place_new(&mut self, core: &mut Core, fold: &mut Fold, event: Arc<ControlEvent>) -> EventId {

@@ -41,7 +41,8 @@ pub fn of(view: &View, command: &StaffCommand) -> Vec<StaffCommand> {
                 }
                 grant => of(view, &grant),
             });
-            steps.chain([command.clone()]).collect()
+            let edit = StaffCommand::Edit(super::warrants::spelled_out(authority, edits));
+            steps.chain([edit]).collect()
         }
         StaffCommand::Revoking { ref removal, ref edits } => {
             revocation(authority, me, removal, edits)

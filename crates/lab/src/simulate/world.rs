@@ -284,6 +284,12 @@ impl World {
                         .into_iter()
                         .for_each(|it| it.client.handle_tallies(now, &records));
                 }
+                Some(Output::Event(Event::WantsSummary(job))) => {
+                    let now = self.members[account].clocks(self.now);
+                    if let Some(process) = self.members[account].awake() {
+                        process.client.handle_summary(now, job.run());
+                    }
+                }
                 Some(Output::Event(Event::WantsStored)) => {
                     let now = self.members[account].clocks(self.now);
                     self.members[account]

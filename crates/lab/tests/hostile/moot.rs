@@ -947,6 +947,10 @@ impl Moot {
                     let now = self.now_for(member);
                     self.members[member].client.handle_kept(now, &records);
                 }
+                Output::Event(Event::WantsSummary(job)) => {
+                    let now = self.now_for(member);
+                    self.members[member].client.handle_summary(now, job.run());
+                }
                 Output::Event(Event::WantsTallies) => {
                     let records = Vec::from_iter(self.members[member].records.clone());
                     let now = self.now_for(member);

@@ -8,7 +8,7 @@ use super::editions::{edit_of, edits, outranked_then};
 use super::event_set::{EventSet, Slot};
 use super::view::View;
 use crate::checkpoint::{Accounts, Checkpoint, Edition, Offer, Standing};
-use crate::control::{Edit, Extension, Field, Unverified, Value};
+use crate::control::{ControlEvent, Edit, Extension, Field, Unverified, Value};
 use crate::ids::{EventId, MemberKey, Scope};
 use crate::limits::{BASE_CANDIDATES, CHECKPOINT_EDITS_ABOUT_A_MEMBER};
 
@@ -38,12 +38,16 @@ impl Authority {
         let mut candidates = Vec::from_iter(early.take(BASE_CANDIDATES));
         // Not the last placed, since a backdated base would have to list most of the log as postdated.
         candidates.sort_by_key(|&slot| (graph[slot].event.at(), graph.order(slot)));
-        let divides = |&base: &Slot| {
-            let rest = self.heads.reached.minus(&graph[base].past);
-            let is_earlier = |&parent: &EventId| self.in_past(parent, graph.id(base));
-            rest.iter().all(|it| it == base || !graph[it].event.parents().iter().any(is_earlier))
-        };
-        candidates.into_iter().rfind(divides).map(|base| graph.id(base))
+        let candidates = candidates.into_iter().map(|base| graph.id(base));
+        candidates.rev().find(|&base| self.spoiler(base).is_none())
+    }
+
+    /// A cited event that does not precede `base`, and yet has a parent which does. No fold that begins there can place it.
+    pub fn spoiler(&self, base: EventId) -> Option<&ControlEvent> {
+        let rest = self.heads.reached.minus(&self.graph.node(base)?.past);
+        let is_earlier = |&parent: &EventId| self.in_past(parent, base);
+        let mut events = rest.iter().map(|slot| &*self.graph[slot].event);
+        events.find(|event| event.id() != base && event.parents().iter().any(is_earlier))
     }
 
     /// It goes through every account and field that the log has ever named, so give it a snapshot and a thread.

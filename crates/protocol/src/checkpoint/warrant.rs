@@ -70,6 +70,11 @@ impl Warrant {
         matches!(event.action(), Action::Edit { edits } if edits.iter().any(|it| it.field == Self::FIELD))
     }
 
+    /// Whether the text of a warrant turns checkpoints on.
+    pub fn names_anyone(text: &str) -> bool {
+        text.lines().nth(2).is_some()
+    }
+
     pub fn names(&self, key: MemberKey) -> bool {
         self.vouchers.binary_search(&key).is_ok()
     }

@@ -2,6 +2,7 @@
 
 use folkmoot_client::{Blocked, Limit, Role, Setting, StaffCommand, View};
 use folkmoot_protocol::authority::{Shield, Verdict, Void};
+use folkmoot_protocol::checkpoint::Warrant;
 use folkmoot_protocol::control::{Action, ControlEvent, Edit, Extension, Field, Subject, Value};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, PublicKey, RoleId, Scope};
 
@@ -279,6 +280,13 @@ fn change(view: &View, Edit { field, value }: &Edit) -> String {
                 format!("removed a stretch of the messages of {}", member(&PublicKey(*key)))
             }
             _ => format!("restored the messages of {}", member(&PublicKey(*key))),
+        },
+        Field::Extension(Kind::WARRANT, _) => match value {
+            Value::Plain(text) if Warrant::names_anyone(text) => {
+                "named who may vouch for checkpoints".into()
+            }
+            Value::Flag(true) => "turned checkpoints on".into(),
+            _ => "turned checkpoints off".into(),
         },
         Field::Extension(kind, subject) => extension(view, *kind, subject, on),
     }

@@ -150,6 +150,7 @@ pub struct Jobs {
     /// Counted apart, so that no ban waits because of a pardon.
     pardons: Batches,
     pub overruled: Overruled,
+    warrant: crate::signing::warrants::Renewal,
 }
 
 type Done = Result<(Vec<EventId>, Option<Box<Invite>>), Refusal>;
@@ -275,6 +276,7 @@ impl Jobs {
         if ready && !turn.queue.has_unread(|item| item.command().is_some()) {
             self.sign_next(core, turn, &mut errands);
         }
+        self.warrant.drive(core, turn.fold, turn.pen, ready);
         errands
     }
 
