@@ -19,6 +19,7 @@ mod envelope;
 mod filter;
 mod ids;
 mod json;
+pub mod lane;
 pub mod limits;
 #[cfg(feature = "model")]
 pub mod model;

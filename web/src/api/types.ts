@@ -8,7 +8,7 @@ addresses: Array<string> | null, } | { "method": "unlock", passphrase: string,
 /**
  * A backup's key, if the home's passphrase is forgotten. `passphrase` is then the backup's, and becomes the home's.
  */
-key: string | null, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, 
+key: string | null, } | { "method": "rename", name: string, } | { "method": "keepApart", on: boolean, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, 
 /**
  * The caller has yet to hand the file to the member, so it counts as saved only after `countBackup`.
  */
@@ -158,7 +158,11 @@ export type Push = { "event": "account", account: Account, } | { "event": "commu
  */
 marked: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "direct", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "transfer", transfer: string, done: number, total: number, } | { "event": "stale", community: string, } | { "event": "gap", community: string, } | { "event": "gapsChanged", community: string, channel: string, };
 
-export type Account = { "state": "absent" } | { "state": "locked" } | { "state": "ready", name: string, npub: string, protected: boolean, communities: Array<string>, 
+export type Account = { "state": "absent" } | { "state": "locked" } | { "state": "ready", name: string, npub: string, protected: boolean, 
+/**
+ * Each community has connections of its own.
+ */
+keepsApart: boolean, communities: Array<string>, 
 /**
  * Why each of the home's other communities could not be opened.
  */

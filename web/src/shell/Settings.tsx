@@ -3,7 +3,7 @@ import { Fragment, useState } from "react";
 import { call } from "../api/connection";
 import { isSite } from "../site/mode";
 import { notificationPermission } from "../state/notifications";
-import { openDialog, toast } from "../state/overlays";
+import { complain, openDialog, toast } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
 import { chooseTheme } from "../state/settings";
 import { useStore } from "../state/store";
@@ -88,6 +88,12 @@ export function SettingsDialog() {
       </div>
       <Segments label="Theme" options={THEMES} value={theme} onChange={chooseTheme} />
       <Notifications />
+      <Switch
+        label="Connect each community separately"
+        help="On this device. It uses more battery. Otherwise a relay that carries two of your communities sees that one person is in both, even behind a VPN."
+        value={account?.keepsApart ?? false}
+        onChange={(on) => call("keepApart", { on }).catch(complain)}
+      />
       <h3 className="eyebrow">Your key</h3>
       <div className="row">
         <Button icon={Download} onPress={() => openDialog(<BackupDialog />)}>

@@ -172,6 +172,7 @@ impl Account {
                 name: home.name(),
                 npub: home.identity().npub(),
                 protected: home.is_protected(),
+                keeps_apart: home.keeps_apart(),
                 communities: self.seats().iter().map(|seat| seat.id()).collect(),
                 unopened_ids: unopened.keys().copied().map(Id).collect(),
                 damaged_ids: unopened
@@ -334,6 +335,10 @@ impl Account {
                 self.enter(home, None).await?;
             }
             AccountCall::Rename { name } => self.rename(&name).await?,
+            AccountCall::KeepApart { on } => {
+                let home = self.home()?;
+                blocking(move || home.keep_apart(on)).await??
+            }
             AccountCall::Protect { passphrase, current } => {
                 self.home_given(current).await?.protect(passphrase).await?;
             }

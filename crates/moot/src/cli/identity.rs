@@ -28,6 +28,8 @@ pub enum Command {
     Whoami,
     /// Change the name on your messages
     Name { name: String },
+    /// Show or choose whether your communities share one connection to each relay
+    Connections { how: Option<Connections> },
     /// Print your secret key. With a community's address, it recovers everything
     Export {
         /// Print an ncryptsec under a passphrase instead of a bare nsec
@@ -40,6 +42,14 @@ pub enum Command {
         #[arg(long)]
         remove: bool,
     },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Connections {
+    /// Saves battery and data. A relay sees which of its communities you are in
+    Shared,
+    /// Each community connects by itself. A relay can still link them by your network address
+    Apart,
 }
 
 fn new_passphrase() -> Result<String> {
@@ -96,6 +106,15 @@ impl Command {
             ),
             Self::Init { .. } | Self::Whoami => {}
             Self::Name { name } => home.set_name(&name)?,
+            Self::Connections { how } => {
+                how.map(|how| home.keep_apart(how == Connections::Apart)).transpose()?;
+                let (how, meaning) = match home.keeps_apart() {
+                    true => ("apart", "Each of your communities connects by itself."),
+                    false => ("shared", "Your communities share one connection to each relay."),
+                };
+                options.show(json!({ "connections": how }), meaning);
+                return Ok(());
+            }
             Self::Passphrase { remove: true } => home.set_passphrase(None)?,
             Self::Passphrase { remove: false } => home.set_passphrase(Some(&new_passphrase()?))?,
             Self::Export { encrypt } => {

@@ -91,7 +91,7 @@ impl Shard<'_> {
         self.shared.metrics.line_bytes_per_second.set(rate.unwrap_or(0.0) as usize);
         if is_measuring != self.acks.measuring.is_some() {
             let all = self.connections.iter().filter_map(|(key, connection)| {
-                let acknowledged = tcp::progress(&connection.stream)?.acknowledged_bytes;
+                let acknowledged = tcp::progress(connection.wire.socket()?)?.acknowledged_bytes;
                 (acknowledged < connection.output.written).then_some((key, acknowledged))
             });
             self.acks.measuring =
@@ -101,7 +101,7 @@ impl Shard<'_> {
 
     fn judge(&mut self, probe: Probe) -> Option<Verdict> {
         let connection = self.connections.get_mut(probe.connection)?;
-        let progress = tcp::progress(&connection.stream)?;
+        let progress = tcp::progress(connection.wire.socket()?)?;
         connection.output.round_trip = progress.least_round_trip;
         let unacknowledged = connection.output.written.saturating_sub(progress.acknowledged_bytes);
         let arrived = progress.acknowledged_bytes > probe.from;
@@ -126,7 +126,9 @@ impl Shard<'_> {
         let mut delivered = 0;
         measuring.counted.retain(|&key, counted| {
             let Some(connection) = self.connections.get(key) else { return false };
-            let Some(progress) = tcp::progress(&connection.stream) else { return false };
+            let Some(progress) = connection.wire.socket().and_then(tcp::progress) else {
+                return false;
+            };
             delivered += progress.acknowledged_bytes.saturating_sub(*counted);
             *counted = progress.acknowledged_bytes.max(*counted);
             *counted < connection.output.written

@@ -109,7 +109,7 @@ impl Shard<'_> {
             let Some(connection) = self.connections.get_mut(key) else { continue };
             connection.output.uncounted = 0;
             if !connection.output.is_overflowing() {
-                let kernel = tcp::buffered(&connection.stream);
+                let kernel = connection.wire.socket().map(tcp::buffered).unwrap_or_default();
                 let buffers = kernel.sent + connection.output.queue.memory();
                 census.buffers += buffers;
                 census.held.push((key, buffers + kernel.received + self.other_memory(key)));

@@ -11,6 +11,7 @@ use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::feeds::Agenda;
 use super::held::Held;
+use super::lanes::Lanes;
 use super::output::Output;
 use super::{ConnectionKey, Shard, SubscriptionKey, SyncKey};
 use crate::files::{Ticket, Visit};
@@ -46,9 +47,28 @@ pub struct OpenSync {
     pub waiting: Option<Box<Reconciliation>>,
 }
 
+/// Where a connection's bytes go.
+#[derive(Debug)]
+pub enum Wire {
+    /// With its place among its address's sockets.
+    Socket(TcpStream, Seat),
+    Lane {
+        carrier: ConnectionKey,
+        number: u32,
+    },
+}
+
+impl Wire {
+    pub fn socket(&self) -> Option<&TcpStream> {
+        if let Self::Socket(stream, _) = self { Some(stream) } else { None }
+    }
+}
+
 #[derive(Debug)]
 pub struct Connection {
-    pub stream: TcpStream,
+    pub wire: Wire,
+    /// Present once it carries some.
+    pub lanes: Option<Box<Lanes>>,
     /// The peer's, or what a trusted proxy gave as the client's.
     pub address: IpAddr,
     pub asker: Asker,
@@ -56,8 +76,7 @@ pub struct Connection {
     pub output: Output,
     /// Present once it has used the feeds extension.
     pub agenda: Option<Agenda>,
-    /// Among its address's sockets, and once upgraded among its client's WebSockets.
-    _socket_seat: Seat,
+    /// Among its client's WebSockets, once upgraded.
     pub seat: Option<Seat>,
     /// When it was accepted, last sent a frame, or began to close.
     pub last_active: Instant,
@@ -81,23 +100,18 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(
-        stream: TcpStream,
-        address: IpAddr,
-        seat: Seat,
-        limits: &Limits,
-        now: Instant,
-    ) -> Self {
+    pub fn new(wire: Wire, address: IpAddr, limits: &Limits, now: Instant) -> Self {
         let allowance = |rate| Bucket::full(rate, limits.burst_events.into(), now);
-        let round_trip = tcp::progress(&stream).map(|progress| progress.least_round_trip);
+        let round_trip =
+            wire.socket().and_then(tcp::progress).map(|progress| progress.least_round_trip);
         Self {
-            stream,
+            wire,
+            lanes: None,
             address,
             asker: Asker::Anyone,
             phase: Phase::Http(vec![]),
             output: Output::new(round_trip.unwrap_or_default(), now),
             agenda: None,
-            _socket_seat: seat,
             seat: None,
             last_active: now,
             has_input: false,
@@ -126,7 +140,13 @@ impl Connection {
         let syncs = self.syncs.iter().flat_map(|syncs| syncs.values());
         let syncs = syncs.filter_map(|sync| sync.waiting.as_deref()).map(Reconciliation::memory);
         let held = self.held.as_ref().map_or(0, |held| held.memory());
-        input + held + syncs.chain(self.tasks.iter().map(Task::memory)).sum::<usize>()
+        // Sockets are bounded by the limit on open files, and lanes only by the budget.
+        let own = if self.is_lane() { size_of::<Self>() } else { 0 };
+        own + input + held + syncs.chain(self.tasks.iter().map(Task::memory)).sum::<usize>()
+    }
+
+    pub fn is_lane(&self) -> bool {
+        matches!(self.wire, Wire::Lane { .. })
     }
 
     pub fn is_open(&self) -> bool {
@@ -142,26 +162,43 @@ impl Shard<'_> {
 
     pub(super) fn begin_closing(&mut self, key: ConnectionKey) {
         self.end_subscriptions(key);
+        self.end_lanes(key);
         self.resume_reading(key);
         let connection = &mut self.connections[key];
         connection.phase = Phase::Closing;
         connection.last_active = self.now;
         connection.tasks.clear();
         connection.syncs = None;
+        // It takes no more pongs, and has no hang-up to wait for.
+        if connection.is_lane() {
+            self.schedule.unblock(key, &mut connection.output);
+            self.schedule.offer(key, &mut connection.output);
+        }
         self.flush_soon(key);
     }
 
     pub(super) fn resume_reading(&mut self, key: ConnectionKey) {
-        if std::mem::take(&mut self.connections[key].paused) {
-            self.readable.push(self.connections[key].address, key);
+        let key = match self.connections[key].wire {
+            Wire::Lane { carrier, .. } => carrier,
+            Wire::Socket(..) => key,
+        };
+        if let Some(connection) = self.connections.get_mut(key)
+            && std::mem::take(&mut connection.paused)
+        {
+            self.readable.push(connection.address, key);
         }
     }
 
     pub(super) fn remove(&mut self, key: ConnectionKey) {
         self.end_subscriptions(key);
+        self.end_lanes(key);
         self.leave_line(key);
-        if let Some(Connection { stream, .. }) = self.connections.remove(key)
-            && self.stop_by.is_none()
+        let stream = match self.connections.remove(key).map(|connection| connection.wire) {
+            Some(Wire::Socket(stream, _)) => stream,
+            Some(Wire::Lane { carrier, number }) => return self.leave_carrier(carrier, number),
+            None => return,
+        };
+        if self.stop_by.is_none()
             && tcp::buffered(&stream).sent > MOST_LEFT_BEHIND
             && let Err(error) = SockRef::from(&stream).set_linger(Some(Duration::ZERO))
         {
@@ -173,7 +210,9 @@ impl Shard<'_> {
     /// Gives the server of files a connection that has sent only its first request. It still counts as open.
     pub(super) fn hand_over(&mut self, key: ConnectionKey, ticket: Ticket) {
         let Some(Connection {
-            mut stream, phase: Phase::Http(received), _socket_seat: seat, ..
+            wire: Wire::Socket(mut stream, seat),
+            phase: Phase::Http(received),
+            ..
         }) = self.connections.remove(key)
         else {
             unreachable!("only a first request asks for a file");

@@ -19,7 +19,7 @@ impl Shard<'_> {
         {
             return;
         }
-        let mut all = Vec::from_iter(&self.connections);
+        let mut all = Vec::from_iter(self.connections.iter().filter(|(_, it)| !it.is_lane()));
         all.sort_unstable_by_key(|(_, connection)| connection.last_active);
         let (mut counts, mut spare) = (HashMap::<Account, usize>::default(), vec![]);
         for (key, connection) in all.into_iter().rev() {

@@ -12,6 +12,7 @@ mod deliver;
 mod feeds;
 mod gate;
 mod held;
+mod lanes;
 mod output;
 mod proxied;
 mod rota;
@@ -27,15 +28,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
+use folkmoot_feeds::lane;
 use mio::net::TcpStream;
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Interest, Poll, Registry, Token};
 use slotmap::{Key, KeyData, SlotMap, new_key_type};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use self::acks::Acks;
 use self::backlog::Backlog;
 use self::budget::Budget;
-use self::connection::{Connection, Phase};
+use self::connection::{Connection, Phase, Wire};
 pub use self::feeds::Errand;
 use self::feeds::Feeds;
 use self::gate::Gate;
@@ -45,9 +47,7 @@ use self::subscriptions::Subscriptions;
 use self::uploads::Uploaders;
 use crate::event::Verified;
 use crate::http::{self, Answer};
-use crate::limits::{
-    HANDSHAKE_TIMEOUT, Limits, MAX_UNACKNOWLEDGED_BYTES, READ_BYTES, SHUTDOWN_GRACE,
-};
+use crate::limits::{HANDSHAKE_TIMEOUT, Limits, READ_BYTES, SHUTDOWN_GRACE};
 use crate::line::Class;
 use crate::listener::Seat;
 use crate::mailbox::Letter;
@@ -229,18 +229,19 @@ impl<'a> Shard<'a> {
     }
 
     fn read(&mut self, key: ConnectionKey, buffer: &mut [u8]) {
-        let Some(connection) = self.connections.get_mut(key) else { return };
+        let Some(connection) = self.connections.get(key) else { return };
         if connection.output.is_overflowing() {
             return self.drop_overflowing(key);
         }
         let closing = matches!(connection.phase, Phase::Closing);
-        if !closing
-            && (connection.unacknowledged > MAX_UNACKNOWLEDGED_BYTES || self.stop_by.is_some())
-        {
+        let must_wait = !closing && (self.is_ahead_of_the_disk(key) || self.stop_by.is_some());
+        let connection = &mut self.connections[key];
+        let Wire::Socket(stream, _) = &mut connection.wire else { return };
+        if must_wait {
             connection.paused = true;
             return;
         }
-        let length = match connection.stream.read(buffer) {
+        let length = match stream.read(buffer) {
             Ok(length @ 1..) => length,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 connection.has_input = false;
@@ -257,19 +258,24 @@ impl<'a> Shard<'a> {
             connection.last_active = self.now;
         }
         self.shared.metrics.received_bytes.add(length);
-        let (unsent, memory) = (connection.output.unsent(), connection.output.queue.own_memory());
         self.note_read(key, length);
-        self.receive(key, &buffer[..length]);
+        self.take_input(key, &buffer[..length]);
+    }
+
+    fn take_input(&mut self, key: ConnectionKey, input: &[u8]) {
+        let output = &self.connections[key].output;
+        let (unsent, memory) = (output.unsent(), output.queue.own_memory());
+        self.receive(key, input);
         let Some(connection) = self.connections.get(key) else { return };
         let replies = connection.output.queue.own_memory().saturating_sub(memory);
-        self.budget.add(2 * length + replies);
+        self.budget.add(2 * input.len() + replies);
         self.keep_to_budget();
         if self.connections[key].output.unsent() > unsent {
             self.flush_soon(key);
         }
     }
 
-    fn receive(&mut self, key: ConnectionKey, mut input: &[u8]) {
+    fn receive(&mut self, mut key: ConnectionKey, mut input: &[u8]) {
         let max_bytes = self.shared.config.limits.max_message_bytes();
         loop {
             let connection = &mut self.connections[key];
@@ -278,6 +284,15 @@ impl<'a> Shard<'a> {
                 Phase::Open(socket) => {
                     match socket.receive(&mut input, &mut connection.output.queue.frames, max_bytes)
                     {
+                        Received::Binary(ref message)
+                            if !connection.is_lane()
+                                && let Some((number, bytes)) = lane::split(message) =>
+                        {
+                            key = self.take_for_lane(key, number, bytes)
+                        }
+                        Received::Text(_) | Received::Binary(_) if connection.lanes.is_some() => {
+                            return self.close(key, CloseCode::Invalid, "a message names no lane");
+                        }
                         message @ (Received::Text(_) | Received::Binary(_)) => {
                             self.take_message(key, message)
                         }
@@ -339,16 +354,23 @@ impl<'a> Shard<'a> {
     }
 
     fn adopt(&mut self, stream: TcpStream, peer: IpAddr, seat: Seat) {
-        let connection = Connection::new(stream, peer, seat, &self.shared.config.limits, self.now);
+        let wire = Wire::Socket(stream, seat);
+        let connection = Connection::new(wire, peer, &self.shared.config.limits, self.now);
         let key = self.connections.insert(connection);
-        let token = Token(key.data().as_ffi() as usize);
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        if let Err(error) =
-            self.poll.registry().register(&mut self.connections[key].stream, token, interest)
-        {
-            tracing::warn!(%error, "cannot watch a connection");
+        if self.watch(key, Registry::register).is_err() {
             self.remove(key);
         }
+    }
+
+    fn watch(
+        &mut self,
+        key: ConnectionKey,
+        register: fn(&Registry, &mut TcpStream, Token, Interest) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let Wire::Socket(stream, _) = &mut self.connections[key].wire else { return Ok(()) };
+        let token = Token(key.data().as_ffi() as usize);
+        register(self.poll.registry(), stream, token, Interest::READABLE | Interest::WRITABLE)
+            .inspect_err(|error| tracing::warn!(%error, "cannot watch a connection"))
     }
 
     /// Enforces the timeouts, and frees the buffers of connections that have gone quiet.
@@ -370,7 +392,11 @@ impl<'a> Shard<'a> {
                     self.shared.metrics.slow_readers.add(1);
                     dropped.push(key);
                 }
-                Phase::Open(_) if stopping && connection.unacknowledged == 0 => {
+                Phase::Open(_)
+                    if stopping
+                        && connection.unacknowledged == 0
+                        && connection.lanes.as_ref().is_none_or(|lanes| lanes.is_empty()) =>
+                {
                     closed.push((key, CloseCode::Away, "the relay is stopping"));
                 }
                 Phase::Open(_) if idle_close.is_some_and(|limit| idle > limit) => {
@@ -378,6 +404,7 @@ impl<'a> Shard<'a> {
                 }
                 Phase::Open(_)
                     if idle_close.is_none()
+                        && !connection.is_lane()
                         && connection.output.unsent() == 0
                         && connection.output.since_write(self.now) > ping_after =>
                 {

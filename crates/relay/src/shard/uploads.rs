@@ -29,8 +29,9 @@ impl Shard<'_> {
         if length >= LARGE_READ_BYTES
             && may_have_one(self)
             && self.uploaders.insert(key, self.now).is_none()
+            && let Some(socket) = self.connections[key].wire.socket()
         {
-            tcp::set_receive_buffer(&self.connections[key].stream, UPLOAD_BUFFER_BYTES);
+            tcp::set_receive_buffer(socket, UPLOAD_BUFFER_BYTES);
         }
     }
 
@@ -38,8 +39,8 @@ impl Shard<'_> {
         self.uploaders.retain(|&key, last_large_read| {
             let Some(connection) = self.connections.get(key) else { return false };
             let is_uploading = self.now < *last_large_read + KEPT_FOR || connection.has_input;
-            if !is_uploading {
-                tcp::set_receive_buffer(&connection.stream, RECEIVE_BUFFER_BYTES);
+            if !is_uploading && let Some(socket) = connection.wire.socket() {
+                tcp::set_receive_buffer(socket, RECEIVE_BUFFER_BYTES);
             }
             is_uploading
         });

@@ -9,6 +9,7 @@ mod feeds;
 mod feeds_fuzz;
 mod files;
 mod fuzz;
+mod lanes;
 mod limits;
 mod line;
 mod listing_cost;

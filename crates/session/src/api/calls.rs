@@ -31,6 +31,10 @@ pub enum AccountCall {
     Rename {
         name: String,
     },
+    /// Says whether each community on this device has connections of its own, or those on one relay share one.
+    KeepApart {
+        on: bool,
+    },
     /// Sets or removes the passphrase that the home asks for. If it has one already, `current` must be that.
     Protect {
         passphrase: Option<String>,

@@ -82,6 +82,9 @@ pub enum Account {
         name: String,
         npub: String,
         protected: bool,
+        /// Each community has connections of its own.
+        #[serde(rename = "keepsApart")]
+        keeps_apart: bool,
         communities: Vec<Id<CommunityId>>,
         /// Why each of the home's other communities could not be opened.
         unopened: Vec<String>,
