@@ -218,7 +218,13 @@ impl Client {
     }
 
     fn drive_sync(&mut self, pass: &mut Pass) {
-        let was_settled = self.fold.is_settled();
+        let (was_settled, base) = (self.fold.is_settled(), self.fold.authority.base());
+        let Self { core, fold, signer, catch_up, checkpoint, .. } = self;
+        if checkpoint.drive(core, fold, &mut signer.log, catch_up) {
+            return;
+        } else if self.fold.authority.base() != base {
+            self.take_in_news();
+        }
         self.prepare_review();
         self.review_last_word();
         let reset_at = |url: &str| format::reset_at(&self.fold.authority, url);

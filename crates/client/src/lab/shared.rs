@@ -117,6 +117,10 @@ struct Sharing {
 }
 
 impl Work for Sharing {
+    fn another(&self) -> Box<dyn Work> {
+        Box::new(Self { shared: self.shared.clone(), set_aside: Vec::new() })
+    }
+
     fn payload(&self, id: NostrId, open: Open<'_, DecodedPayload>) -> Option<Arc<DecodedPayload>> {
         self.shared.common.payloads.once(id, open)
     }

@@ -82,20 +82,21 @@ impl Backdated {
         }
         // A batch keeps only its first and last dates.
         missed.sort_by_key(|event| event.at());
-        let ends = missed.iter().find(counts).into_iter().chain(missed.iter().rfind(counts));
-        let mut batch = None;
-        for event in ends {
-            batch =
-                Some(Arc::make_mut(fold.arrivals.edit(super::OWNER)).note_late(event.at(), now));
-        }
-        if let Some(began) = batch {
-            core.io.put(Key::LateBatch(began), &fold.arrivals.batches[&began]);
+        if let Some(ends) = missed.iter().find(counts).zip(missed.iter().rfind(counts)) {
+            note_batch(core, fold, [ends.0.at(), ends.1.at()]);
         }
         self.is_listening = is_caught_up && is_connected;
         if self.is_listening {
             self.read_until = now;
         }
     }
+}
+
+/// Notes that events of these two dates, and of any between, have all come just now.
+pub fn note_batch(core: &mut Core, fold: &mut Fold, dates: [u64; 2]) {
+    let (arrivals, now) = (Arc::make_mut(fold.arrivals.edit(super::OWNER)), core.io.unix_s());
+    let [_, began] = dates.map(|at| arrivals.note_late(at, now));
+    core.io.put(Key::LateBatch(began), &arrivals.batches[&began]);
 }
 
 /// Takes up the record under [`Key::Backdated`].

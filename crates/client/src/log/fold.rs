@@ -1,11 +1,12 @@
 //! The folded log and what follows from it, which this folder owns and every part may read.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::checkpoint::Offer;
 use folkmoot_protocol::control::{Action, ControlEvent, Field};
-use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 
 use super::backdated::Arrivals;
 use super::conversations::Conversations;
@@ -20,6 +21,8 @@ pub struct Fold {
     pub authority: Lent<Arc<Authority>, Owner>,
     /// Set for as long as `authority` [is provisional](Authority::is_provisional).
     pub vouched: Lent<Option<Arc<Vouched>>, Owner>,
+    /// Some rotations that the relays have shown, and that it [takes to precede its base](Authority::seems_covered).
+    pub covered_rotations: Lent<BTreeSet<EventId>, Owner>,
     /// When the events arrived that claim to be much older.
     pub arrivals: Lent<Arc<Arrivals>, Owner>,
     pub conversations: Lent<Arc<Conversations>, Owner>,
@@ -39,7 +42,6 @@ pub struct Fold {
 /// The checkpoint that a fold began from.
 #[derive(Debug)]
 pub struct Vouched {
-    pub voucher: MemberKey,
     pub offer: Offer,
     /// See [`Contents::text_keys`](folkmoot_protocol::checkpoint::Contents::text_keys).
     #[allow(dead_code)]
@@ -52,6 +54,7 @@ impl Fold {
         Self {
             authority: Lent::new(authority, OWNER),
             vouched: Lent::default(),
+            covered_rotations: Lent::default(),
             arrivals: Lent::default(),
             conversations: Lent::default(),
             filters: Lent::default(),
@@ -66,6 +69,11 @@ impl Fold {
 
     pub fn is_member(&self) -> bool {
         self.scopes.contains(&Scope::Community)
+    }
+
+    /// Whether it has come as far as a rotation that a link names.
+    pub fn has_reached(&self, rotation: EventId) -> bool {
+        self.authority.is_placed(rotation) || self.covered_rotations.contains(&rotation)
     }
 
     /// Whose roster and epochs a channel or a direct conversation goes by.

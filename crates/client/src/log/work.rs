@@ -17,6 +17,11 @@ use super::{ReceivedPayload, Step, packs};
 pub type Open<'a, T> = &'a dyn Fn() -> Option<Arc<T>>;
 
 pub trait Work: Debug + Send + Sync {
+    /// The same, for a second fold.
+    fn another(&self) -> Box<dyn Work> {
+        Box::new(Alone)
+    }
+
     fn payload(&self, _id: NostrId, open: Open<'_, DecodedPayload>) -> Option<Arc<DecodedPayload>> {
         open()
     }

@@ -41,6 +41,8 @@ pub struct Readiness {
     pub(super) is_outdated: bool,
     /// We lack the rotation that our invite link names.
     pub(super) is_behind_link: bool,
+    /// We began from a checkpoint, and have found that only the whole log can tell who is in.
+    pub(super) needs_whole_log: bool,
 }
 
 /// Proof that a message may be sealed in one scope, under its current epochs. It cannot outlive the moment that it is for.
@@ -59,7 +61,7 @@ impl SendPermit<'_> {
 impl Readiness {
     /// Whether a rotation may be hiding in what is being fetched.
     pub fn is_behind(&self) -> bool {
-        self.log < LogState::Settled || self.has_gap
+        self.log < LogState::Settled || self.has_gap || self.needs_whole_log
     }
 
     /// Whether a quorum has been read, and nothing that it showed is still missing.
@@ -104,6 +106,8 @@ impl Readiness {
             } else {
                 Hold::RelaysEmptied { emptied }
             })
+        } else if self.needs_whole_log {
+            Some(Hold::Unverified)
         } else if self.may_lack_rotation() {
             Some(Hold::CatchingUp)
         } else if !self.is_member {
@@ -166,6 +170,7 @@ mod tests {
         is_member: true,
         is_outdated: false,
         is_behind_link: false,
+        needs_whole_log: false,
     };
 
     /// Why there is no permit for the public channels and for a private one, though both have sound keys.
@@ -197,6 +202,7 @@ mod tests {
             (Readiness { is_outdated: true, ..READY }, Hold::Outdated),
             (Readiness { is_member: false, ..READY }, Hold::NotAdmitted),
             (Readiness { is_behind_link: true, ..READY }, Hold::BehindLink),
+            (Readiness { needs_whole_log: true, ..READY }, Hold::Unverified),
         ] {
             assert_eq!(holds(&readiness), [Some(hold); 2], "{readiness:?}");
         }

@@ -93,6 +93,12 @@ impl Resume {
         !self.unread.is_empty()
     }
 
+    /// The positions say nothing of a fold that has taken the place of theirs.
+    pub fn forget(&mut self, core: &mut Core) {
+        (self.stored, self.last_write) = Default::default();
+        core.io.delete(Key::Positions);
+    }
+
     /// The relays that must not count as read yet. One without a position lists its rotations in the time that its events take.
     pub fn unsure(&mut self, core: &mut Core) -> RelaySet {
         self.unread = self.unread - core.net.answered_since(Duration::ZERO);

@@ -22,6 +22,8 @@ use crate::limits::MAX_CHECKPOINT_OFFSET;
 struct Chain {
     log: Authority,
     base: EventId,
+    /// The checkpoint's. Folds of two that differ then never [hold](Authority::held) the same.
+    digest: [u8; 32],
     /// What is not in `log` yet.
     nodes: Vec<Node>,
     past: EventSet,
@@ -65,6 +67,7 @@ impl Chain {
         Ok(Self {
             log,
             base: checkpoint.base.id(),
+            digest: checkpoint.digest(),
             nodes: Vec::new(),
             past: EventSet::from_iter([0]),
             len: 1,
@@ -218,7 +221,7 @@ impl Chain {
 
     /// Adds a stand-in for many events.
     fn make_up(&mut self, rank: Rank, action: Action) -> Slot {
-        let id = crypto::hash("folkmoot/1/stand-in", &[&self.base.0, &self.len.to_le_bytes()]);
+        let id = crypto::hash("folkmoot/1/stand-in", &[&self.digest, &self.len.to_le_bytes()]);
         let stand_in = self.stand_in(EventId(id), (self.reign.0, None), 0, action);
         self.add(stand_in, 0, self.acting_as(rank));
         self.len - 1

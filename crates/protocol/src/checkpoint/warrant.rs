@@ -23,6 +23,8 @@ pub struct Warrant {
     pub vouchers: Vec<MemberKey>,
 }
 
+crate::codec_struct!(Warrant { owner, succession, number, relays, vouchers });
+
 impl Warrant {
     pub const FIELD: Field = Extension::WARRANT.field();
 
@@ -39,12 +41,30 @@ impl Warrant {
     ) -> Option<Self> {
         let events = events.into_iter().filter(|event| event.community() == genesis.community());
         let events = Vec::from_iter(events);
-        let recovery = genesis.action().recovery().map_or(genesis.signer(), |named| named.key);
-        let claims = events.iter().filter(|event| event.signer() == recovery);
+        Self::by(Self::owner_among(genesis, events.iter().copied()), events)
+    }
+
+    /// The owner by these successions, and the one that has made her so.
+    pub fn owner_among<'a>(
+        genesis: &ControlEvent,
+        events: impl IntoIterator<Item = &'a ControlEvent>,
+    ) -> (MemberKey, Option<EventId>) {
+        let claims = events.into_iter().filter(|it| it.signer() == Self::successor_key(genesis));
         let winner = claims.filter_map(|event| Some((event.claim()?, event.appointee()?))).max();
-        let owner = winner.map_or(genesis.signer(), |(_, heir)| heir);
-        let succession = winner.map(|((_, Reverse(id)), _)| id);
-        let hers = events.iter().filter(|event| {
+        winner.map_or((genesis.signer(), None), |((_, Reverse(id)), heir)| (heir, Some(id)))
+    }
+
+    /// Who signs successions.
+    pub fn successor_key(genesis: &ControlEvent) -> MemberKey {
+        genesis.action().recovery().map_or(genesis.signer(), |named| named.key)
+    }
+
+    /// The newest of one owner's among these events of her community.
+    pub fn by<'a>(
+        (owner, succession): (MemberKey, Option<EventId>),
+        events: impl IntoIterator<Item = &'a ControlEvent>,
+    ) -> Option<Self> {
+        let hers = events.into_iter().filter(|event| {
             event.signer() == owner && (succession.is_none() || event.under() == succession)
         });
         let warrants = hers.filter_map(|it| Some((Self::set_by(it, succession)?, it.id())));
@@ -79,7 +99,7 @@ impl Warrant {
         self.vouchers.binary_search(&key).is_ok()
     }
 
-    /// Whether a provisional fold that has caught up may be used. It must have this owner, and these relays or a later list of hers.
+    /// Whether a provisional fold may be used. It must have this owner, and these relays or a later list of hers.
     pub fn allows(&self, log: &Authority, voucher: MemberKey) -> bool {
         self.names(voucher)
             && log.has_powers(voucher)

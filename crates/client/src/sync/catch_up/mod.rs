@@ -3,18 +3,20 @@
 //! The relays' newest events name their parents, so whatever is missing shows as a gap. A small gap is closed by id.
 //! A large one is climbed from our own newest event upwards: through the packs, and then the loose events after them.
 
+mod extent;
 mod searching;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::authority::{Authority, Footing};
 use folkmoot_protocol::control::{Action, ControlEvent, Permissions, Rank};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_PARENTS;
 
-use self::searching::by_id;
+use self::extent::Extent;
+pub use self::searching::{Aside, by_id};
 use super::first_answers::FirstAnswers;
 use super::ledger::flooders;
 use super::orphans;
@@ -28,7 +30,7 @@ use crate::log::fold::Fold;
 use crate::log::{Log, rules};
 use crate::net::{RelaySet, SearchId, Topic};
 use crate::wake::{Change, Part};
-use crate::{Reach, RelayList};
+use crate::{LogProgress, Reach, RelayList};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -52,6 +54,15 @@ struct Pass {
     /// The log's finds and frontier when the pass began.
     from: (u64, u64),
     began: Duration,
+    /// The search for the buckets of packs that follow, which keeps the line busy while these are folded, and the first of them.
+    ahead: Option<(SearchId, u64)>,
+}
+
+impl Pass {
+    fn cancel(&self, core: &mut Core) {
+        core.net.cancel(self.search);
+        self.ahead.into_iter().for_each(|(ahead, _)| core.net.cancel(ahead));
+    }
 }
 
 /// What a quorum's answers left us to find. Events that arrive later are newer than those answers, so a send need not wait for them.
@@ -67,6 +78,15 @@ pub struct CatchUp {
     pub first_answers: FirstAnswers,
     pub dig: Dig,
     pub resume: Resume,
+    pub extent: Extent,
+    /// Set if it searches for a fold that no part goes by yet.
+    pub aside: Option<Aside>,
+    /// The voucher of our checkpoint had lost the owner's trust before we were caught up.
+    pub is_voucher_out: bool,
+    /// Events of the staff seem to reach behind our checkpoint's base.
+    seems_spoiled: bool,
+    /// They do, or have a past that may lie there. No denial settles that, so the search is over.
+    is_spoiled: bool,
     pass: Option<Pass>,
     /// We started with some of the log, or the first search for packs has ended.
     has_had_packs: bool,
@@ -133,7 +153,7 @@ impl CatchUp {
             log: *fold.log_state,
             first_answers: self.first_answers,
             is_fresh: core.is_fresh(),
-            has_gap: !self.held_up_by.is_empty(),
+            has_gap: !self.held_up_by.is_empty() || self.seems_spoiled,
             gives_way: self.gives_way,
             is_digging: self.dig.is_searching(),
             has_unjudged_rotation: self.has_unjudged_rotation(),
@@ -144,7 +164,49 @@ impl CatchUp {
             is_member: fold.is_member(),
             is_outdated: fold.authority.is_outdated(),
             is_behind_link: core.awaited_epoch(fold).is_some(),
+            needs_whole_log: self.needs_whole_log(),
         }
+    }
+
+    pub fn needs_whole_log(&self) -> bool {
+        self.is_spoiled || self.is_voucher_out
+    }
+
+    /// Set while a gap is open that has turned out to be long.
+    pub fn progress(&self, fold: &Fold) -> Option<LogProgress> {
+        self.extent.progress(fold)
+    }
+
+    /// Ends the search, and forgets how it went.
+    pub fn stop(&mut self, core: &mut Core) {
+        self.pass.take().into_iter().for_each(|pass| pass.cancel(core));
+        (self.gap_since, self.complain_at, self.fruitless, self.passes) = (None, None, 0, 0);
+        (self.stalled, self.fetches_by_id, self.effort) = (false, 0, 0);
+        (self.asks_all, self.listed) = (false, None);
+        self.extent.end();
+    }
+
+    /// For when the whole fold has taken a provisional one's place, and has yet to look for what that passed over.
+    pub fn begin_again(&mut self, core: &mut Core) {
+        self.stop(core);
+        self.dig.begin_again(core);
+        self.resume.forget(core);
+        self.first_answers.restart(core);
+        self.waited_for.clear();
+        (self.is_voucher_out, self.whole_at) = (false, None);
+        core.net.reread_control();
+    }
+
+    fn judge_footing(&mut self, fold: &Fold, ignored: &BTreeSet<MemberKey>) {
+        let footing = fold.authority.footing();
+        let is_given_up = self.is_spoiled || self.fruitless > 0 || !ignored.is_empty();
+        self.seems_spoiled = footing == Footing::Spoiled;
+        self.is_spoiled = match footing {
+            Footing::Verified | Footing::Vouched => false,
+            Footing::Behind => is_given_up,
+            // An event of the base's own second seems to precede it, until its parents have come.
+            Footing::Spoiled => is_given_up || self.passes > HONEST_PASSES,
+        };
     }
 
     /// For whenever the streams of control events have been set. A start with stored positions is a reconnection.
@@ -256,6 +318,7 @@ impl CatchUp {
         if self.unresolved_heads.len() < MAX_PARENTS
             && !self.unresolved_heads.contains(&id)
             && !fold.authority.holds(id)
+            && !fold.has_reached(id)
         {
             if self.unresolved_heads.is_empty() {
                 // Most are simply on their way.
@@ -279,7 +342,7 @@ impl CatchUp {
     ) {
         // The pass may be in the middle of their flood.
         if let Some(pass) = self.pass.take_if(|_| !ignored.is_subset(&self.ignored)) {
-            core.net.cancel(pass.search);
+            pass.cancel(core);
             (self.effort, self.fetches_by_id, self.next_pass) = (0, 0, core.io.now);
         }
         self.ignored.clone_from(ignored);
@@ -302,17 +365,16 @@ impl CatchUp {
         self.is_fed = self.is_drawn_out(core);
         self.gives_way = ends_a_term && is_online && (self.gives_way || self.is_fed);
         self.review_shortfall(core, fold);
+        self.judge_footing(fold, ignored);
         let is_on_packs = |pass: &Pass| matches!(pass.phase, Phase::Packs(_));
         self.has_had_packs |= self.pass.is_none() && fold.authority.genesis().is_some();
         let gap = self.survey(core, fold, log, ignored) || !(self.has_had_packs || self.gives_way);
         if !gap {
-            if let Some(pass) = self.pass.take() {
-                core.net.cancel(pass.search);
+            if self.pass.is_some() {
                 log.drop_stash(core, fold);
             }
-            (self.gap_since, self.complain_at, self.fruitless, self.passes) = (None, None, 0, 0);
-            (self.stalled, self.fetches_by_id, self.effort) = (false, 0, 0);
-            (self.asks_all, self.listed, log.gap_opened) = (false, None, None);
+            self.stop(core);
+            log.gap_opened = None;
         } else if self.gap_since.is_none() {
             (self.gap_since, log.gap_opened) = (Some(core.io.now), Some(core.io.unix_s()));
             self.next_pass = core.io.now
@@ -417,7 +479,7 @@ impl CatchUp {
         ignored: &BTreeSet<MemberKey>,
     ) -> bool {
         self.held_up_by.clear();
-        if self.gives_way {
+        if self.gives_way || self.is_spoiled {
             return false;
         }
         let authority = &fold.authority;

@@ -1,12 +1,13 @@
 //! The searches for missing control events, phase by phase.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use folkmoot_feeds::Priority;
 use folkmoot_pool::Backoff;
 use folkmoot_protocol::control::ControlEvent;
-use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::ids::{EventId, MemberKey};
 use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::{OFFSET_BUCKET_BYTES, Place, Tag};
@@ -17,12 +18,48 @@ use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::{Log, rules};
-use crate::net::{Need, Purpose, RelaySet, Search};
+use crate::net::{Need, Purpose, RelaySet, Search, SearchId};
 use crate::sync::ledger::flooders;
 use crate::sync::orphans;
 use crate::wake::{Change, Part};
 
+/// How to search for a [`WholeLog`](crate::log::WholeLog).
+#[derive(Debug, Default)]
+pub struct Aside {
+    /// Whose envelopes to ask for. Empty, for anyone's, until junk has turned up.
+    pub staff: Vec<MemberKey>,
+    /// Packs are asked for a few at a time, so that the caller can rest in between.
+    pub is_paced: bool,
+}
+
 impl CatchUp {
+    /// Goes on with the search for the past of what waits in a fold [aside](Self::aside). Says in how many passes in a row a
+    /// quorum has denied having it.
+    pub fn climb(&mut self, core: &mut Core, fold: &Fold, log: &mut Log) -> u32 {
+        if self.pass.as_ref().is_some_and(|pass| pass.from.1 < fold.authority.frontier()) {
+            self.fruitless = 0;
+        }
+        self.search(core, fold, log);
+        self.fruitless
+    }
+
+    /// The search that is under way, or whose end has yet to be looked at.
+    pub fn current_search(&self) -> Option<SearchId> {
+        self.pass.as_ref().map(|pass| pass.search)
+    }
+
+    fn staff<'a>(&'a self, core: &'a Core) -> &'a [MemberKey] {
+        self.aside.as_ref().map_or(core.net.staff(), |aside| &aside.staff)
+    }
+
+    fn is_paced(&self) -> bool {
+        self.aside.as_ref().is_some_and(|aside| aside.is_paced)
+    }
+
+    fn pack_buckets(&self, unless_paced: u64) -> u64 {
+        if self.is_paced() { PACED_PACK_BUCKETS } else { unless_paced }
+    }
+
     /// What the relays have announced is probably the missing past, and one fetch brings all of it. A search costs a list on
     /// every relay for each level.
     fn leaves_it_to_the_streams(&self, core: &mut Core, fold: &Fold) -> bool {
@@ -38,12 +75,12 @@ impl CatchUp {
 
     pub(super) fn search(&mut self, core: &mut Core, fold: &Fold, log: &mut Log) {
         // Junk has turned up, so the search is made again for the staff's envelopes alone.
-        if let Some(pass) = self.pass.take_if(|pass| pass.by_anyone && !core.net.staff().is_empty())
-        {
-            core.net.cancel(pass.search);
+        let is_flooded = !self.staff(core).is_empty();
+        if let Some(pass) = self.pass.take_if(|pass| pass.by_anyone && is_flooded) {
+            pass.cancel(core);
             self.begin(core, fold, log, pass.phase, pass.from);
         }
-        let Some(Pass { phase, search, from, began, .. }) = self.pass else {
+        let Some(Pass { phase, search, from, began, ahead, .. }) = self.pass else {
             if !core.net.reachable().is_empty()
                 && core.io.due(self.next_pass)
                 && !self.leaves_it_to_the_streams(core, fold)
@@ -51,7 +88,7 @@ impl CatchUp {
                 let phase = if self.is_near(core, fold) && self.effort == 0 {
                     Phase::FetchById
                 } else {
-                    Phase::Packs(FIRST_PACK_BUCKETS)
+                    Phase::Packs(self.pack_buckets(FIRST_PACK_BUCKETS))
                 };
                 if self.effort == 0 {
                     // Until we are caught up, anyone may be staff.
@@ -68,7 +105,10 @@ impl CatchUp {
             return;
         };
         // The relays that we picked may be liars that never finish their answers.
-        if !self.asks_all && core.io.due(began + THRIFTY_WAIT + 2 * core.net.round_trip()) {
+        if !self.asks_all
+            && core.net.is_running(search)
+            && core.io.due(began + THRIFTY_WAIT + 2 * core.net.round_trip())
+        {
             self.asks_all = true;
             core.net.keep_to(search, RelaySet::ALL);
         }
@@ -86,7 +126,17 @@ impl CatchUp {
         };
         core.net.cancel(search);
         let climbed = (fold.authority.frontier().saturating_sub(from.1)) / OFFSET_BUCKET_BYTES;
-        if fold.is_settled() && self.sought_for.iter().all(|&id| fold.authority.is_placed(id)) {
+        let is_found =
+            fold.is_settled() && self.sought_for.iter().all(|&id| fold.authority.is_placed(id));
+        let goes_on = matches!(phase, Phase::Packs(count) if climbed > count * 3 / 4);
+        // On a slow line the search ahead may have run out of time before its turn came.
+        let is_of_use = |ahead| {
+            core.net.is_running(ahead)
+                || core.net.so_far(ahead).is_some_and(|it| it.meets(Need::Honest, &core.net))
+        };
+        let kept = ahead.filter(|&(ahead, _)| goes_on && !is_found && is_of_use(ahead));
+        ahead.filter(|_| kept.is_none()).into_iter().for_each(|(ahead, _)| core.net.cancel(ahead));
+        if is_found {
             (self.effort, self.fetches_by_id) = (0, 0);
             if self.passes < PATIENT_PASSES {
                 (self.pass, self.next_pass) = (None, core.io.now + grace(core, fold));
@@ -100,13 +150,7 @@ impl CatchUp {
             }
             // Asking for the packs costs a relay a look-up for each bucket, and a busy moment has everyone asking.
             Phase::FetchById => self.begin(core, fold, log, Phase::Loose, from),
-            Phase::Packs(count) if climbed > count * 3 / 4 => self.begin(
-                core,
-                fold,
-                log,
-                Phase::Packs(PACK_BUCKETS),
-                (from.0, fold.authority.frontier()),
-            ),
+            Phase::Packs(_) if goes_on => self.climb_on(core, fold, log, from.0, kept),
             Phase::Packs(_) => self.begin(core, fold, log, Phase::Loose, from),
             Phase::Loose => self.begin(core, fold, log, Phase::Parents, from),
             Phase::Signer(signer) => {
@@ -145,9 +189,8 @@ impl CatchUp {
                     return self.begin(core, fold, log, Phase::Parents, from);
                 }
                 // Former staff signed what the staff cite, so a pass that kept to the staff's envelopes proves nothing.
-                let was_narrowed = self.passes.is_multiple_of(2)
-                    && !core.net.staff().is_empty()
-                    && !self.lacked.is_empty();
+                let was_narrowed =
+                    self.passes.is_multiple_of(2) && is_flooded && !self.lacked.is_empty();
                 let progressed = progressed || found_cited || was_narrowed;
                 self.stalled = !progressed;
                 if progressed {
@@ -190,39 +233,77 @@ impl CatchUp {
         }
     }
 
+    /// Takes up the search `ahead`, if there is one, and begins the next.
+    fn climb_on(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        log: &Log,
+        finds: u64,
+        ahead: Option<(SearchId, u64)>,
+    ) {
+        let (count, frontier) = (self.pack_buckets(PACK_BUCKETS), fold.authority.frontier());
+        let phase = Phase::Packs(count);
+        match ahead.zip(self.pass.as_mut()) {
+            Some(((search, first), pass)) => {
+                let (from, began) = ((finds, first * OFFSET_BUCKET_BYTES), core.io.now);
+                *pass = Pass { phase, search, from, began, ahead: None, ..*pass };
+                // It may have ended already.
+                core.io.raise(Change::Progress(Part::Sync));
+            }
+            None => self.begin(core, fold, log, phase, (finds, frontier)),
+        }
+        self.extent.estimate(core, fold);
+        if !self.is_paced() {
+            let first = ahead.map_or(frontier / OFFSET_BUCKET_BYTES, |(_, first)| first) + count;
+            let search = self.in_buckets(core, Place::Packs, first..first + count);
+            let search = core.net.search(search.on(self.thrifty(core)), &core.io);
+            self.pass.iter_mut().for_each(|pass| pass.ahead = Some((search, first)));
+        }
+    }
+
+    fn thrifty(&self, core: &Core) -> RelaySet {
+        match self.effort > 2 || self.asks_all {
+            true => RelaySet::ALL,
+            false => core.net.thrifty(self.passes as usize),
+        }
+    }
+
+    fn at(&self, addresses: impl Iterator<Item = Tag>) -> Search {
+        let purpose = if self.aside.is_some() { Purpose::WholeLog } else { Purpose::Control };
+        Search::new(purpose, addresses.collect())
+    }
+
+    fn in_buckets(&self, core: &Core, place: fn(u64) -> Place<'static>, all: Range<u64>) -> Search {
+        self.at(all.map(|bucket| core.at(place(bucket)))).by(self.staff(core).to_vec())
+    }
+
     fn begin(&mut self, core: &mut Core, fold: &Fold, log: &Log, phase: Phase, from: (u64, u64)) {
         // A branch that was signed far from ours lies below our frontier, so each pass starts lower.
         let reach =
             if self.fruitless == 0 { (1 << self.effort.saturating_sub(1).min(8)) - 1 } else { 0 };
-        let bucket = fold.authority.frontier() / OFFSET_BUCKET_BYTES;
-        let buckets = |place: fn(u64) -> Place<'static>, count: u64| -> Vec<Tag> {
-            (bucket.saturating_sub(reach)..bucket + count)
-                .map(|bucket| core.at(place(bucket)))
-                .collect()
-        };
+        let authority = &fold.authority;
+        let bucket = authority.frontier() / OFFSET_BUCKET_BYTES;
+        let base = authority.base().and_then(|base| authority.offset(base)).unwrap_or(0);
+        let first = bucket.saturating_sub(reach).max(base / OFFSET_BUCKET_BYTES);
         let loose =
             if fold.is_settled() && self.effort <= 1 { NEAR_BUCKETS } else { LOOSE_BUCKETS };
-        let thrifty = match self.effort > 2 || self.asks_all {
-            true => RelaySet::ALL,
-            false => core.net.thrifty(self.passes as usize),
+        let (staff, thrifty) = (self.staff(core).to_vec(), self.thrifty(core));
+        let by_id = || {
+            self.at(self.missing(core, fold, log).into_iter().map(|id| core.at(Place::Event(id))))
         };
         let search = match phase {
-            Phase::Packs(count) => Search::new(Purpose::Control, buckets(Place::Packs, count))
-                .on(thrifty)
-                .by(core.net.staff().to_vec()),
-            Phase::Loose => Search::new(Purpose::Control, buckets(Place::Loose, loose))
-                .by(core.net.staff().to_vec()),
+            Phase::Packs(count) => {
+                self.in_buckets(core, Place::Packs, first..bucket + count).on(thrifty)
+            }
+            Phase::Loose => self.in_buckets(core, Place::Loose, first..bucket + loose),
             Phase::Signer(signer) => {
-                Search::new(Purpose::Control, vec![core.at(Place::Control)]).by(vec![signer])
+                self.at([core.at(Place::Control)].into_iter()).by(vec![signer])
             }
-            Phase::FetchById => {
-                by_id(core, self.missing(core, fold, log)).on(thrifty).by(core.net.staff().to_vec())
-            }
+            Phase::FetchById => by_id().on(thrifty).by(staff),
             // Whoever signed a cited event may be staff no longer, so the authors can be narrowed only now and then.
-            Phase::Parents if self.passes.is_multiple_of(2) => {
-                by_id(core, self.missing(core, fold, log)).by(core.net.staff().to_vec())
-            }
-            Phase::Parents => by_id(core, self.missing(core, fold, log)),
+            Phase::Parents if self.passes.is_multiple_of(2) => by_id().by(staff),
+            Phase::Parents => by_id(),
         };
         // A flood must not go ahead of the streams, since its author's removal comes by one of those.
         let is_urgent = fold.is_settled()
@@ -231,10 +312,11 @@ impl CatchUp {
         let search = if is_urgent { search.at(Priority::Rotation) } else { search };
         self.pass = Some(Pass {
             phase,
-            by_anyone: core.net.staff().is_empty(),
+            by_anyone: self.staff(core).is_empty(),
             search: core.net.search(search, &core.io),
             from,
             began: core.io.now,
+            ahead: None,
         });
     }
 
@@ -243,6 +325,9 @@ impl CatchUp {
         let authority = &fold.authority;
         let urgent = lacked_by_staff(authority, &self.ignored);
         let genesis = Some(core.address.community.genesis()).filter(|&id| !authority.holds(id));
+        // Or anyone could lead us down the past of a checkpoint, one event at a time.
+        let covered = authority.waiting().filter(|event| authority.seems_covered(event));
+        let covered = BTreeSet::from_iter(covered.flat_map(|event| event.parents()));
         let mut seen = BTreeSet::new();
         let all = genesis
             .into_iter()
@@ -251,7 +336,11 @@ impl CatchUp {
             .chain(self.rotations.iter().copied().filter(|_| core.has_small_quorum()).take(RIVALS))
             .chain(orphans::missing_grants(authority).take(MAX_PARENTS))
             .chain(log.stash_needs(authority))
-            .chain(authority.waiting_for().filter(|_| self.ignored.is_empty()));
+            .chain(
+                authority
+                    .waiting_for()
+                    .filter(|id| self.ignored.is_empty() && !covered.contains(id)),
+            );
         all.filter(|&id| seen.insert(id)).take(FILTER_ADDRESSES).collect()
     }
 
@@ -269,6 +358,6 @@ impl CatchUp {
     }
 }
 
-pub(super) fn by_id(core: &Core, ids: Vec<EventId>) -> Search {
+pub fn by_id(core: &Core, ids: Vec<EventId>) -> Search {
     Search::new(Purpose::Control, ids.into_iter().map(|id| core.at(Place::Event(id))).collect())
 }

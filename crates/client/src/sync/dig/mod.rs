@@ -126,6 +126,14 @@ impl Dig {
         self.has_dug = true;
     }
 
+    /// For a fold that has taken another's place. Nothing that was listed for that one counts.
+    pub fn begin_again(&mut self, core: &mut Core) {
+        std::mem::take(&mut self.recent).pause(core);
+        std::mem::take(&mut self.older).pause(core);
+        self.last_moment.cancel(core);
+        (self.stage, self.has_dug, self.checked_until) = (Stage::Offline, false, 0);
+    }
+
     pub fn is_searching(&self) -> bool {
         self.stage == Stage::Listing
             || self.bursts.is_searching()
@@ -242,7 +250,7 @@ impl Dig {
             self.incomplete_since = RelaySet::default();
             self.last_moment.begin(core, fold);
             if !self.begin(core, fold) {
-                return self.finish(core);
+                return self.finish(core, fold);
             }
         }
         // Both are driven, whatever the first says.
@@ -251,7 +259,7 @@ impl Dig {
         {
             if !self.take_up(fold, &Marks::of(&fold.authority, core.io.unix_s())) {
                 core.io.raise(Change::Progress(Part::Sync));
-                return self.finish(core);
+                return self.finish(core, fold);
             }
         }
     }
@@ -293,7 +301,7 @@ impl Dig {
         self.crowding.may_bury(span, by_rank.into_values().max().unwrap_or(0))
     }
 
-    fn finish(&mut self, core: &mut Core) {
+    fn finish(&mut self, core: &mut Core, fold: &Fold) {
         let mut older = std::mem::take(&mut self.older);
         for (span, unanswered) in self.recent.listed.drain(..).chain(older.listed.drain(..)) {
             let mut busy = span.clone();
@@ -305,7 +313,9 @@ impl Dig {
         }
         if older.rounds > 0 && !older.is_unsure && self.mark > self.checked_until {
             self.checked_until = self.mark;
-            core.io.put(Key::PacksChecked, &self.checked_until);
+            if !fold.authority.is_provisional() {
+                core.io.put(Key::PacksChecked, &self.checked_until);
+            }
         }
         self.has_dug = !older.is_unsure && !self.recent.is_unsure;
         let unanswered = older.unanswered | self.recent.unanswered;
@@ -364,6 +374,7 @@ impl Crowding {
         }
         if envelope.addresses.contains(&core.net.rotations_address()) {
             match original.filter(|_| self.unjudged.len() < CROWDING_NOTED) {
+                Some(rotation) if fold.authority.seems_covered(rotation) => {}
                 Some(rotation) => self.unjudged.push(rotation.id()),
                 None => self.among_rotations = true,
             }

@@ -39,12 +39,13 @@ impl Marks {
         }
         let powers = Permissions::UNBAN | Permissions::ADMIT | Permissions::CHANNELS;
         let overrules = |senior| rules::may(authority, senior, powers);
-        Self::new(
-            rules::rank_tiers(authority).concat(),
-            &latest,
-            |key| authority.rank(key),
-            overrules,
-        )
+        let staff = rules::rank_tiers(authority).concat();
+        let mut marks = Self::new(staff, &latest, |key| authority.rank(key), overrules);
+        // A checkpoint speaks for everyone.
+        if let Some(base) = authority.base().and_then(|base| authority.event(base)) {
+            marks.0.iter_mut().for_each(|(_, until)| *until = base.at().max(*until));
+        }
+        marks
     }
 
     fn new(
