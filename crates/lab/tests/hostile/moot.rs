@@ -68,6 +68,8 @@ pub struct Member {
     pub cost: Cost,
     /// How long frames take to reach it.
     pub lag: Duration,
+    /// The same behind a limited line, which goes on carrying frames meanwhile.
+    pub latency: Duration,
     /// How far its clock is ahead, and behind.
     pub fast_ms: u64,
     pub slow_ms: u64,
@@ -296,6 +298,7 @@ impl Moot {
             received_bytes: 0,
             cost: Cost::default(),
             lag: Duration::ZERO,
+            latency: Duration::ZERO,
             fast_ms: 0,
             slow_ms: 0,
             line: None,
@@ -692,7 +695,8 @@ impl Moot {
         member.cost.note_received(&frame);
         let queued = member.line.map_or(Duration::ZERO, |rate| {
             let free_at = member.on_the_way.back().map_or(now.elapsed, |(due, ..)| *due);
-            free_at.saturating_sub(now.elapsed) + Duration::from_secs(frame.size() as u64) / rate
+            let sent_at = free_at.saturating_sub(now.elapsed).max(member.latency);
+            sent_at + Duration::from_secs(frame.size() as u64) / rate
         });
         match queued + member.lag + self.relay_lag.get(&relay).copied().unwrap_or_default() {
             Duration::ZERO => hand_over(&mut member.client, now, connection, &frame),

@@ -150,7 +150,8 @@ impl Checkpoint {
     ) -> Result<(Self, Fold), DecodeError> {
         let (own_key, community) = (Key::Checkpoint.to_bytes(), log.community());
         let stored = records.iter().find(|(key, _)| *key == own_key);
-        let seeking = |is_stored| Stage::Seeking { seek: Box::new(Seek::new(is_stored)), is_stored };
+        let seeking =
+            |is_stored| Stage::Seeking { seek: Box::new(Seek::new(is_stored)), is_stored };
         let stage = match stored.map(|(_, value)| Stored::from_bytes(value)).transpose()? {
             None if log.genesis().is_some() => Stage::Verified,
             None => seeking(false),

@@ -1,0 +1,90 @@
+//! What joining and verifying take of a line, when the log is several searches long.
+
+use std::time::Duration;
+
+use folkmoot_client::{Command, LogProgress, Membership, Verification};
+use folkmoot_protocol::control::Value;
+
+use super::{Warranted, describe};
+use crate::costs::sign;
+use crate::moot::*;
+
+const LOG_BYTES: usize = 12_000_000;
+/// 9 Mbit/s.
+const LINE: u32 = 1_125_000;
+
+/// Only the owner and the steward are left running.
+fn aged() -> Warranted {
+    let mut it = Warranted::unwarranted(true);
+    crate::moves::stop(&mut it.moot, [ANN, XAN, YUL]);
+    for _ in 0..LOG_BYTES / 40_000 {
+        sign(&mut it.moot, OWNER, describe(Value::Plain("x".repeat(40_000))));
+        it.moot.wait(1);
+    }
+    sign(&mut it.moot, OWNER, describe(Value::Flag(true)));
+    it.moot.wait(600);
+    assert!(it.moot.fold(OWNER).unpacked_bytes() < 100_000);
+    it
+}
+
+fn arrive(it: &mut Warranted) -> usize {
+    let nia = it.moot.arrive(&it.invite);
+    it.moot.members[nia].line = Some(LINE);
+    it.moot.members[nia].latency = Duration::from_millis(100);
+    nia
+}
+
+/// The seconds and bytes that `play` takes of her line.
+fn cost(it: &mut Warranted, nia: usize, play: impl FnOnce(&mut Warranted)) -> (f64, usize) {
+    let (began, before) = (it.moot.now().elapsed, it.moot.members[nia].received_bytes);
+    play(it);
+    let took: Duration = it.moot.now().elapsed - began;
+    let cost = (took.as_secs_f64(), it.moot.members[nia].received_bytes - before);
+    println!("{cost:?}");
+    cost
+}
+
+fn until_half_way(it: &mut Warranted, nia: usize) -> LogProgress {
+    it.until(nia, 600, |status| status.log_progress.is_some_and(|it| it.percent() >= 50));
+    it.status(nia).log_progress.unwrap()
+}
+
+#[test]
+fn a_whole_join_fills_its_line_shows_its_progress_and_resumes() {
+    let mut it = aged();
+    let nia = arrive(&mut it);
+    let (seconds, bytes) = cost(&mut it, nia, |it| it.until(nia, 60, |status| status.caught_up));
+    assert!(bytes < LOG_BYTES * 12 / 10, "{bytes}");
+    assert!(seconds < bytes as f64 / f64::from(LINE) + 3.0, "{seconds}");
+    assert_eq!(it.status(nia).log_progress, None);
+
+    let nia = arrive(&mut it);
+    let half = until_half_way(&mut it, nia);
+    assert!(half.of.abs_diff(it.moot.fold(OWNER).frontier()) < 100_000, "{half:?}");
+    it.moot.restart_with_records(nia);
+    let (_, bytes) = cost(&mut it, nia, |it| it.until_ready(nia));
+    assert!(bytes < LOG_BYTES * 7 / 10, "{bytes}");
+    it.assert_ends(nia, 1, Verification::Verified);
+}
+
+#[test]
+fn a_join_from_a_checkpoint_takes_little_and_verifying_spares_the_line_and_resumes() {
+    let mut it = aged();
+    it.warrant(true);
+    it.vouch(OWNER);
+    let nia = arrive(&mut it);
+    let is_in = |it: &mut Warranted| it.until(nia, 5, |it| it.membership == Membership::Member);
+    let (_, bytes) = cost(&mut it, nia, is_in);
+    assert!(bytes < 500_000, "{bytes}");
+
+    let (seconds, bytes) = cost(&mut it, nia, |it| _ = until_half_way(it, nia));
+    assert!(bytes as f64 / (seconds - 55.0) < 36_000.0, "{bytes} in {seconds}");
+    let half = it.status(nia).log_progress;
+    it.moot.restart_as_stored(nia);
+    assert_eq!(it.status(nia).log_progress, half);
+    it.moot.command(nia, Command::Verify);
+    let is_done = |it: &mut Warranted| it.until(nia, 60, |it| it.log_progress.is_none());
+    let (seconds, bytes) = cost(&mut it, nia, is_done);
+    assert!(bytes < LOG_BYTES * 7 / 10 && seconds < bytes as f64 / f64::from(LINE) + 3.0);
+    it.assert_ends(nia, 1, Verification::Verified);
+}
