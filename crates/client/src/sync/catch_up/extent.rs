@@ -4,51 +4,52 @@
 
 use std::collections::BTreeSet;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::wire::{OFFSET_BUCKET_BYTES, Place, Tag};
 
 use crate::LogProgress;
 use crate::core::Core;
 use crate::limits::{EXTENT_BUCKETS, EXTENT_SAMPLES};
 use crate::log::fold::Fold;
-use crate::net::{Incoming, Topic};
+use crate::net::{Incoming, Purpose, Search, SearchId};
 
 #[derive(Debug, Default)]
 pub struct Extent {
     /// Of the envelopes that have yet to be looked at.
     addresses: BTreeSet<Tag>,
-    samples: usize,
-    /// Set once the gap has turned out to be long.
-    bytes: Option<u64>,
+    /// For the newest events. It is begun once the gap has turned out to be long.
+    search: Option<SearchId>,
+    bytes: u64,
 }
 
 impl Extent {
-    pub fn note(&mut self, fold: &Fold, incoming: &Incoming) {
-        if !fold.is_settled()
-            && matches!(incoming.topic, Some(Topic::Control(_) | Topic::Rotations))
-            && self.samples < EXTENT_SAMPLES
-        {
-            self.samples += 1;
+    pub fn note(&mut self, core: &Core, incoming: &Incoming) {
+        if self.search.is_some_and(|search| core.net.is_from(search, incoming)) {
             self.addresses.extend(incoming.event.addresses.iter());
         }
     }
 
-    pub(super) fn estimate(&mut self, core: &Core, fold: &Fold) {
-        let (addresses, bytes) = (std::mem::take(&mut self.addresses), self.bytes.get_or_insert(0));
-        let first = fold.authority.frontier().max(*bytes) / OFFSET_BUCKET_BYTES;
+    pub(super) fn estimate(&mut self, core: &mut Core, fold: &Fold) {
+        self.search.get_or_insert_with(|| {
+            let newest = Search::new(Purpose::Control, vec![core.at(Place::Control)]);
+            let newest = newest.by(core.net.staff().to_vec()).sample(EXTENT_SAMPLES);
+            // At the priority of the packs it would wait for them.
+            core.net.search(newest.at(Priority::Admission), &core.io)
+        });
+        let addresses = std::mem::take(&mut self.addresses);
+        let first = fold.authority.frontier().max(self.bytes) / OFFSET_BUCKET_BYTES;
         let count = if addresses.is_empty() { 0 } else { EXTENT_BUCKETS };
         let last =
             (first..first + count).rfind(|&it| addresses.contains(&core.at(Place::Loose(it))));
-        *bytes = last.map_or(*bytes, |last| (last + 1) * OFFSET_BUCKET_BYTES);
+        self.bytes = last.map_or(self.bytes, |last| (last + 1) * OFFSET_BUCKET_BYTES);
     }
 
-    pub(super) fn end(&mut self) {
-        if self.bytes.is_some() {
-            *self = Self::default();
-        }
+    pub(super) fn end(&mut self, core: &mut Core) {
+        std::mem::take(self).search.into_iter().for_each(|search| core.net.cancel(search));
     }
 
     pub(super) fn progress(&self, fold: &Fold) -> Option<LogProgress> {
         let folded = fold.authority.frontier();
-        self.bytes.filter(|&of| of > 0).map(|of| LogProgress { folded, of: of.max(folded) })
+        (self.bytes > 0).then(|| LogProgress { folded, of: self.bytes.max(folded) })
     }
 }

@@ -183,7 +183,7 @@ impl CatchUp {
         (self.gap_since, self.complain_at, self.fruitless, self.passes) = (None, None, 0, 0);
         (self.stalled, self.fetches_by_id, self.effort) = (false, 0, 0);
         (self.asks_all, self.listed) = (false, None);
-        self.extent.end();
+        self.extent.end(core);
     }
 
     /// For when the whole fold has taken a provisional one's place, and has yet to look for what that passed over.

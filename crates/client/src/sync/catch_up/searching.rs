@@ -253,7 +253,9 @@ impl CatchUp {
             }
             None => self.begin(core, fold, log, phase, (finds, frontier)),
         }
-        self.extent.estimate(core, fold);
+        if self.aside.is_none() {
+            self.extent.estimate(core, fold);
+        }
         if !self.is_paced() {
             let first = ahead.map_or(frontier / OFFSET_BUCKET_BYTES, |(_, first)| first) + count;
             let search = self.in_buckets(core, Place::Packs, first..first + count);
@@ -325,9 +327,6 @@ impl CatchUp {
         let authority = &fold.authority;
         let urgent = lacked_by_staff(authority, &self.ignored);
         let genesis = Some(core.address.community.genesis()).filter(|&id| !authority.holds(id));
-        // Or anyone could lead us down the past of a checkpoint, one event at a time.
-        let covered = authority.waiting().filter(|event| authority.seems_covered(event));
-        let covered = BTreeSet::from_iter(covered.flat_map(|event| event.parents()));
         let mut seen = BTreeSet::new();
         let all = genesis
             .into_iter()
@@ -336,11 +335,7 @@ impl CatchUp {
             .chain(self.rotations.iter().copied().filter(|_| core.has_small_quorum()).take(RIVALS))
             .chain(orphans::missing_grants(authority).take(MAX_PARENTS))
             .chain(log.stash_needs(authority))
-            .chain(
-                authority
-                    .waiting_for()
-                    .filter(|id| self.ignored.is_empty() && !covered.contains(id)),
-            );
+            .chain(authority.waiting_for().filter(|_| self.ignored.is_empty()));
         all.filter(|&id| seen.insert(id)).take(FILTER_ADDRESSES).collect()
     }
 

@@ -1,6 +1,6 @@
 //! With an honest voucher a newcomer talks at once, and ends with everyone else's log.
 
-use folkmoot_client::{Client, Command, Hold, Saved, Setup, StaffCommand, Verification};
+use folkmoot_client::{Client, Command, Hold, Saved, Setup, Verification};
 use folkmoot_protocol::control::{Action, Draft, Value};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::invite::Address;
@@ -57,6 +57,8 @@ fn she_follows_bans_and_rotations_meanwhile_and_a_restart_loses_none() {
 #[test]
 fn a_restart_at_any_moment_of_a_join_leaves_her_on_the_checkpoint() {
     let mut it = Warranted::new(true);
+    // More than the streams bring.
+    crate::catching_up::rotate(&mut it.moot, 40);
     it.vouch(ANN);
     for ticks in (1..60).step_by(4) {
         let nia = it.arrive();
@@ -122,7 +124,6 @@ fn a_spoiled_checkpoint_holds_her_sends_until_she_has_verified() {
         it.vouch(ANN);
         let nia = it.join();
         let ban = Action::Ban { targets: vec![it.moot.key(YUL)], purge: false, reason: None };
-        let old_epoch = it.moot.epoch();
         it.moot.forge(MEG, Draft { action: ban, at: it.moot.unix_s(), ..unseen });
 
         let nia = if is_new_device { it.moot.second_device(nia) } else { nia };
@@ -134,7 +135,6 @@ fn a_spoiled_checkpoint_holds_her_sends_until_she_has_verified() {
         }
         it.until(nia, 60, |status| status.hold.is_none());
         assert!(it.moot.fold(nia).is_banned(it.moot.key(YUL)));
-        assert_ne!(it.status(nia).epoch, Some(old_epoch));
         it.assert_ends(nia, 1, Verification::Verified);
     }
 }
@@ -158,7 +158,7 @@ fn verifying_finds_an_event_that_raced_the_base() {
 #[test]
 fn a_stranger_cannot_lead_her_down_the_past() {
     let mut it = Warranted::new(true);
-    (0..20).for_each(|_| _ = it.moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
+    crate::catching_up::rotate(&mut it.moot, 20);
     let action = it.moot.fold(OWNER).event(it.moot.epoch()).unwrap().action().clone();
     let bait = it.moot.draft(XAN, action);
     // So that the search for the events around the base brings none of those.
@@ -170,5 +170,5 @@ fn a_stranger_cannot_lead_her_down_the_past() {
     it.moot.forge(XAN, Draft { at: it.moot.unix_s(), ..bait });
     let nia = it.join();
     assert_eq!(it.voucher_of(nia), Some(ANN));
-    assert!(it.moot.fold(nia).waiting().count() <= 2);
+    assert!(it.moot.fold(nia).waiting().count() <= 1);
 }

@@ -21,7 +21,10 @@ fn aged() -> Warranted {
         sign(&mut it.moot, OWNER, describe(Value::Plain("x".repeat(40_000))));
         it.moot.wait(1);
     }
-    sign(&mut it.moot, OWNER, describe(Value::Flag(true)));
+    for number in 0..20 {
+        sign(&mut it.moot, OWNER, describe(Value::Number(number)));
+        it.moot.wait(1);
+    }
     it.moot.wait(600);
     assert!(it.moot.fold(OWNER).unpacked_bytes() < 100_000);
     it

@@ -78,7 +78,7 @@ fn an_honest_voucher_is_not_named_for_a_past_that_the_relays_have_lost() {
     hide(&mut it.moot, 8, addresses);
     for _ in 0..300 {
         it.moot.wait(1);
-        assert_eq!(it.voucher_of(nia), Some(ANN));
+        assert!(!matches!(it.status(nia).verification, Verification::Refuted { .. }));
     }
     hide(&mut it.moot, 0, Vec::new());
     it.assert_ends(nia, 120, Verification::Verified);

@@ -91,9 +91,6 @@ fn a_removed_vouchers_offer_is_not_taken() {
     let mut it = Warranted::new(true);
     let lie = doctored(&mut it);
     it.moot.order(OWNER, StaffCommand::Demote(it.moot.key(ANN)));
-    if folkmoot_protocol::checkpoint::Warrant::due(&it.moot.fold(OWNER), true, &[]).is_some() {
-        it.warrant(true);
-    }
     it.offer(ANN, &lie);
     let nia = it.join();
     assert_eq!(it.status(nia).verification, Verification::Verified);
@@ -106,6 +103,7 @@ fn she_sends_nothing_on_the_word_of_one_whom_later_events_remove() {
     let lie = doctored(&mut it);
     it.offer(ANN, &lie);
     let target = it.moot.key(ANN);
+    crate::moves::stop(&mut it.moot, [OWNER]);
     sign(&mut it.moot, OWNER, Action::Demote { target });
     it.moot.wait(10);
     let nia = it.arrive();
@@ -114,6 +112,7 @@ fn she_sends_nothing_on_the_word_of_one_whom_later_events_remove() {
         assert!(it.status(nia).hold.is_some());
         it.moot.tick();
     }
+    it.moot.wake(OWNER);
     it.assert_ends(nia, 1, naming_ann(&it));
 }
 
