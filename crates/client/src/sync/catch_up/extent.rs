@@ -29,13 +29,16 @@ impl Extent {
         }
     }
 
-    pub(super) fn estimate(&mut self, core: &mut Core, fold: &Fold) {
+    pub(super) fn ask(&mut self, core: &mut Core) {
         self.search.get_or_insert_with(|| {
             let newest = Search::new(Purpose::Control, vec![core.at(Place::Control)]);
             let newest = newest.by(core.net.staff().to_vec()).sample(EXTENT_SAMPLES);
             // At the priority of the packs it would wait for them.
             core.net.search(newest.at(Priority::Admission), &core.io)
         });
+    }
+
+    pub(super) fn estimate(&mut self, core: &Core, fold: &Fold) {
         let addresses = std::mem::take(&mut self.addresses);
         let first = fold.authority.frontier().max(self.bytes) / OFFSET_BUCKET_BYTES;
         let count = if addresses.is_empty() { 0 } else { EXTENT_BUCKETS };

@@ -387,6 +387,7 @@ impl CatchUp {
                 self.next_pass = self.next_pass.min(core.io.now + grace(core, fold));
             }
             self.search(core, fold, log);
+            self.extent.estimate(core, fold);
         }
         self.has_had_packs |= self.passes > 0 && !self.pass.as_ref().is_some_and(is_on_packs);
         if !fold.is_settled()

@@ -254,7 +254,7 @@ impl CatchUp {
             None => self.begin(core, fold, log, phase, (finds, frontier)),
         }
         if self.aside.is_none() {
-            self.extent.estimate(core, fold);
+            self.extent.ask(core);
         }
         if !self.is_paced() {
             let first = ahead.map_or(frontier / OFFSET_BUCKET_BYTES, |(_, first)| first) + count;

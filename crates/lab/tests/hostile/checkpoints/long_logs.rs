@@ -47,8 +47,8 @@ fn cost(it: &mut Warranted, nia: usize, play: impl FnOnce(&mut Warranted)) -> (f
     cost
 }
 
-fn until_half_way(it: &mut Warranted, nia: usize) -> LogProgress {
-    it.until(nia, 600, |status| status.log_progress.is_some_and(|it| it.percent() >= 50));
+fn until_past(it: &mut Warranted, nia: usize, percent: u8) -> LogProgress {
+    it.until(nia, 600, |status| status.log_progress.is_some_and(|it| it.percent() >= percent));
     it.status(nia).log_progress.unwrap()
 }
 
@@ -56,13 +56,15 @@ fn until_half_way(it: &mut Warranted, nia: usize) -> LogProgress {
 fn a_whole_join_fills_its_line_shows_its_progress_and_resumes() {
     let mut it = aged();
     let nia = arrive(&mut it);
-    let (seconds, bytes) = cost(&mut it, nia, |it| it.until(nia, 60, |status| status.caught_up));
-    assert!(bytes < LOG_BYTES * 12 / 10, "{bytes}");
-    assert!(seconds < bytes as f64 / f64::from(LINE) + 3.0, "{seconds}");
+    until_past(&mut it, nia, 20);
+    let (seconds, bytes) = cost(&mut it, nia, |it| _ = until_past(it, nia, 70));
+    assert!(seconds < 1.1 * bytes as f64 / f64::from(LINE), "{bytes} in {seconds}");
+    it.until_ready(nia);
+    assert!(it.moot.members[nia].received_bytes < LOG_BYTES * 11 / 10);
     assert_eq!(it.status(nia).log_progress, None);
 
     let nia = arrive(&mut it);
-    let half = until_half_way(&mut it, nia);
+    let half = until_past(&mut it, nia, 50);
     assert!(half.of.abs_diff(it.moot.fold(OWNER).frontier()) < 100_000, "{half:?}");
     it.moot.restart_with_records(nia);
     let (_, bytes) = cost(&mut it, nia, |it| it.until_ready(nia));
@@ -80,7 +82,7 @@ fn a_join_from_a_checkpoint_takes_little_and_verifying_spares_the_line_and_resum
     let (_, bytes) = cost(&mut it, nia, is_in);
     assert!(bytes < 500_000, "{bytes}");
 
-    let (seconds, bytes) = cost(&mut it, nia, |it| _ = until_half_way(it, nia));
+    let (seconds, bytes) = cost(&mut it, nia, |it| _ = until_past(it, nia, 50));
     assert!(bytes as f64 / (seconds - 55.0) < 36_000.0, "{bytes} in {seconds}");
     let half = it.status(nia).log_progress;
     it.moot.restart_as_stored(nia);

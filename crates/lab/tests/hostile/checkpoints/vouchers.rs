@@ -113,6 +113,7 @@ fn she_sends_nothing_on_the_word_of_one_whom_later_events_remove() {
         it.moot.tick();
     }
     it.moot.wake(OWNER);
+    it.moot.wait(30);
     it.assert_ends(nia, 1, naming_ann(&it));
 }
 
