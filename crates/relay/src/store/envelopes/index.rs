@@ -9,13 +9,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
-use fjall::{Keyspace, Slice};
+use fjall::Keyspace;
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-use super::block::Block;
+use super::block::{Block, Postings, read_block};
+use super::packing::{pack, unpack};
 use super::posting::{ListKey, Posting};
 use crate::error::Error;
 use crate::feeds::{Arrival, Compact, Direction, SortKey};
@@ -24,7 +25,7 @@ use crate::store::stamp::Batch;
 use crate::term::Term;
 
 /// About one block of the engine.
-const BLOCK_POSTINGS: usize = 32;
+const BLOCK_POSTINGS: usize = 48;
 
 /// A posting weighs one, and one more for every so many bytes of its envelope, since a start reads those.
 const BYTES_PER_WEIGHT: usize = 2 << 10;
@@ -49,15 +50,15 @@ pub struct Index {
     pub(in crate::store) blocks: Keyspace,
     buffer: RwLock<Buffer>,
     /// All the blocks of a list as one, or `None` if it is not short.
-    short_lists: Cache<ListKey, Option<Slice>, ByMemory>,
+    short_lists: Cache<ListKey, Option<Postings>, ByMemory>,
 }
 
 #[derive(Clone, Copy)]
 struct ByMemory;
 
-impl Weighter<ListKey, Option<Slice>> for ByMemory {
-    fn weight(&self, _: &ListKey, bytes: &Option<Slice>) -> u64 {
-        128 + bytes.as_ref().map_or(0, |bytes| bytes.len() as u64)
+impl Weighter<ListKey, Option<Postings>> for ByMemory {
+    fn weight(&self, _: &ListKey, postings: &Option<Postings>) -> u64 {
+        128 + postings.as_ref().map_or(0, |postings| size_of_val(&postings[..]) as u64)
     }
 }
 
@@ -184,8 +185,8 @@ impl Index {
         let mut changes = changes.into_iter().peekable();
         while let Some(&(first, _)) = changes.peek() {
             let stored = match self.blocks.range(list.at(first)..list.end()).next() {
-                Some(guard) => Block::new(list, guard.value()).collect::<Result<_, _>>()?,
-                None => vec![],
+                Some(guard) => read_block(list, guard)?,
+                None => Postings::default(),
             };
             let [start, last] =
                 [stored.first(), stored.last()].map(|end| end.map(|each| list.place_of(each)));
@@ -204,9 +205,8 @@ impl Index {
             }
             let postings = Vec::from_iter(here.into_iter().filter_map(|(_, posting)| posting));
             for block in postings.chunks(BLOCK_POSTINGS) {
-                let mut bytes = Vec::with_capacity(block.len() * list.posting_bytes());
-                block.iter().for_each(|posting| posting.encode(list, &mut bytes));
-                batch.insert(&self.blocks, list.at(list.place_of(block[block.len() - 1])), bytes);
+                let key = list.at(list.place_of(block[block.len() - 1]));
+                batch.insert(&self.blocks, key, pack(list, block));
             }
         }
         Ok(())
@@ -239,7 +239,7 @@ impl Index {
         let blocks = self.blocks_for(list, (start, end), direction);
         let blocks = blocks.unwrap_or_else(|error| Box::new([Err(error)].into_iter()));
         // The first and the last block may reach beyond the range.
-        let blocks = blocks.map(move |bytes| Block::new(list, bytes).within((start, end)));
+        let blocks = blocks.map(move |read| Block::new(list, read, (start, end)));
         let is_forward = direction == Direction::NewestFirst;
         let mut is_over = false;
         let stored = directed(blocks, direction)
@@ -257,7 +257,7 @@ impl Index {
         list: ListKey,
         (start, end): Places,
         direction: Direction,
-    ) -> fjall::Result<Box<dyn DoubleEndedIterator<Item = fjall::Result<Slice>>>> {
+    ) -> Result<Box<dyn DoubleEndedIterator<Item = Result<Postings, Error>>>, Error> {
         if !(start, Bound::Unbounded).contains(&end) {
             return Ok(Box::new(std::iter::empty()));
         } else if let Some(all) = self.short_list(list)? {
@@ -269,22 +269,21 @@ impl Index {
         };
         let last = last.map_or(Ok(list.end()), |guard| guard.key().map(|key| key.to_vec()))?;
         let keys = (start.map(|place| list.at(place)), Bound::Included(last));
-        Ok(Box::new(self.blocks.range(keys).map(fjall::Guard::value)))
+        Ok(Box::new(self.blocks.range(keys).map(move |guard| read_block(list, guard))))
     }
 
-    fn short_list(&self, list: ListKey) -> fjall::Result<Option<Slice>> {
+    fn short_list(&self, list: ListKey) -> Result<Option<Postings>, Error> {
         if let Some(known) = self.short_lists.get(&list) {
             return Ok(known);
         }
-        let (writes, most) =
-            (self.buffer.read().writes, SHORT_LIST_POSTINGS * list.posting_bytes());
+        let writes = self.buffer.read().writes;
         let (mut blocks, mut all) = (self.blocks.range(list.start()..list.end()), vec![]);
-        while all.len() <= most
+        while all.len() <= SHORT_LIST_POSTINGS
             && let Some(guard) = blocks.next()
         {
-            all.extend_from_slice(&guard.value()?);
+            unpack(list, &guard.value()?, &mut all)?;
         }
-        let all = (all.len() <= most).then(|| Slice::from(&all[..]));
+        let all = (all.len() <= SHORT_LIST_POSTINGS).then(|| Postings::new(all[..].into()));
         // While the buffer is held, no commit can make this stale without then removing it.
         let buffer = self.buffer.read();
         if buffer.writes == writes {
@@ -309,7 +308,9 @@ impl Index {
             let list = ListKey::from_bytes(*key.first_chunk().ok_or(Error::Damaged)?);
             let Some(address) = list.address() else { break };
             if last.replace(address) != Some(address) {
-                report(address, Posting::decode(&bytes).ok_or(Error::Damaged)?.summary.created_at);
+                let mut postings = vec![];
+                unpack(list, &bytes, &mut postings)?;
+                report(address, postings.first().ok_or(Error::Damaged)?.summary.created_at);
             }
         }
         Ok(last.map(Term::next))

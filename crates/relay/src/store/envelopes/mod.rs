@@ -8,6 +8,7 @@
 
 mod block;
 mod index;
+mod packing;
 mod posting;
 #[cfg(test)]
 mod tests;

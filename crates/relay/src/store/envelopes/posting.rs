@@ -1,6 +1,6 @@
-//! What the index of envelopes holds: posting lists, and the bytes of their entries.
+//! What the index of envelopes holds: posting lists, and their entries.
 
-use folkmoot_feeds::{Address, Key, NostrId};
+use folkmoot_feeds::{Address, Key};
 use sha2::{Digest, Sha256};
 
 use crate::feeds::{Arrival, Compact, SortKey, Summary};
@@ -40,7 +40,7 @@ impl ListKey {
         Self::new(KEY_AT_ADDRESS_BY_DATE, &both.finalize())
     }
 
-    pub fn by_offset_under(key: &Key) -> Self {
+    pub(super) fn by_offset_under(key: &Key) -> Self {
         Self::new(KEY_BY_OFFSET, &key.0)
     }
 
@@ -93,12 +93,15 @@ impl ListKey {
     }
 
     /// Only the list of all envelopes says at which addresses they are.
-    pub(super) fn posting_bytes(self) -> usize {
-        POSTING_BYTES + if self == Self::ALL_BY_DATE { size_of::<[Address; 2]>() } else { 0 }
+    pub(super) fn records_addresses(self) -> bool {
+        self == Self::ALL_BY_DATE
+    }
+
+    /// The list of a write key is read only for its arrivals. On disk its summaries are blank.
+    pub(super) fn records_summaries(self) -> bool {
+        self.0[0] != KEY_BY_OFFSET
     }
 }
-
-const POSTING_BYTES: usize = 128;
 
 /// All that a list must know of an envelope, so that only those that are sent are loaded.
 #[derive(Debug, Clone, Copy)]
@@ -117,39 +120,5 @@ impl Posting {
             _ => None,
         };
         Self { arrival, summary: envelope.summary, addresses }
-    }
-
-    pub(super) fn encode(&self, list: ListKey, out: &mut Vec<u8>) {
-        let Summary { id, author, created_at, write_key, content_bytes, bucket } = self.summary;
-        let addresses = self.addresses.filter(|_| list == ListKey::ALL_BY_DATE);
-        let end = out.len() + list.posting_bytes();
-        out.extend_from_slice(
-            [id.0, author.0, write_key.map_or([0; _], |key| key.0)].as_flattened(),
-        );
-        let numbers = [created_at, self.arrival.offset, self.arrival.at];
-        out.extend_from_slice(numbers.map(u64::to_le_bytes).as_flattened());
-        out.extend_from_slice(&u32::try_from(content_bytes).unwrap_or(u32::MAX).to_le_bytes());
-        out.extend_from_slice(&[bucket, write_key.is_some().into(), addresses.is_some().into(), 0]);
-        addresses.iter().flatten().for_each(|address| out.extend_from_slice(&address.0));
-        out.resize(end, 0);
-    }
-
-    pub(super) fn decode(mut bytes: &[u8]) -> Option<Self> {
-        fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
-            bytes.split_off(..N)?.try_into().ok()
-        }
-        let bytes = &mut bytes;
-        let (id, author, key) = (NostrId(take(bytes)?), Key(take(bytes)?), Key(take(bytes)?));
-        let mut number = || take(bytes).map(u64::from_le_bytes);
-        let (created_at, arrival) = (number()?, Arrival { offset: number()?, at: number()? });
-        let content_bytes = u32::from_le_bytes(take(bytes)?) as usize;
-        let [bucket, has_key, has_addresses, _] = take(bytes)?;
-        let addresses = match has_addresses {
-            0 => None,
-            _ => Some([Address(take(bytes)?), Address(take(bytes)?)]),
-        };
-        let write_key = (has_key != 0).then_some(key);
-        let summary = Summary { id, author, created_at, write_key, content_bytes, bucket };
-        Some(Self { arrival, summary, addresses })
     }
 }

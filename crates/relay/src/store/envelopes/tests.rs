@@ -107,7 +107,7 @@ fn posting_lists_agree_with_a_model_through_removals_and_crashes() {
 
 /// Tidewater's chat: 3,000 messages a second under one write key, to 1,200 channels of which a few are busy.
 #[test]
-fn a_message_costs_little_more_than_two_entries_and_a_kilobyte() {
+fn a_message_costs_little_more_than_two_entries_and_800_bytes() {
     const MESSAGES: u64 = 60_000;
     let (data, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
     let store = Store::open(data.path()).unwrap();
@@ -141,5 +141,5 @@ fn a_message_costs_little_more_than_two_entries_and_a_kilobyte() {
     let [entries, bytes] =
         [sizes.len(), sizes.iter().sum()].map(|all| all as f64 / MESSAGES as f64);
     println!("a message takes {entries:.2} entries and {bytes:.0} bytes");
-    assert!(entries < 2.4 && bytes < 1_250.0);
+    assert!(entries < 2.4 && bytes < 850.0);
 }
