@@ -143,6 +143,8 @@ mod tests {
     use super::*;
     use crate::term::Term;
 
+    type Keep = fn(Posting) -> Posting;
+
     /// Few keys and addresses, so that neighbours often share them.
     fn any_posting() -> impl Strategy<Value = Posting> {
         let names = (0..2_u8, prop::option::of(0..2_u8), prop::option::of([0..2_u8, 0..2_u8]));
@@ -170,7 +172,7 @@ mod tests {
     proptest! {
         #[test]
         fn a_block_gives_back_what_its_list_records(postings in prop::collection::vec(any_posting(), 1..40)) {
-            let kept: [(ListKey, fn(Posting) -> Posting); 3] = [
+            let kept: [(ListKey, Keep); 3] = [
                 (ListKey::ALL_BY_DATE, |all| all),
                 (ListKey::by_date(Term::FIRST_TAG), |all| Posting { addresses: None, ..all }),
                 (ListKey::by_offset_under(&Key([1; _])), |all| Posting { arrival: all.arrival, ..BLANK }),
