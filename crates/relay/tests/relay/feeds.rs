@@ -194,8 +194,11 @@ fn a_quiet_feed_is_written_at_once_and_a_busy_one_on_its_ticks_or_for_a_sync() {
     reader.open(open_as(2, Priority::Control, 0, at(1)));
     let (began, sent) = (Instant::now(), Draft::at(0).times(200));
     publish(&fixture.url(), &[sent[0].clone(), Draft::at(1).sign()]);
-    // The more urgent feed had its envelope later, so it comes second only if the first was not held.
+    // The more urgent feed had its envelope later. If a busy relay notices both in one turn it writes that one first, so the
+    // reader asks for one more turn. A sync of this priority hurries no less urgent feed.
     reader.until(|reply| matches!(reply, Reply::Reached { feed: 2, .. }).then_some(()));
+    reader.send(&[Request::Sync { request: 8, priority: Priority::Control }]);
+    reader.until(|reply| matches!(reply, Reply::Synced { .. }).then_some(()));
     assert_eq!(reader.take(1), whole(&sent[..1]));
 
     publish(&fixture.url(), &sent[1..]);
