@@ -1,13 +1,14 @@
 //! One pass over the parts of the client, in which each that is woken takes its turn.
 
-use folkmoot_protocol::ids::{ChannelId, PublicKey, Scope};
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::ids::{ChannelId, MemberKey, PublicKey, Scope};
 
 use crate::chat::marks::{self, Unshown};
 use crate::history::page::LogSearches;
 use crate::io::Notice;
 use crate::keys::unplaced::Unplaced;
 use crate::log::conversations::bar_to_beginning;
-use crate::log::format;
+use crate::log::{format, unverified};
 use crate::queue::Subject;
 use crate::staff::Turn;
 use crate::steward::Tools;
@@ -29,6 +30,18 @@ impl Command {
             Self::Send { .. } | Self::Amend { .. } => Change::Progress(Part::Outbox),
             Self::Typing => Change::Progress(Part::Net),
             _ => Change::Command,
+        }
+    }
+
+    /// Whether a fold that began from a checkpoint is not enough for it.
+    pub(crate) fn takes_whole_log(&self, authority: &Authority, me: MemberKey) -> bool {
+        match self {
+            // A request names how often its author has been removed, which a checkpoint leaves out.
+            Self::Leave | Self::PickRole { .. } => unverified::predates_base(authority, me),
+            Self::Staff(_) | Self::Vouch | Self::Succeed(_) | Self::Rescue(_) | Self::GoOn => true,
+            Self::Refill(_) | Self::Fill(_) | Self::Tally => true,
+            Self::CopyFromFormerRelays | Self::FileReceipts { .. } => true,
+            _ => false,
         }
     }
 }
@@ -138,8 +151,9 @@ impl Client {
                 }
             }
             Part::Direct => {
+                self.follow_verification();
                 self.direct.withhold(&mut self.fold, self.queue.withheld_choices());
-                self.direct.drive(core, &mut self.fold, &self.keys, &self.following)
+                self.direct.drive(&mut self.core, &mut self.fold, &self.keys, &self.following)
             }
             Part::Following => self.following.drive(core, &self.fold, &self.keys, &self.epochs),
             Part::Reader => {
@@ -295,6 +309,10 @@ impl Client {
             Unshown { following, reader, void_search },
         );
         self.watch_backlog();
+        // The earlier mentions are still owed.
+        if unverified::predates_base(&self.fold.authority, self.core.key()) {
+            return;
+        }
         if self.calls.has_fetched()
             && let Some(until) = self.passed_on_until()
         {
@@ -406,6 +424,13 @@ impl Client {
     }
 
     fn drive_staff(&mut self, pass: &mut Pass) {
+        // Work may have been given before the log was known to begin from a checkpoint.
+        if self.fold.authority.is_provisional() {
+            if self.staff.len() > 0 || self.ownership.has_work(&self.core, &self.fold) {
+                self.checkpoint.hurry(&mut self.core.io);
+            }
+            return;
+        }
         if !self.fold.news.in_fold() {
             let ready = self.readiness(pass).0.may_sign() && !self.signer.has_delayed(&self.core);
             let Self { core, fold, keys, signer, staff, steward, queue, withdrawals, .. } = self;
@@ -445,7 +470,8 @@ impl Client {
             .queued_scopes(&self.fold)
             .chain(self.staff.awaited_keys(&self.fold, &self.keys))
             .collect();
-        let is_ready = self.readiness(pass).0.may_sign_unasked();
+        let is_ready =
+            self.readiness(pass).0.may_sign_unasked() && !self.fold.authority.is_provisional();
         self.dealer.drive(
             &mut self.core,
             &self.fold,

@@ -38,6 +38,7 @@ const LAYERS: &[&[&str]] = &[
         "review",
         "queued_records",
         "uploading",
+        "verifying",
         "working",
         "lab",
         "testing",

@@ -156,3 +156,5 @@ pub const BASE_CANDIDATES: usize = 256;
 
 /// Edits that a checkpoint holds of one timeout or list of removed posts: as many as a reader goes through.
 pub const CHECKPOINT_EDITS_ABOUT_A_MEMBER: usize = 16;
+/// How many warrants an owner's devices can have signed without seeing each other's.
+pub const RIVAL_WARRANTS: usize = 16;

@@ -20,3 +20,5 @@ pub const PUSHES_REMEMBERED: usize = 512;
 pub const STALE_PUSH_MS: u64 = 10 * 60_000;
 /// In a night an honest watcher passes on 11 pieces of junk for each of three kinds of bell, and three from each peer.
 pub const FAULTS_OF_A_LIAR: usize = 64;
+/// The size of log from which the owner is offered checkpoints. A phone then takes a few seconds to join.
+pub const CHECKPOINTS_OFFERED_FROM: u64 = 2 << 20;

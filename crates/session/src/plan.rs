@@ -54,6 +54,7 @@ pub enum Work {
     },
     CopyFiles,
     SwitchFormat,
+    Checkpoints(bool),
     Succeed(Succession),
     RetireRelays {
         anyway: bool,
@@ -106,6 +107,7 @@ pub fn staff(
         }
         StaffCall::CopyFiles => return Ok(Work::CopyFiles),
         StaffCall::SwitchFormat => return Ok(Work::SwitchFormat),
+        StaffCall::SetCheckpoints { on } => return Ok(Work::Checkpoints(on)),
         StaffCall::AcceptLoss { from, until } => staff::accept(from / 1000, until / 1000, now_s)?,
         StaffCall::Grant { member, role, replace } => {
             let role = staff::roles(view).into_iter().find(|known| known.id == role.0);

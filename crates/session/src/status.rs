@@ -1,6 +1,7 @@
 //! The client's status in a member's words.
 
-use folkmoot_client::{Hold, Membership, Owed, Setting, Status, View, Witnessing};
+use folkmoot_client::{Hold, Membership, Owed, Setting, Status, Verification, View, Witnessing};
+use folkmoot_protocol::checkpoint::Warrant;
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 
@@ -200,6 +201,38 @@ pub fn switch_advice(view: &View, status: &Status) -> Option<&'static str> {
         "this community has an earlier version's format, in which some lost messages go unnoticed. Once its members have \
          updated Folkmoot, run `moot format switch`. Those who have not can then send nothing until they do",
     )
+}
+
+/// What an owner should know when she turns checkpoints on.
+pub const CHECKPOINT_RISK: &str = "until a newcomer's device has checked the whole history, it takes the word of you or one of \
+    your most senior staff for who is in, who is banned and what the settings are. One who lies could show her false members, \
+    or have her post in public channels under a key that banned accounts hold. Her device names the liar afterwards";
+
+/// Whether to offer checkpoints to the member. An owner who has ever chosen is not asked again.
+pub fn offers_checkpoints(view: &View) -> bool {
+    let (log, me) = (view.authority(), view.me());
+    let chosen_by = log.edition(Warrant::FIELD).and_then(|(_, id)| Some(log.event(id)?.signer()));
+    log.owner() == Some(me)
+        && view.is_switched()
+        && log.frontier() >= crate::limits::CHECKPOINTS_OFFERED_FROM
+        && chosen_by != Some(me)
+}
+
+/// Whose word this device takes or has taken, unless it has checked everything and found nothing wrong.
+pub fn verification_in_words(view: &View, status: &Status) -> Option<String> {
+    match status.verification {
+        Verification::Verified => None,
+        Verification::Pending { voucher, .. } => Some(format!(
+            "taken on the word of {}, and {}% checked. `moot verify` checks the rest now",
+            names::describe(view, voucher),
+            status.log_progress.map_or(0, |progress| progress.percent()),
+        )),
+        Verification::Refuted { voucher } => Some(format!(
+            "{} gave this device a false summary of the community's past. It has since read the whole history, and goes by \
+             that. Banned accounts may have read what you posted in public channels before then. Tell the owner",
+            names::describe(view, voucher),
+        )),
+    }
 }
 
 /// Why the roster, roles and channels that this device knows may not be the ones that everyone else knows.

@@ -73,6 +73,7 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
         ChatCall::Cancel { post } => return command(Command::Cancel(post.0)).await,
         ChatCall::Dismiss { post } => return command(Command::Dismiss(post.0)).await,
         ChatCall::ForgetRecoveryKey => return command(Command::ForgetRecoveryKey).await,
+        ChatCall::Verify => return command(Command::Verify).await,
         ChatCall::GoOn => return command(Command::GoOn).await,
         ChatCall::DismissAtRisk => return command(Command::DismissAtRisk).await,
         ChatCall::CancelWork { work } => return command(Command::CancelWork(work.parse()?)).await,

@@ -48,6 +48,9 @@ pub enum Cause {
     Missing { signer: MemberKey },
     /// It was lost or missing, and the owner has said that the community goes on without it.
     Accepted,
+    /// It is before the checkpoint that this device began from, or in a private channel. Once the whole log has been read, it is
+    /// only unfetched: see [`crate::Client::review_gaps`].
+    Unverified,
 }
 
 /// A relay's store that has replaced another.
@@ -73,6 +76,7 @@ codec_enum!(Cause {
     9 => Replaced { stores },
     10 => Missing { signer },
     11 => Accepted,
+    12 => Unverified,
 });
 
 impl Gap {
@@ -93,6 +97,7 @@ impl Gap {
         matches!(
             self.cause,
             Cause::Lost { .. }
+                | Cause::Unverified
                 | Cause::Expired
                 | Cause::Uncarried { is_awaited: false }
                 | Cause::Replaced { .. }

@@ -122,6 +122,5 @@ impl Bells {
 }
 
 fn belfry(fold: &Fold, keys: &Keys, scope: Scope) -> Option<Belfry> {
-    let mut counting = fold.authority.rotations(scope).filter(|it| it.verdict.counts());
-    counting.find_map(|rotation| keys.keyring.text_key(rotation.event.id())).map(Belfry::new)
+    keys.keyring.belfry(&fold.authority, scope)
 }

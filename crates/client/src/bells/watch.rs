@@ -100,9 +100,10 @@ pub fn watch(core: &Core, fold: &Fold, keys: &Keys, wants: &Wants) -> Result<Wat
         shut: listed(shut.into_iter().filter_map(bell)),
     };
     let digest = crypto::hash("folkmoot/1/watch", &[&control.signal(Body::Watch(watch.clone())).1]);
-    // Without the current key, any gate knows better.
+    // Without the current key or the whole log, any gate knows better.
     let has_current = authority.epoch(Scope::Community).and_then(|it| keys.keyring.text_key(it));
-    watch.version = has_current.map_or(0, |_| version(fold));
+    watch.version =
+        has_current.filter(|_| !authority.is_provisional()).map_or(0, |_| version(fold));
     let (to, content) = control.signal(Body::Watch(watch.clone()));
     let envelope = Envelope::under(Some(&write_key), &ringer.key, EPHEMERAL_KIND, 0, &to, &content);
     Ok(Watching { envelope, digest, watch, opener, made_ms: core.io.unix_ms() })

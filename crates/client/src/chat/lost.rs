@@ -90,7 +90,8 @@ fn newest_removals(authority: &Authority) -> Vec<EventId> {
             Action::Ban { .. } | Action::Succeed { .. } | Action::Kick { left: false, .. }
         )
     });
-    let counting = removals.map(|event| event.id()).filter(|&id| counts(authority, id));
+    let real = removals.map(|event| event.id()).filter(|&id| !authority.is_vouched_for(id));
+    let counting = real.filter(|&id| counts(authority, id));
     counting.take(EARLIER_REMOVALS).collect()
 }
 

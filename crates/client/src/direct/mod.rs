@@ -294,6 +294,13 @@ impl Direct {
         self.table.update(core, fold, channel, |activity| activity.noted_ms = sent_ms);
     }
 
+    /// For when the whole log has taken a checkpoint's place, and their older envelopes can be opened.
+    pub fn fetch_all_again(&mut self, core: &mut Core, fold: &mut Fold) {
+        for channel in fold.conversations.heard.clone() {
+            self.keeping.owe(core, fold, &mut self.table, channel, 0);
+        }
+    }
+
     pub fn load_kept(&mut self, core: &mut Core, fold: &Fold, records: &[(Vec<u8>, Vec<u8>)]) {
         self.restoring.load(core, fold, records);
     }
@@ -394,6 +401,7 @@ impl Direct {
             }
             let has_choices = choices::all(fold).next().is_some();
             let is_all_kept = !self.keeping.is_fetching()
+                && !fold.authority.is_provisional()
                 && self.choices.are_told(fold)
                 && self.parting.lacks_nothing();
             if has_choices || fold.conversations.carried.is_some() {
@@ -401,7 +409,9 @@ impl Direct {
             }
             self.note_endings(core, fold, is_all_kept && !has_backlog);
             self.vouching.watch(core);
-            if !has_choices || self.restoring.is_on_a_majority(core, fold) {
+            if !fold.authority.is_provisional()
+                && (!has_choices || self.restoring.is_on_a_majority(core, fold))
+            {
                 let has_all = is_all_kept && !has_backlog;
                 if has_all && (!has_choices || self.restoring.is_on_all_in_reach(core)) {
                     self.wipes.note_restored(core, fold);

@@ -433,6 +433,9 @@ pub fn review(core: &Core, fold: &Fold, gaps: Gaps) -> Gaps {
         relays.iter().any(|relay| core.net.store_began(relay).unwrap_or(0) != *since)
     };
     let reviewed = gaps.into_iter().map(|gap| {
+        if gap.cause == Cause::Unverified && !fold.authority.is_provisional() {
+            return Gap { cause: Cause::Unfetched, ..gap };
+        }
         let Cause::Replaced { stores } = &gap.cause else { return gap };
         let relays =
             Vec::from_iter(stores.iter().filter(|it| has_gone(it)).map(|it| it.url.clone()));

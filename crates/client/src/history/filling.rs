@@ -65,7 +65,7 @@ impl Filling {
         channel.gaps.apply(change);
         // What nobody has asked for is not fetched unasked.
         channel.gaps.close(&(0..=u64::MAX), |cause| {
-            matches!(cause, Cause::Unfetched | Cause::Replaced { .. })
+            matches!(cause, Cause::Unfetched | Cause::Replaced { .. } | Cause::Unverified)
         });
         if channel.gaps.is_empty() {
             self.channels.remove(&id);

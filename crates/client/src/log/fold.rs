@@ -6,7 +6,7 @@ use std::sync::Arc;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::checkpoint::Offer;
 use folkmoot_protocol::control::{Action, ControlEvent, Field};
-use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 
 use super::backdated::Arrivals;
 use super::conversations::Conversations;
@@ -42,9 +42,9 @@ pub struct Fold {
 /// The checkpoint that a fold began from.
 #[derive(Debug)]
 pub struct Vouched {
+    pub voucher: MemberKey,
     pub offer: Offer,
     /// See [`Contents::text_keys`](folkmoot_protocol::checkpoint::Contents::text_keys).
-    #[allow(dead_code)]
     pub text_keys: Box<[u8]>,
 }
 

@@ -60,6 +60,7 @@ impl ChannelKeys<'_> {
     pub fn need(&self, channel: ChannelId) -> Option<KeyNeed> {
         let scope = channel.is_private().then(|| channel.scope())?;
         match self.authority.sendable(scope) {
+            _ if self.authority.is_provisional() => None,
             Err(Unsendable::NoEpoch) => Some(KeyNeed::First),
             _ if is_open_to_the_removed(self.authority, scope) => Some(KeyNeed::Removal),
             Err(Unsendable::TermEnded { .. }) => Some(KeyNeed::EndedTerm),

@@ -60,6 +60,8 @@ pub struct Standing {
     /// The leave or the retraction that is on its way.
     offer: Offer,
     pub recheck: Recheck,
+    /// Since when a request to join has waited for a steward, while our fold is provisional.
+    unanswered_since: Option<Duration>,
     stuck: Option<(Duration, u32)>,
 }
 
@@ -82,6 +84,7 @@ impl Standing {
             round: None,
             offer: Offer::default(),
             recheck: Recheck::Needed,
+            unanswered_since: None,
             stuck: None,
         }
     }
@@ -322,6 +325,13 @@ impl Standing {
         unsendable: bool,
     ) {
         self.watch_offer(core, fold, keys, readiness);
+        let is_unanswered = fold.authority.is_provisional()
+            && self.membership == Membership::Joining(Joining::AwaitingSteward);
+        self.unanswered_since =
+            self.unanswered_since.or(Some(core.io.now)).filter(|_| is_unanswered);
+        if self.unanswered_since.is_some_and(|it| core.io.due(it + UNANSWERED_ON_A_CHECKPOINT)) {
+            core.io.notify(crate::io::Notice::WholeLogWanted);
+        }
         if self.is_taken_back(core, fold, withdrawals) {
             self.end(core);
             self.assess(core, fold, keys);

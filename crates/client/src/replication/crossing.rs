@@ -31,7 +31,7 @@ pub fn branch(core: &mut Core, fold: &Fold, tip: EventId, other: Option<EventId>
 
 fn is_on_branch(authority: &Authority, id: EventId, tip: EventId, other: Option<EventId>) -> bool {
     let leads_to = |tip| id == tip || authority.in_past(id, tip);
-    leads_to(tip) && !other.is_some_and(leads_to)
+    leads_to(tip) && !other.is_some_and(leads_to) && !authority.is_before_base(id)
 }
 
 /// The events that [`branch`] packs, the oldest first.

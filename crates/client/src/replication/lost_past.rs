@@ -119,6 +119,9 @@ impl LostPast {
     }
 
     fn offer(&mut self, core: &mut Core, fold: &Fold, event: EventId, relays: RelaySet) {
+        if fold.authority.is_provisional() {
+            return;
+        }
         self.follow_connections(core);
         for relay in relays.iter() {
             let Some(connection) = core.net.connection(relay) else { continue };

@@ -207,6 +207,11 @@ async fn post(session: &Session<'_>, text: &str, reply_to: Option<MessageId>) ->
     }
     let (members, view) =
         (session.community.members().await?, session.community.latest_view().await?);
+    if view.is_provisional() {
+        note(
+            "warning: until `moot verify` has been run, @name reaches only staff, recent newcomers and those whose messages you have read",
+        );
+    }
     let former = session.community.former_members(view.clone()).await?;
     let accounts = members.iter().chain(&former).map(|member| (member.name.as_str(), member.key));
     let is_present = |key| former.iter().all(|member| member.key != key);

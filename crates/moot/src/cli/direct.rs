@@ -107,6 +107,7 @@ pub async fn until_all_known(session: &Session<'_>) -> Result<Option<bool>> {
 
 /// The members, and the former ones with whom there is a conversation. It first waits for what the member's other devices have decided.
 async fn accounts(session: &Session<'_>) -> Result<Vec<Member>> {
+    super::checkpoints::require_whole_log(session).await?;
     until_known(session).await?;
     let view = session.community.latest_view().await?;
     let mut accounts = view.members();

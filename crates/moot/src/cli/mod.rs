@@ -4,6 +4,7 @@ mod audit;
 mod begun_move;
 mod channels;
 mod chat;
+mod checkpoints;
 mod communities;
 mod direct;
 mod export;
@@ -123,9 +124,27 @@ impl Command {
 }
 
 impl Inside {
+    /// Whether it waits for that on a device which began from a checkpoint. Only those named here do without.
+    fn takes_whole_log(&self, view: &folkmoot_client::View) -> bool {
+        match self {
+            Self::Outbox(_) | Self::Status(_) => false,
+            Self::Chat(_)
+            | Self::Read(_)
+            | Self::Threads(_)
+            | Self::Files(_)
+            | Self::Channels(channels::Command::Channels)
+            | Self::Roles(roles::Command::Roles) => view.needs_whole_log(),
+            Self::Dms(_) => view.predates_base(),
+            _ => true,
+        }
+    }
+
     async fn run(self, session: &Session<'_>) -> anyhow::Result<()> {
         if !matches!(self, Self::Outbox(_)) {
             session.catch_up().await?;
+        }
+        if self.takes_whole_log(&session.community.latest_view().await?) {
+            checkpoints::require_whole_log(session).await?;
         }
         if !matches!(self, Self::Outbox(_) | Self::Chat(_)) {
             name::pass_on(session).await?;

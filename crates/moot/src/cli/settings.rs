@@ -42,6 +42,11 @@ pub enum Command {
         #[command(subcommand)]
         change: Option<format::Change>,
     },
+    /// Show whether newcomers may begin from a summary that senior staff vouch for, or change that (the owner only)
+    Checkpoints {
+        #[arg(value_name = "on|off")]
+        switch: Option<Switch>,
+    },
     /// Show the community's settings, or change them
     Settings {
         #[arg(long)]
@@ -72,6 +77,7 @@ fn web_app(text: &str) -> Result<String> {
 impl Command {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         match self {
+            Self::Checkpoints { switch } => super::checkpoints::run(session, switch).await,
             Self::Owner { change } => owner::run(session, change).await,
             Self::Relays { change, anyway } => relays::run(session, change, anyway).await,
             Self::Format { change } => format::run(session, change).await,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use folkmoot_client::{Membership, RelayStatus, Status};
 use folkmoot_protocol::ids::Scope;
-use folkmoot_session::status::obstacle;
+use folkmoot_session::status::{obstacle, offers_checkpoints, verification_in_words};
 use folkmoot_session::{names, staff};
 use serde_json::json;
 use tokio::time::timeout;
@@ -22,6 +22,8 @@ pub enum Command {
     Status,
     /// Print the community's address. Keep it with your key: together they recover everything
     Address,
+    /// Check the community's whole history now, if this device began from a checkpoint
+    Verify,
 }
 
 /// The member's position, in a sentence.
@@ -88,6 +90,7 @@ impl Command {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         match self {
             Self::Status => status(session).await,
+            Self::Verify => super::checkpoints::verify(session).await,
             Self::Address => {
                 let address = session.community.address().await?.to_string();
                 session.answer(json!({ "address": address }), &address)
@@ -106,8 +109,11 @@ async fn status(session: &Session<'_>) -> Result<()> {
     let (status, view, queued) =
         (community.status().await?, community.view().await?, community.unsent().await?);
     let (log, me) = (view.authority(), names::account(&view, community.me()));
-    let (fingerprint, epoch) = (hex::encode(log.fingerprint()), log.epoch(Scope::Community));
-    let rotations = epoch.and_then(|epoch| log.height(epoch));
+    let (whole, epoch) =
+        (Some(log).filter(|_| !view.is_provisional()), log.epoch(Scope::Community));
+    let fingerprint = whole.map(|log| hex::encode(log.fingerprint()));
+    let (rotations, bans) =
+        (epoch.and_then(|epoch| whole?.height(epoch)), whole.map(|log| log.banned_count()));
     let role = match log.is_member(Scope::Community, me.key) {
         true => staff::title(&staff::roles(&view), me.rank, me.role),
         false => keyword(status.membership).into(),
@@ -116,6 +122,11 @@ async fn status(session: &Session<'_>) -> Result<()> {
         status.held_up_by.iter().map(|key| names::describe(&view, *key)).collect();
 
     super::format::advise(session).await?;
+    if offers_checkpoints(&view) {
+        super::note(
+            "note: this community's history is long enough to slow joining down. `moot checkpoints on` lets newcomers begin from a summary",
+        );
+    }
 
     let relay = |relay: &RelayStatus| {
         json!({
@@ -129,7 +140,8 @@ async fn status(session: &Session<'_>) -> Result<()> {
         "member": me.key, "role": role, "membership": keyword(status.membership),
         "caught_up": status.caught_up, "can_send": status.hold.is_none(), "state": standing(&status),
         "epoch": epoch, "rotations": rotations, "fingerprint": fingerprint,
-        "members": log.member_count(Scope::Community), "bans": log.banned_count(),
+        "members": log.member_count(Scope::Community), "bans": bans,
+        "verification": super::checkpoints::json(status.verification),
         "awaiting_lockout": status.awaiting_lockout, "held_up_by": status.held_up_by, "queued": queued,
         "newer_version_used_by": status.newer_version_used_by,
         "mentions_coming": status.mentions_are_coming,
@@ -152,9 +164,10 @@ async fn status(session: &Session<'_>) -> Result<()> {
                 .into(),
         ),
         ("epoch", epoch.map_or("unknown".into(), |epoch| epoch.to_string())),
-        ("fingerprint", fingerprint),
+        ("history", verification_in_words(&view, &status).unwrap_or_default()),
+        ("fingerprint", fingerprint.unwrap_or_default()),
         ("members", log.member_count(Scope::Community).to_string()),
-        ("bans", unless_zero(log.banned_count())),
+        ("bans", unless_zero(bans.unwrap_or(0))),
         ("awaiting lockout", unless_zero(status.awaiting_lockout)),
         ("held up by", held_up_by.join(", ")),
         ("queued", unless_zero(queued)),

@@ -1,6 +1,7 @@
 //! The `moot` command from the outside, with every client and relay a process with real sockets and disks.
 
 mod bad_day;
+mod checkpoints;
 mod commands;
 mod devices;
 mod direct;

@@ -107,6 +107,11 @@ impl Authority {
         covered.is_some_and(|(covered, slot)| slot <= covered.base)
     }
 
+    /// The same without the base, which is a whole event like any later one.
+    pub fn is_before_base(&self, id: EventId) -> bool {
+        self.is_vouched_for(id) && self.base() != Some(id)
+    }
+
     /// Whether an event that cannot be placed is taken to be in the past of the base. Only its date says so, until staff cite it.
     pub fn seems_covered(&self, event: &Unverified) -> bool {
         self.graph.covered.as_ref().is_some_and(|covered| {

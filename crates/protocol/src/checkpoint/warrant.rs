@@ -7,7 +7,7 @@ use crate::control::{
     Action, ControlEvent, Edit, Extension, Field, Permissions, Unverified, Value,
 };
 use crate::ids::{EventId, MemberKey};
-use crate::limits::MAX_VOUCHERS;
+use crate::limits::{MAX_VOUCHERS, RIVAL_WARRANTS};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Warrant {
@@ -30,7 +30,9 @@ impl Warrant {
 
     /// The present owner's. An heir has none until she signs one.
     pub fn of(log: &Authority) -> Option<Self> {
-        let edits = log.edits(Self::FIELD, None).filter_map(|(_, edit)| log.event(edit));
+        // Each outnumbers those in its past, so only the last few can be the greatest.
+        let edits = log.edits(Self::FIELD, None).take(RIVAL_WARRANTS);
+        let edits = edits.filter_map(|(_, edit)| log.event(edit));
         Self::among(log.genesis()?, log.succession().into_iter().chain(edits).map(|it| &**it))
     }
 

@@ -7,6 +7,7 @@ use rand::CryptoRng;
 use super::texts::REFERENCE_BYTES;
 use super::{Keyring, TextError};
 use crate::authority::{Authority, rotated_scope};
+use crate::bells::Belfry;
 use crate::checkpoint::Checkpoint;
 use crate::codec::Codec;
 use crate::crypto::Secret;
@@ -16,7 +17,7 @@ use crate::ids::{EventId, Scope};
 pub(super) type OlderKey = ([u8; REFERENCE_BYTES], Secret);
 
 impl Keyring {
-    /// Those that we have, sealed for whoever has the base's text key. Private channels' are left out.
+    /// Those that we have and the community's [`Belfry`], sealed for whoever has the base's text key. Private channels' are left out.
     pub fn older_text_keys(
         &self,
         authority: &Authority,
@@ -33,16 +34,27 @@ impl Keyring {
             let known = self.epochs.starting_with(&start).filter(|it| is_public(EventId(it.0)));
             keys.extend(known.map(|(_, known)| (start, known.text_key.sealing_key())));
         }
-        Ok(self.wrapping_key(checkpoint.base().id())?.seal(&keys.to_bytes(), &[], rng).into())
+        let plain = (keys, self.belfry(authority, Scope::Community)).to_bytes();
+        Ok(self.wrapping_key(checkpoint.base().id())?.seal(&plain, &[], rng).into())
     }
 
     /// Has [`Self::open_text`] try them too. They are not saved.
     pub fn take_older_text_keys(&mut self, base: EventId, sealed: &[u8]) -> Result<(), TextError> {
         let bytes = self.wrapping_key(base)?.open(sealed, &[]).map_err(|_| TextError::Damaged)?;
-        let mut keys = Vec::<OlderKey>::from_bytes(&bytes).map_err(|_| TextError::Damaged)?;
+        let (mut keys, belfry): (Vec<OlderKey>, _) =
+            Codec::from_bytes(&bytes).map_err(|_| TextError::Damaged)?;
         keys.sort_by_key(|(start, _)| *start);
-        self.older = keys.into();
+        (self.older, self.older_belfry) = (keys.into(), belfry);
         Ok(())
+    }
+
+    /// It comes from a scope's first epoch, so a provisional fold has only the voucher's word for it.
+    pub fn belfry(&self, authority: &Authority, scope: Scope) -> Option<Belfry> {
+        if authority.is_provisional() {
+            return self.older_belfry.clone().filter(|_| scope == Scope::Community);
+        }
+        let mut counting = authority.rotations(scope).filter(|it| it.verdict.counts());
+        counting.find_map(|rotation| self.text_key(rotation.event.id())).map(Belfry::new)
     }
 
     pub(super) fn older_keys(&self, start: &[u8]) -> impl Iterator<Item = Secret> {

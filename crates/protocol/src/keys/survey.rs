@@ -150,7 +150,9 @@ impl Survey {
         for &place in &changed {
             let (epoch, height) = (id_of(&place), place.0);
             if keyring.text_key(epoch).is_none() {
-                self.lacking.insert(place);
+                if !authority.is_before_base(epoch) {
+                    self.lacking.insert(place);
+                }
                 continue;
             }
             self.lacking.remove(&place);

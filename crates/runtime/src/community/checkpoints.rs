@@ -40,10 +40,12 @@ impl Community {
     /// Ends once the owner's choice is saved, and with it a first checkpoint.
     pub async fn set_checkpoints(&self, is_on: bool) -> Result<()> {
         self.staff(StaffCommand::checkpoints(is_on)).await?;
-        if is_on {
-            self.task(Command::Vouch).await?;
-        }
-        Ok(())
+        if is_on { self.vouch().await } else { Ok(()) }
+    }
+
+    /// Publishes a checkpoint, if the owner has named this member to.
+    pub async fn vouch(&self) -> Result<()> {
+        self.task(Command::Vouch).await.map(drop)
     }
 
     /// Has the whole log read at full speed if this device began from a checkpoint, and waits for that.

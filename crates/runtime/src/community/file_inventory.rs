@@ -136,7 +136,7 @@ impl Inventory {
             Cause::Unread { relays, .. } if relays.iter().all(|url| self.drained.contains(url)) => {
                 Extent::Whole
             }
-            Cause::NoKey | Cause::UnknownAddress => Extent::LacksKeys,
+            Cause::NoKey | Cause::UnknownAddress | Cause::Unverified => Extent::LacksKeys,
             // The first is what has been sent since, and its author looks after that. So do the two in a conversation.
             Cause::Unfetched | Cause::Uncarried { .. } => Extent::Whole,
             Cause::Missing { .. } => Extent::Whole,

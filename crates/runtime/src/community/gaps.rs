@@ -118,7 +118,13 @@ impl Community {
         });
         let stored = stored.await?;
         let may_have_changed = |gap: &Gap| {
-            matches!(gap.cause, Cause::Replaced { .. } | Cause::Lost { .. } | Cause::Missing { .. })
+            matches!(
+                gap.cause,
+                Cause::Replaced { .. }
+                    | Cause::Lost { .. }
+                    | Cause::Missing { .. }
+                    | Cause::Unverified
+            )
         };
         if !stored.iter().any(|(_, gaps)| gaps.iter().any(may_have_changed)) {
             return Ok(stored);

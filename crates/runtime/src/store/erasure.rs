@@ -160,8 +160,10 @@ impl Archive {
 impl Reader {
     /// Whether staff have hidden a post of this Unix millisecond, or deleted its channel.
     pub(super) fn is_hidden(&self, of: Subject, at_ms: u64, view: Option<&View>) -> bool {
-        (self.hides)(of.channel, of.author, of.id)
-            || view.is_some_and(|view| view.keeps_purged(of.channel, of.author, at_ms))
+        // Nothing is erased on a voucher's word.
+        !view.is_some_and(View::is_provisional)
+            && ((self.hides)(of.channel, of.author, of.id)
+                || view.is_some_and(|view| view.keeps_purged(of.channel, of.author, at_ms)))
     }
 
     /// The edit whose text is to stay, or with nothing inside the first text. Nothing if the post is hidden or deleted.

@@ -200,6 +200,8 @@ pub enum ChatCall {
     ForgetRecoveryKey,
     /// The owner confirms that the community goes on from this device, which ends the hold `unconfirmed`.
     GoOn,
+    /// Reads the whole log at full speed, if this device began from a checkpoint. `checkpoint` says when it has.
+    Verify,
     /// Takes an item out of the `queue`.
     CancelWork {
         work: String,
@@ -549,6 +551,10 @@ pub enum StaffCall {
     },
     /// Only the owner may. Members then need an updated program, and it cannot be undone.
     SwitchFormat,
+    /// The owner's choice of whether newcomers may begin from a checkpoint. Turning them on also publishes one.
+    SetCheckpoints {
+        on: bool,
+    },
     /// Only the owner may. Accepts that posts from this span may be lost, so that pages of it only warn.
     AcceptLoss {
         from: u64,
@@ -579,4 +585,26 @@ pub struct Failure {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[ts(optional)]
     pub unconfirmed: Option<bool>,
+}
+
+impl ReadCall {
+    /// Whether a checkpoint lacks most of the answer.
+    pub fn takes_whole_log(&self) -> bool {
+        matches!(
+            self,
+            Self::Banned { .. }
+                | Self::Select { .. }
+                | Self::Arrivals { .. }
+                | Self::Lockout
+                | Self::Invites
+                | Self::Audit { .. }
+                | Self::AuditItems { .. }
+                | Self::PlanUndo { .. }
+                | Self::PlanUndoEntry { .. }
+                | Self::PlanRecovery { .. }
+                | Self::ChannelMembers { .. }
+                | Self::ExportIndex { .. }
+                | Self::ExportPage { .. }
+        )
+    }
 }

@@ -43,6 +43,12 @@ pub struct Community {
     pub newer_version_used_by: Vec<Person>,
     /// An earlier version founded it, and its owner has yet to call `switchFormat`.
     pub old_format: bool,
+    /// Set while this device takes a voucher's word for the past, and for good if that word was false.
+    pub checkpoint: Option<Checkpoint>,
+    /// How much of the whole log has been read, while that goes on.
+    pub log_percent: Option<u8>,
+    /// The member is the owner, the log is long enough to slow joins down, and she has never called `setCheckpoints`.
+    pub offers_checkpoints: bool,
     /// This device has the recovery key, which should be written down and then forgotten.
     pub holds_recovery_key: bool,
     /// A link that the member has opened names a key that has not been found.
@@ -72,6 +78,14 @@ pub struct Community {
     pub disk_trouble: Option<String>,
     /// Changes whenever the roster or the audit log may have.
     pub revision: u64,
+}
+
+/// The checkpoint that this device began from.
+#[derive(Debug, Clone, PartialEq, Serialize, TS)]
+pub struct Checkpoint {
+    pub voucher: Person,
+    /// The whole log has shown it to be false, and is what the device now goes by.
+    pub refuted: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, TS)]
@@ -132,6 +146,7 @@ pub enum HoldKind {
     RelaysEmptied,
     Unconfirmed,
     CatchingUp,
+    Unverified,
     NotAdmitted,
     NoKey,
     AwaitingRotation,
@@ -278,6 +293,8 @@ pub struct Roster {
     /// Where in the whole list `people` starts.
     pub offset: usize,
     pub people: Vec<Person>,
+    /// A checkpoint has yet to be verified, so it has only the staff, recent newcomers and the authors of stored posts.
+    pub partial: bool,
 }
 
 #[derive(Debug, Serialize, TS)]
@@ -295,8 +312,10 @@ pub struct Trust {
     pub epoch: Option<Id<EventId>>,
     pub epoch_by: Option<Person>,
     pub epoch_at: Option<u64>,
-    /// A hash of the roster, ranks, bans and epoch.
-    pub fingerprint: String,
+    /// A hash of the roster, ranks, bans and epoch. There is none until a checkpoint has been verified.
+    pub fingerprint: Option<String>,
+    /// Who may vouch for checkpoints. With nobody, they are off.
+    pub vouchers: Vec<Person>,
     /// How many signed actions it was computed from.
     pub actions: usize,
     pub address: String,

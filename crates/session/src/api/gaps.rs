@@ -35,6 +35,7 @@ pub enum GapCause {
     Expired,
     Uncarried,
     Replaced,
+    Unverified,
 }
 
 impl Gap {
@@ -48,6 +49,7 @@ impl Gap {
                 Cause::Unread { relays, .. } => (GapCause::Unread, relays),
                 Cause::NoKey => (GapCause::NoKey, Vec::new()),
                 Cause::UnknownAddress => (GapCause::UnknownAddress, Vec::new()),
+                Cause::Unverified => (GapCause::Unverified, Vec::new()),
                 Cause::Buried => (GapCause::Buried, Vec::new()),
                 Cause::Lost { relays } => (GapCause::Lost, relays),
                 Cause::Expired => (GapCause::Expired, Vec::new()),

@@ -26,6 +26,8 @@ pub enum Doubt {
     Missing(MemberKey),
     /// See [`Cause::Uncarried`].
     Uncarried,
+    /// See [`Cause::Unverified`].
+    Unverified,
 }
 
 impl Doubt {
@@ -54,7 +56,7 @@ impl Doubt {
 
     /// Whether it stays however well the listed relays answer.
     fn is_lasting(&self) -> bool {
-        matches!(self, Self::Lost | Self::Missing(_) | Self::Uncarried)
+        matches!(self, Self::Lost | Self::Missing(_) | Self::Uncarried | Self::Unverified)
     }
 
     /// What a gap means for a read that has gone through it.
@@ -69,6 +71,7 @@ impl Doubt {
             Cause::Unread { relays, .. } => Self::Unanswered(relays.len()),
             Cause::NoKey => Self::NoKey,
             Cause::UnknownAddress => Self::UnknownAddress,
+            Cause::Unverified => Self::Unverified,
             Cause::Buried => Self::Buried,
             Cause::Lost { .. } => Self::Lost,
             Cause::Uncarried { .. } => Self::Uncarried,
@@ -122,6 +125,12 @@ impl fmt::Display for Doubt {
                 write!(
                     f,
                     "the community has changed relays or they have lost data, so earlier messages may be missing until each of you has been online with a device from before that"
+                )
+            }
+            Self::Unverified => {
+                write!(
+                    f,
+                    "earlier messages are missing until this device has checked the community's whole history, which `moot verify` does now"
                 )
             }
             Self::Unanswered(count) => {

@@ -43,6 +43,7 @@ pub fn people<'a>(
             .map(|group| api::Group { role: group[0].role.clone(), size: group.len() })
             .collect(),
         offset,
+        partial: now.view.is_provisional(),
         people: page
             .map(|listed| now.named(listed.member.key, listed.member.name.clone()))
             .collect(),
@@ -197,7 +198,8 @@ pub fn trust(now: &Describer, status: Status, address: String, now_s: u64) -> ap
         epoch: epoch.map(|event| Id(event.id())),
         epoch_by: epoch.map(|event| now.person(event.signer())),
         epoch_at: epoch.map(|event| to_ms(event.at())),
-        fingerprint: hex::encode(log.fingerprint()),
+        fingerprint: (!log.is_provisional()).then(|| hex::encode(log.fingerprint())),
+        vouchers: now.view.vouchers().into_iter().map(|key| now.person(key)).collect(),
         actions: log.events().count(),
         address,
         relays: status.relays.into_iter().map(relay).collect(),

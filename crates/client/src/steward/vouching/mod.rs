@@ -51,6 +51,8 @@ pub struct Vouching {
     /// The owner's, if it names us.
     warrant: Option<Warrant>,
     pub offers: Offers,
+    /// When we first could vouch in this run.
+    began: Option<Duration>,
     /// The log has changed in a way that calls for another round.
     is_stirred: bool,
     /// The base of the checkpoint that newcomers were last found to have.
@@ -98,7 +100,10 @@ impl Vouching {
         };
         match &mut self.stage {
             Stage::Resting(until) => {
-                if (self.is_stirred || core.io.due(*until)) && presence.is_informed() {
+                let began = *self.began.get_or_insert(core.io.now);
+                let has_stayed = !self.tasks.is_empty() || core.io.due(began + VOUCHER_STAYS);
+                if has_stayed && (self.is_stirred || core.io.due(*until)) && presence.is_informed()
+                {
                     // Each by himself, so that none can bury another's.
                     let all = Search::new(Purpose::Vouching, vec![core.at(Place::Manifests)]);
                     let each = warrant.vouchers.iter().map(|&it| all.clone().by(vec![it]));

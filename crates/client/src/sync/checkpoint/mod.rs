@@ -120,7 +120,7 @@ impl Evidence {
 
 impl Claim {
     fn vouched(&self, text_keys: Box<[u8]>) -> Vouched {
-        Vouched { offer: self.offer.clone(), text_keys }
+        Vouched { voucher: self.voucher, offer: self.offer.clone(), text_keys }
     }
 
     /// Whether events after the base have ended the owner's trust in the voucher, or her reign.

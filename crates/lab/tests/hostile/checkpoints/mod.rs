@@ -3,6 +3,7 @@
 mod honest;
 mod long_logs;
 mod lying_relays;
+mod meanwhile;
 mod vouchers;
 
 use std::time::Duration;

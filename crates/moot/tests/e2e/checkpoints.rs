@@ -1,0 +1,38 @@
+//! A newcomer begins from a checkpoint, and checks it later.
+
+use serde_json::json;
+
+use crate::harness::{Kind, World, agree};
+
+#[test]
+fn a_newcomer_joins_from_a_checkpoint_sends_and_verifies() {
+    let world = World::on(Kind::Ours, 3);
+    let (olive, [ana, xan]) = (&world.owner, world.admit(["ana", "xan"]));
+    ana.say("long ago");
+    olive.ok(["ban", "xan"]);
+    assert_eq!(olive.json(["checkpoints"]), json!({ "on": false, "vouchers": [] }));
+    ana.fails(["checkpoints", "on"], "does not allow");
+    assert_eq!(olive.json(["checkpoints", "on"]), json!({ "on": true, "vouchers": [olive.key()] }));
+
+    let [nia] = world.admit(["nia"]);
+    let status = nia.status();
+    assert_eq!(status["verification"], json!({ "state": "pending", "voucher": olive.key() }));
+    assert_eq!((&status["members"], &status["fingerprint"]), (&json!(3), &json!(null)));
+    nia.say("hello");
+    ana.say("welcome");
+    assert!(nia.read_partly().ends_with(&["hello".into(), "welcome".into()]));
+
+    assert_eq!(nia.json(["verify"]), json!({ "state": "verified" }));
+    assert_eq!(nia.read(), ["long ago", "hello", "welcome"]);
+    agree(&[olive, &ana, &nia]);
+
+    // A list of members waits for the whole log by itself.
+    let [pia] = world.admit(["pia"]);
+    assert_eq!(pia.status()["verification"]["state"], "pending");
+    assert_eq!(pia.roster(), olive.roster());
+    xan.fails(["send", "general", "let me in"], "banned");
+
+    olive.ok(["checkpoints", "off"]);
+    let [ria] = world.admit(["ria"]);
+    assert_eq!(ria.status()["verification"]["state"], "verified");
+}
