@@ -48,7 +48,7 @@ files: Array<string> | null,
 /**
  * Those of them that were given with `later`, and that `place` has not uploaded.
  */
-unplaced: Array<string> | null, } | { "method": "converse", member: string, stance: Stance | null, } | { "method": "takeRequests", on: boolean, } | { "method": "place", record: string, transfer: string | null, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "forgetRecoveryKey" } | { "method": "goOn" } | { "method": "cancelWork", work: string, } | { "method": "resumeWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, };
+unplaced: Array<string> | null, } | { "method": "converse", member: string, stance: Stance | null, } | { "method": "takeRequests", on: boolean, } | { "method": "place", record: string, transfer: string | null, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "forgetRecoveryKey" } | { "method": "goOn" } | { "method": "verify" } | { "method": "cancelWork", work: string, } | { "method": "resumeWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, };
 
 export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, 
 /**
@@ -140,7 +140,7 @@ stolenAfter: string | null,
 /**
  * Whom else to ban after a theft.
  */
-ban: Array<string> | null, } | { "method": "switchFormat" } | { "method": "acceptLoss", from: number, until: number, } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, 
+ban: Array<string> | null, } | { "method": "switchFormat" } | { "method": "setCheckpoints", on: boolean, } | { "method": "acceptLoss", from: number, until: number, } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, 
 /**
  * Also reverses the entries that `planUndo` gives as `late`.
  */
@@ -278,6 +278,18 @@ newerVersionUsedBy: Array<Person>,
  */
 oldFormat: boolean, 
 /**
+ * Set while this device takes a voucher's word for the past, and for good if that word was false.
+ */
+checkpoint: Checkpoint | null, 
+/**
+ * How much of the whole log has been read, while that goes on.
+ */
+logPercent: number | null, 
+/**
+ * The member is the owner, the log is long enough to slow joins down, and she has never called `setCheckpoints`.
+ */
+offersCheckpoints: boolean, 
+/**
  * This device has the recovery key, which should be written down and then forgotten.
  */
 holdsRecoveryKey: boolean, 
@@ -340,7 +352,7 @@ waiting: boolean, needsApproval: boolean, };
 
 export type Hold = { kind: HoldKind, reason: string, };
 
-export type HoldKind = "offline" | "relaysEmptied" | "unconfirmed" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "outdated" | "slowMode" | "uploading" | "earlierMessages" | "held";
+export type HoldKind = "offline" | "relaysEmptied" | "unconfirmed" | "catchingUp" | "unverified" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "outdated" | "slowMode" | "uploading" | "earlierMessages" | "held";
 
 export type Permission = "admit" | "kick" | "ban" | "unban" | "grant" | "demote" | "rotate" | "channels" | "roles" | "invites" | "settings" | "moderate";
 
@@ -424,6 +436,12 @@ export type MemberRoleChange = { name?: string, colour?: number, open?: boolean,
 
 export type RolePick = { role: string, on: boolean, };
 
+export type Checkpoint = { voucher: Person, 
+/**
+ * The whole log has shown it to be false, and is what the device now goes by.
+ */
+refuted: boolean, };
+
 export type Member = { present: boolean, banned: boolean, 
 /**
  * A ban hides all that they posted.
@@ -458,7 +476,11 @@ groups: Array<Group>,
 /**
  * Where in the whole list `people` starts.
  */
-offset: number, people: Array<Person>, };
+offset: number, people: Array<Person>, 
+/**
+ * A checkpoint has yet to be verified, so it has only the staff, recent newcomers and the authors of stored posts.
+ */
+partial: boolean, };
 
 export type Group = { role: string | null, size: number, };
 
@@ -468,9 +490,13 @@ export type Trust = { owner: Person | null,
  */
 hasRecoveryKey: boolean, epoch: string | null, epochBy: Person | null, epochAt: number | null, 
 /**
- * A hash of the roster, ranks, bans and epoch.
+ * A hash of the roster, ranks, bans and epoch. There is none until a checkpoint has been verified.
  */
-fingerprint: string, 
+fingerprint: string | null, 
+/**
+ * Who may vouch for checkpoints. With nobody, they are off.
+ */
+vouchers: Array<Person>, 
 /**
  * How many signed actions it was computed from.
  */
@@ -611,7 +637,7 @@ relays: Array<string>,
  */
 firm: boolean, };
 
-export type GapCause = "unfetched" | "skipped" | "unread" | "noKey" | "unknownAddress" | "buried" | "lost" | "expired" | "uncarried" | "replaced";
+export type GapCause = "unfetched" | "skipped" | "unread" | "noKey" | "unknownAddress" | "buried" | "lost" | "expired" | "uncarried" | "replaced" | "unverified";
 
 export type PostMark = "overSlowMode" | "removalPending" | "unsynced" | "blockedWord" | "blockedDomain" | "tooManyMentions" | "repeated" | "newcomersLink";
 

@@ -1,7 +1,9 @@
 // Says what the window over a channel may lack, for as long as it does.
 
+import { useEffect } from "react";
 import { create } from "zustand";
 import type { Gap, GapCause } from "../api/types";
+import { isUnverified, useVerify } from "../manage/Checkpoints";
 import { AcceptLossDialog } from "../manage/Format";
 import { OWNER_RANK } from "../manage/permissions";
 import { useSeat } from "../state/community";
@@ -17,6 +19,7 @@ const REASONS: Partial<Record<GapCause, string>> = {
   uncarried: "The relays have changed, and one of you has yet to bring this conversation over",
 };
 
+const UNVERIFIED = "Earlier messages appear once your app has checked the community’s history.";
 const OLD_REACTIONS = "Reactions here may be out of date, since this device has not fetched all later messages.";
 
 /** Notes that the member can do nothing about stay away once they have been read, until the page is loaded again. */
@@ -46,8 +49,24 @@ export function GapNote({ feed, state }: { feed: Feed; state: Omit<FeedState, "m
   const mayFetch = useSeat((seat) => ["member", "leaving"].includes(seat.community.membership));
   const mayAccept = useSeat(({ community }) => community.me.rank === OWNER_RANK && !community.oldFormat);
   const { notes } = useDismissed();
+  const verify = useVerify();
+  const isPending = useSeat(({ community }) => isUnverified(community));
+  const awaitsLog = state.gaps.some(({ cause }) => cause === "unverified");
+  useEffect(() => {
+    if (awaitsLog && !isPending) feed.mend();
+  }, [feed, awaitsLog, isPending]);
   // The banner says so then, and trying again would not help.
   if (isOffline || !mayFetch) return null;
+  if (awaitsLog && isPending && state.gaps.every(({ cause, firm }) => cause === "unverified" || !firm)) {
+    if (notes.includes(UNVERIFIED)) return null;
+    return (
+      <p className="note waiting holes" role="status">
+        {UNVERIFIED}
+        <Button onPress={verify}>Check now</Button>
+        <Button onPress={() => useDismissed.setState({ notes: [...notes, UNVERIFIED] })}>Got it</Button>
+      </p>
+    );
+  }
   if (mayYetCome(state)) {
     const reason = state.gaps.map(({ cause }) => REASONS[cause]).find(Boolean);
     return (

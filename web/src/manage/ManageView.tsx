@@ -3,6 +3,7 @@ import { Topbar } from "../shell/Topbar";
 import { steadyRows } from "../ui/aim";
 import { AuditPage } from "./AuditPage";
 import { ChannelsPage } from "./ChannelsPage";
+import { OnceVerified } from "./Checkpoints";
 import { FiltersPage } from "./FiltersPage";
 import { InvitesPage } from "./InvitesPage";
 import { MembersPage } from "./MembersPage";
@@ -24,6 +25,9 @@ const VIEWS = {
   trust: TrustPage,
 };
 
+/** The others list members, bans or past actions, of which a checkpoint has few. */
+const WITHOUT_WHOLE_LOG = ["settings", "channels", "filters", "trust"];
+
 export function ManageView({ page }: { page: ManagePage }) {
   const View = VIEWS[page.slug];
   return (
@@ -32,7 +36,13 @@ export function ManageView({ page }: { page: ManagePage }) {
       <Banner />
       {/* biome-ignore lint/a11y/noNoninteractiveTabindex: the keyboard must be able to scroll it */}
       <div className="page" key={page.slug} tabIndex={0} ref={steadyRows}>
-        <View />
+        {WITHOUT_WHOLE_LOG.includes(page.slug) ? (
+          <View />
+        ) : (
+          <OnceVerified>
+            <View />
+          </OnceVerified>
+        )}
       </div>
     </main>
   );

@@ -9,6 +9,7 @@ import { count, host, moment, number, words } from "../ui/format";
 import { FormDialog } from "../ui/Overlay";
 import { Name } from "../ui/Person";
 import { Loaded } from "../ui/States";
+import { Checkpoints } from "./Checkpoints";
 import { FileServers } from "./FileServers";
 import { Owner } from "./Ownership";
 import { OWNER_RANK } from "./permissions";
@@ -23,7 +24,8 @@ export function TrustPage() {
     <Loaded query={query}>
       {(trust) => (
         <>
-          <Fingerprint trust={trust} />
+          {trust.fingerprint && <Fingerprint fingerprint={trust.fingerprint} actions={trust.actions} />}
+          <Checkpoints trust={trust} />
           <CurrentKey trust={trust} />
           <Owner trust={trust} />
           <Relays relays={trust.relays} />
@@ -55,7 +57,7 @@ function MovingNotes({ trust: { movingTo, graceRelays } }: { trust: Trust }) {
   );
 }
 
-function Fingerprint({ trust: { fingerprint, actions } }: { trust: Trust }) {
+function Fingerprint({ fingerprint, actions }: { fingerprint: string; actions: number }) {
   const { members } = useCommunity();
   const [theirs, setTheirs] = useState("");
   // A busy community moves on while a fingerprint is being passed along, so any shown here lately will do.

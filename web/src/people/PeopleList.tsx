@@ -51,7 +51,7 @@ export function PeopleList({ of, channel, holding, query, empty, whyNot, onChoos
   const rows = groups.reduce((sum, group) => sum + group.size + 1, 0);
   const title = of === "members" ? "Members" : "Banned";
 
-  return (
+  const list = (
     <Loaded query={roster}>
       {({ people, offset }) =>
         rows === 0 ? (
@@ -100,5 +100,13 @@ export function PeopleList({ of, channel, holding, query, empty, whyNot, onChoos
         )
       }
     </Loaded>
+  );
+  return (
+    <>
+      {roster.data?.partial && (
+        <p className="note">This list is partial until your app has checked the community’s history.</p>
+      )}
+      {list}
+    </>
   );
 }

@@ -16,6 +16,7 @@ import { LOST } from "../api/connection";
 import type { Community } from "../api/types";
 import { AtRiskNotice } from "../chat/AtRisk";
 import { GivenUpNotice } from "../chat/GivenUp";
+import { CheckpointNotice } from "../manage/Checkpoints";
 import { FormatNotice } from "../manage/Format";
 import { GoOnNotice } from "../manage/GoOn";
 import { RecoveryReminder } from "../manage/Ownership";
@@ -80,7 +81,7 @@ function standing({ membership, joining, me, diskTrouble }: Community): Notice |
   if (diskTrouble) return trouble(HardDrive, "Folkmoot cannot write to this computer’s disk.", messageOf(diskTrouble));
 }
 
-function holding({ hold, relays, relaysReached, heldUpBy }: Community): Notice | undefined {
+function holding({ hold, relays, relaysReached, heldUpBy, logPercent }: Community): Notice | undefined {
   const names = heldUpBy.map(({ name, key }) => `${name} (${short(key)})`).join(", ");
   const blame = names && ` It is held up by ${names}.`;
   switch (hold?.kind) {
@@ -98,6 +99,12 @@ function holding({ hold, relays, relaysReached, heldUpBy }: Community): Notice |
       );
     case "catchingUp":
       return waiting(RefreshCw, "Catching up.", `Your app is checking what it missed.${blame} ${KEPT}`);
+    case "unverified":
+      return waiting(
+        RefreshCw,
+        `Checking the community’s whole history: ${logPercent ?? 0}%.`,
+        `The summary that your app began from is not enough to send safely. ${KEPT}`,
+      );
     case "noKey":
       return waiting(
         KeyRound,
@@ -226,6 +233,7 @@ export function Banner() {
       <UnopenedNotice />
       {!notice && <RecoveryReminder />}
       {!notice && <FormatNotice />}
+      {(!notice || community.checkpoint?.refuted) && <CheckpointNotice />}
       <UpdateOffer />
       {isSite && !notice && <BackupReminder />}
     </div>

@@ -21,6 +21,8 @@ interface Preferences {
   backupPutOffAt?: number;
   /** The member’s own void actions that they have been told of. */
   voidSeen?: string[];
+  /** The notices about checkpoints that have been dismissed, as COMMUNITY/KIND. */
+  checkpointSeen?: string[];
   lastCommunity?: string;
   lastChannel: Record<string, string>;
   /** Closed categories, as COMMUNITY/CATEGORY. */

@@ -68,7 +68,7 @@ function steps(community: Community, isDead: boolean, isAskedElsewhere: boolean,
     },
     {
       title: "Checking the community’s records",
-      detail: "Your app verifies every role and ban for itself.",
+      detail: `Your app verifies every role and ban for itself.${community.logPercent === null ? "" : ` It has read ${community.logPercent}%.`}`,
       done: reached && membership !== "unknown" && !(membership === "outside" && isUnchecked),
     },
     { ...answer(), done: admitted },

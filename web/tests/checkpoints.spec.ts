@@ -1,0 +1,31 @@
+// The owner turns checkpoints on, and a newcomer talks before her app has checked the history.
+
+import { expect, invite, test } from "./world.ts";
+
+const UNCHECKED = "Your app has not checked this community’s history yet";
+
+test("a newcomer begins from a checkpoint, is told so, and checks it", async ({ world }) => {
+  const [olive, ana] = await world.community("Olive", "Ana");
+  await ana.say("Said long ago");
+  await expect(olive.post("Said long ago")).toBeVisible();
+  await olive.menu("Trust");
+  await olive.button("Turn on").click();
+  await olive.inspect("checkpoints-offer");
+  await olive.submit("Turn on");
+  await expect(olive.text("Newcomers now begin from a checkpoint.")).toBeVisible();
+  await expect(olive.button("Turn off")).toBeVisible();
+
+  const nia = await world.newcomer();
+  await nia.bot.call("start", { name: "Nia" });
+  await nia.bot.call("join", { link: await invite(olive.bot) });
+  await expect(nia.text(UNCHECKED)).toBeVisible();
+  await expect(nia.text("This list is partial")).toBeVisible();
+  await nia.say("Hello");
+  await expect(ana.post("Hello")).toBeVisible();
+  await nia.inspect("checkpoints-newcomer");
+
+  await nia.button("Check it now").click();
+  await expect(nia.text(UNCHECKED)).toBeHidden();
+  await expect(nia.text("This list is partial")).toBeHidden();
+  await expect(nia.post("Said long ago")).toBeVisible();
+});
