@@ -2,7 +2,9 @@
 
 use anyhow::{Context, ensure};
 use folkmoot_check::{Account, Reach, Script, Start, Time};
-use folkmoot_client::{Accepted, Client, Command, Event, Frame, Outcome, Output, Setup};
+use folkmoot_client::{
+    Accepted, Client, Command, Event, Frame, Hold, Outcome, Output, Progress, Setup, WorkId,
+};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::invite::Invite;
 use folkmoot_runtime::driver::Storage;
@@ -311,6 +313,16 @@ impl World {
         }
     }
 
+    /// A moderator is asked about what she wrote behind a kick or a ban that has failed, and says yes. No other hold is lifted,
+    /// so the checker still finds those.
+    fn send_in_spite_of_a_failed_removal(&mut self, account: usize, id: WorkId) {
+        let queue = self.members[account].awake().map_or(vec![], |it| it.client.queue());
+        let reason = queue.into_iter().find(|it| it.id == id).and_then(|it| it.held);
+        if reason.is_some_and(|reason| reason.starts_with("a kick or ban that you gave")) {
+            self.ask(account, Command::ResumeWork(id));
+        }
+    }
+
     fn told(&mut self, account: usize, event: Event) {
         self.observe(account, Observation::Told(event.clone()));
         match event {
@@ -320,6 +332,9 @@ impl World {
                 }
             }
             Event::Status => self.observe_status(account),
+            Event::Outbox { id, progress: Progress::Queued(Hold::Held), .. } => {
+                self.send_in_spite_of_a_failed_removal(account, id.into());
+            }
             Event::Finished { result: Ok(Outcome::Invite(invite)), .. } => {
                 self.invite = Some(invite)
             }
