@@ -74,7 +74,9 @@ impl Client {
             Action::Admit { scope, members, .. } if members.iter().map(|it| it.member).eq([me]) => {
                 Some((scope.role()?, true))
             }
-            Action::Kick { scope, targets, .. } if *targets == [me] => Some((scope.role()?, false)),
+            Action::Kick { scope, targets, .. } if *targets == [me] => {
+                Some((scope.in_picks()?, false))
+            }
             _ => None,
         });
         let queued = self.queue.active().filter_map(|item| match &item.work {
@@ -83,7 +85,7 @@ impl Client {
                 Some((*role, true))
             }
             Work::Staff(StaffCommand::Kick { scope, targets, .. }) if *targets == [me] => {
-                Some((scope.role()?, false))
+                Some((scope.in_picks()?, false))
             }
             _ => None,
         });
@@ -219,7 +221,7 @@ impl Client {
         }
         item.basis.decided = self.queue.decided.get(&scope).copied().unwrap_or(0);
         item.basis.position = Position::of(&self.core, &self.fold, scope);
-        item.basis.awaits_answer = match scope.role() {
+        item.basis.awaits_answer = match scope.in_picks() {
             Some(role) => self.picks.list().any(|asked| asked == (role, !wants_in)),
             None => self.standing.is_asking_for(!wants_in),
         };
@@ -437,7 +439,7 @@ impl Client {
             (Work::Pick { role, on }, _) => {
                 picks::check(core, fold, role, on)?;
                 let (at, me) = (picks.next_date(core, fold, role, last), core.key());
-                if roles::holds(&fold.authority, me, role) == on
+                if roles::is_listed(&fold.authority, me, role) == on
                     || !roles::may_take(&fold.authority, me, role, me)
                 {
                     picks.ask(core, fold, role, on, at);

@@ -65,6 +65,14 @@ impl Scope {
         }
     }
 
+    /// What a request names it by. That is a role, or the id of a private channel with a roster of its own, which can only be given up.
+    pub fn in_picks(self) -> Option<RoleId> {
+        match self {
+            Self::Community => None,
+            Self::Channel(id) => Some(RoleId(id.0)),
+        }
+    }
+
     /// The least rank that may change its roster, its keys or its channels.
     pub fn managers(self) -> Rank {
         self.role().map_or(Rank::MEMBER, |role| Rank(role.0[MARK.len()]).min(Rank::OWNER))

@@ -1,10 +1,11 @@
 //! The work that waits on this device, in a member's words.
 
 use folkmoot_client::{View, Work};
+use folkmoot_protocol::ids::{ChannelId, RoleId};
 use folkmoot_protocol::message::Body;
 
 use crate::api::WorkKind;
-use crate::{audit, names};
+use crate::{Error, Result, audit, names};
 
 pub fn kind(work: &Work) -> WorkKind {
     match work {
@@ -25,6 +26,9 @@ pub fn describe(view: &View, work: &Work) -> String {
         Work::Staff(ref command) => audit::describe_command(view, command),
         Work::Join => "join".into(),
         Work::Leave => "leave".into(),
+        Work::Pick { role, .. } if let Some(channel) = view.channel(ChannelId(role.0)) => {
+            format!("leave #{}", channel.name)
+        }
         Work::Pick { role, on } => {
             let name = view.member_role(role).map_or_else(|| format!("{role:.8}"), |it| it.name);
             format!("{} the role {name}", if on { "pick" } else { "drop" })
@@ -36,6 +40,19 @@ pub fn describe(view: &View, work: &Work) -> String {
             format!("{} {}", if on { "block" } else { "unblock" }, names::describe(view, peer))
         }
         Work::HandOver { heir } => format!("make {} the owner", names::describe(view, heir)),
+    }
+}
+
+/// What to drop, as if it were a role, so as to leave `channel`.
+pub fn to_leave(view: &View, channel: ChannelId) -> Result<RoleId> {
+    let is_in = channel.is_private() && view.channel(channel).is_some();
+    match channel.role().and_then(|role| view.member_role(role)) {
+        Some(role) => Err(Error::invalid(format!(
+            "that channel comes with the role {}, so give that up instead",
+            role.name
+        ))),
+        None if is_in && view.is_in(channel, view.me()) => Ok(RoleId(channel.0)),
+        None => Err(Error::invalid("only a private channel that you are in can be left")),
     }
 }
 

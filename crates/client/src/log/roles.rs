@@ -49,6 +49,25 @@ pub fn holds(authority: &Authority, key: MemberKey, role: RoleId) -> bool {
     authority.is_member(role.scope(), key) && exists(authority, role)
 }
 
+/// Whether a request can be about it. See [`Scope::in_picks`].
+pub fn is_askable(authority: &Authority, role: RoleId) -> bool {
+    let channel = ChannelId(role.0);
+    exists(authority, role)
+        || channel.is_private()
+            && channel.role().is_none()
+            && rules::channel_exists(authority, channel)
+}
+
+/// Whether `key` has what a request is about.
+pub fn is_listed(authority: &Authority, key: MemberKey, role: RoleId) -> bool {
+    authority.is_member(role.scope(), key) && is_askable(authority, role)
+}
+
+/// What it takes to change the roster that a request is about.
+pub fn to_change(role: RoleId) -> Permissions {
+    if role.is_for_members() { Permissions::GIVE_ROLES } else { Permissions::CHANNELS }
+}
+
 /// In the order of their ids.
 pub fn held_by(authority: &Authority, key: MemberKey) -> impl Iterator<Item = RoleId> {
     authority.scopes_of(key).filter_map(Scope::role).filter(|&role| exists(authority, role))
@@ -89,7 +108,7 @@ pub fn is_pick_current(
     };
     authority.is_member(Scope::Community, member)
         && round == rules::round_in(authority, role.scope(), member)
-        && match (on, holds(authority, member, role)) {
+        && match (on, is_listed(authority, member, role)) {
             (true, false) => {
                 is_open(authority, role) && at >= pickable_since(authority, role, member)
             }
@@ -298,6 +317,11 @@ impl View {
         holds(self.authority(), key, role)
     }
 
+    /// The same, also of a private channel. See [`Scope::in_picks`].
+    pub fn is_listed(&self, key: MemberKey, role: RoleId) -> bool {
+        is_listed(self.authority(), key, role)
+    }
+
     pub fn may_mention(&self, author: MemberKey, crowd: Crowd) -> bool {
         may_mention(self.authority(), author, crowd)
     }
@@ -328,7 +352,7 @@ pub fn closed_roles_to_take(
 pub fn may_take(authority: &Authority, by: MemberKey, role: RoleId, holder: MemberKey) -> bool {
     let above =
         if by == holder { Rank::MEMBER } else { Rank(authority.rank(holder).0.saturating_add(1)) };
-    rules::has_term(authority, by, above.max(role.scope().managers()), Permissions::GIVE_ROLES)
+    rules::has_term(authority, by, above.max(role.scope().managers()), to_change(role))
 }
 
 #[cfg(test)]

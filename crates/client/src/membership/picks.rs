@@ -1,4 +1,4 @@
-//! Asking the stewards for an open member role, or to be rid of one.
+//! Asking the stewards for an open member role, or to be rid of one or of a private channel.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -60,7 +60,7 @@ impl Asking {
     ) -> Option<Ending> {
         let Wish { on, round, at, is_saved: was_saved } = self.wish;
         let (authority, me, scope) = (&fold.authority, core.key(), role.scope());
-        let is_met = roles::holds(authority, me, role) == on;
+        let is_met = roles::is_listed(authority, me, role) == on;
         let last =
             decisions::newest(core, fold, &withdrawals.withdrawn, scope, Position::start_of(round));
         if last.is_some_and(|last| last.wants_in != on && (last.at, last.wants_in) > (at, on)) {
@@ -97,12 +97,12 @@ pub fn check(core: &Core, fold: &Fold, role: RoleId, on: bool) -> Result<(), Ref
     let (authority, me) = (&fold.authority, core.key());
     let may_have = || {
         roles::is_open(authority, role)
-            || roles::holds(authority, me, role)
+            || roles::is_listed(authority, me, role)
             || roles::may_take(authority, me, role, me)
     };
     if !fold.is_member() {
         Err(Refusal::NotMember)
-    } else if !roles::exists(authority, role) {
+    } else if !roles::is_askable(authority, role) || on && !role.is_for_members() {
         Err(Refusal::Invalid("there is no such member role".into()))
     } else if on && !may_have() {
         Err(Refusal::Invalid("that role is not open, so only staff can give it".into()))
@@ -136,7 +136,7 @@ impl Picks {
             earlier.wish.at
         });
         let admission = authority.admissions(role.scope(), me).last().copied();
-        let admission = admission.filter(|_| roles::holds(authority, me, role));
+        let admission = admission.filter(|_| roles::is_listed(authority, me, role));
         // A gift says that it answers the greatest date.
         let picked = admission.and_then(|it| roles::picked_at(it, me)).filter(|&it| it < u64::MAX);
         // Of two in one second the pick wins, and an older version announces none.

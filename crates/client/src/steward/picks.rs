@@ -60,7 +60,7 @@ impl Picks {
         let (&Request { member, round, at, .. }, now) = (request, core.io.now);
         let (asker, pick) = ((role, member), Pick { round, at, on });
         let is_known = fold.authority.is_member(Scope::Community, member)
-            && roles::exists(&fold.authority, role);
+            && roles::is_askable(&fold.authority, role);
         let latest = self.latest.get(&asker).copied();
         if fold.is_settled() && !is_known || latest > Some(pick) {
             return false;
@@ -75,7 +75,7 @@ impl Picks {
         // Whoever is left out asks again.
         if is_modest
             && self.waiting.len() < KEPT_REQUESTS
-            && rules::may_in(&fold.authority, core.key(), role.scope(), Permissions::GIVE_ROLES)
+            && rules::may_in(&fold.authority, core.key(), role.scope(), roles::to_change(role))
         {
             self.spent.insert(member, spent + PICK_COST);
             self.waiting.insert(asker, (pick, spent.saturating_sub(PICK_BURST).max(now)));
@@ -163,7 +163,7 @@ impl Picks {
                 None => due.len() < PICK_EVENTS,
             };
             let applies = || {
-                roles::holds(&authority, member, role) != pick.on
+                roles::is_listed(&authority, member, role) != pick.on
                     && roles::is_pick_current(&authority, asker, pick.round, pick.at, pick.on)
             };
             if has_room && is_able(me, asker, pick.on) && applies() {

@@ -484,3 +484,40 @@ fn nor_can_they_keep_a_new_holder_from_its_key() {
     let has_key = view(&moot, MEG).keyring().secret(epoch).is_some();
     crate::known_bug::known_bug("large-deals-run-out", has_key);
 }
+
+#[test]
+fn anyone_can_leave_a_private_channel_and_nobody_can_ask_their_way_in() {
+    for leaver in [XAN, MEG, OWNER] {
+        let mut moot = audited(3, true);
+        moot.members[ANN].is_steward = true;
+        moot.restart_with_records(ANN);
+        moot.wait(5);
+        let (den, commands) =
+            staff::create_channel(&view(&moot, ANN), "den", true, &mut moot.rng, |_| Vec::new())
+                .unwrap();
+        commands.into_iter().for_each(|command| _ = moot.order(ANN, command));
+        let members = vec![moot.key(leaver), moot.key(YUL)];
+        moot.order(ANN, StaffCommand::AddToChannel { channel: den, members });
+        moot.wait(2);
+        let role = folkmoot_session::queue::to_leave(&view(&moot, leaver), den).unwrap();
+        say(&mut moot, YUL, den, "before");
+        pick(&mut moot, leaver, role, false);
+        moot.wait(60);
+        let is_in = |moot: &Moot| view(moot, YUL).is_in(den, moot.key(leaver));
+        assert!(!is_in(&moot));
+        say(&mut moot, YUL, den, "after");
+        assert_eq!(readable_by(&moot, leaver, role), ["before"], "{leaver}");
+        assert_eq!(readable_by(&moot, YUL, role), ["after", "before"]);
+
+        refusal(&mut moot, leaver, Command::PickRole { role, on: true });
+        moot.ask(leaver, Ask::Role { role, on: true });
+        moot.wait(60);
+        assert!(!is_in(&moot));
+
+        // Her request is still on the relays.
+        let members = vec![moot.key(leaver)];
+        moot.order(ANN, StaffCommand::AddToChannel { channel: den, members });
+        moot.wait(60);
+        assert!(is_in(&moot));
+    }
+}

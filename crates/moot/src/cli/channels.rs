@@ -5,13 +5,14 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use folkmoot_client::{Channel, ChannelKeys, Setting, StaffCommand, View};
 use folkmoot_protocol::control::Field;
-use folkmoot_protocol::ids::{ChannelId, MemberKey};
-use folkmoot_session::{channel_keys, label, staff};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId};
+use folkmoot_session::{channel_keys, label, queue, staff};
 use serde_json::json;
 
 use super::output::{note, remarks, table};
 use super::settings::{Switch, since_now};
 use super::{Session, moderation, roles, time};
+use crate::owner::caller;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -58,6 +59,8 @@ pub enum Change {
         #[arg(required = true)]
         who: Vec<String>,
     },
+    /// Leave a private channel. It takes effect when staff who manage channels are next online
+    Leave { channel: String },
 }
 
 #[derive(Debug, clap::Args)]
@@ -189,6 +192,17 @@ impl Command {
                 let text = wait.as_ref().map_or(String::new(), |wait| format!(" {wait}"));
                 let json = json!({ "state": "saved", "events": events, "key_awaits": wait });
                 session.options.show(json, format_args!("Added {who} to #{}.{text}", channel.name));
+                Ok(())
+            }
+            Change::Leave { channel } => {
+                let channel = session.channel(&channel).await?;
+                let role = match caller::recall(roles::ASKED) {
+                    Some(true) => RoleId(channel.id.0),
+                    _ => queue::to_leave(&view, channel.id)?,
+                };
+                roles::ask(session, role, false, &format!("#{}", channel.name)).await?;
+                let json = json!({ "state": "saved" });
+                session.options.show(json, format_args!("You have left #{}.", channel.name));
                 Ok(())
             }
             Change::Remove { channel, who } => {

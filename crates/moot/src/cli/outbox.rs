@@ -140,7 +140,7 @@ fn work_line(view: &View, status: &Status, Queued { id, work, held }: Queued) ->
 /// For a request about a role that the relays may have.
 fn request_line(view: &View, role: RoleId, on: bool) -> Line {
     let text = queue::describe(view, &Work::Pick { role, on });
-    let reason = "waiting for a steward who manages the role";
+    let reason = "waiting for a steward who manages it";
     let json =
         json!({ "kind": "pick", "id": role, "text": text, "state": "queued", "reason": reason });
     (json, [String::new(), reason.into(), format!("({text})")])

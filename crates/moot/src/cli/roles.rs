@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use folkmoot_client::{Command as Order, MemberRole, Role, StaffCommand, View};
 use folkmoot_protocol::control::{Permissions, Rank};
+use folkmoot_protocol::ids::RoleId;
 use folkmoot_session::staff::{MemberRoleFields, RoleFields};
 use folkmoot_session::{Error, channel_keys, names, staff};
 use serde_json::json;
@@ -13,7 +14,7 @@ use super::{Queued, Session, moderation};
 use crate::owner::caller;
 
 /// What the guest remembers once a pick has been asked for.
-const ASKED: &str = "asked";
+pub const ASKED: &str = "asked";
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -222,27 +223,32 @@ pub async fn give(session: &Session<'_>, role: &str, who: &[String]) -> Result<(
     Ok(())
 }
 
-async fn pick(session: &Session<'_>, role: MemberRole, on: bool) -> Result<()> {
+/// Asks the stewards for `what`, or to be rid of it, and waits for their answer.
+pub async fn ask(session: &Session<'_>, role: RoleId, on: bool, what: &str) -> Result<()> {
     // If it is run again it only waits, since the member may have asked for the opposite meanwhile.
     if caller::recall(ASKED) != Some(true) {
         caller::act().await;
-        session.community.command(Order::PickRole { role: role.id, on }).await?;
+        session.community.command(Order::PickRole { role, on }).await?;
         caller::remember(ASKED, true);
         caller::begin().await;
     }
-    let answer = session.community.await_pick(role.id, on);
+    let answer = session.community.await_pick(role, on);
     let answer = session.wait(session.patience(), answer).await?;
     if answer.transpose()?.is_none() {
-        let mut reason =
-            format!("no steward who may do that for the role {} has answered yet", role.name);
+        let mut reason = format!("no steward who may do that for {what} has answered yet");
         if !on && session.community.unsaved_messages().await? > 0 {
-            reason += ", or a queued message needs the role";
+            reason += ", or a queued message needs it";
         }
         return Err(match session.community.status().await?.caught_up {
             true => Queued { id: None, reason }.into(),
             false => session.queued().await?.into(),
         });
     }
+    Ok(())
+}
+
+async fn pick(session: &Session<'_>, role: MemberRole, on: bool) -> Result<()> {
+    ask(session, role.id, on, &format!("the role {}", role.name)).await?;
     let have = if on { "have" } else { "no longer have" };
     session.options.show(
         json!({ "state": "saved", "held": on }),

@@ -22,7 +22,7 @@ impl Community {
             return Err(Refusal::Held(reason).into());
         }
         let why = "the request has lapsed, since the role or your standing has changed";
-        let is_met = self.latest_view().await?.holds(self.me(), role) == on;
+        let is_met = self.latest_view().await?.is_listed(self.me(), role) == on;
         is_met.then_some(()).ok_or_else(|| Refusal::Invalid(why.into()).into())
     }
 }
