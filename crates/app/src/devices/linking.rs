@@ -30,16 +30,23 @@ pub struct Linking {
     receipt: Mutex<Option<oneshot::Receiver<Result<(), PairingError>>>>,
 }
 
+/// Its relay may be slow to answer, and the code gives nothing from now on either way.
+fn withdraw_aside(offer: Option<Offer>) {
+    if let Some(mut offer) = offer {
+        crate::spawn(async move { offer.withdraw().await });
+    }
+}
+
 impl Linking {
     /// Gives the code. Any earlier one stops working.
     pub async fn offer(&self, devices: &Devices, relays: &[String]) -> Result<String> {
         let mut offer = self.offer.lock().await;
-        *offer = None;
+        withdraw_aside(offer.take());
         Ok(offer.insert(Offer::make(&devices.home, relays, devices.correction_ms()).await?).code())
     }
 
     pub async fn withdraw(&self) {
-        *self.offer.lock().await = None;
+        withdraw_aside(self.offer.lock().await.take());
     }
 
     pub async fn confirm(&self, account: &Account, digits: &str) -> Result<()> {

@@ -38,7 +38,7 @@ pub enum PairingError {
     Malformed,
     #[error("no device is offering that code. Check each letter, or make a new code")]
     Unknown,
-    #[error("that code has been used or has run out. Make a new one")]
+    #[error("that code has been used or withdrawn, or has run out. Make a new one")]
     Spent,
     #[error("no device has entered the code yet")]
     NoRequest,
@@ -162,6 +162,7 @@ pub struct Offer {
     key: SecretKey,
     ends: Instant,
     tries_left: u32,
+    has_granted: bool,
 }
 
 impl Offer {
@@ -183,7 +184,8 @@ impl Offer {
         };
         let offers = Vec::from_iter(relays.iter().map(|relay| offer_at(relay).boxed()));
         let (meeting, key) = select_ok(offers).await?.0;
-        Ok(Self { meeting, key, ends: Instant::now() + PAIRING_LIFE, tries_left: PAIRING_TRIES })
+        let ends = Instant::now() + PAIRING_LIFE;
+        Ok(Self { meeting, key, ends, tries_left: PAIRING_TRIES, has_granted: false })
     }
 
     pub fn code(&self) -> String {
@@ -200,12 +202,26 @@ impl Offer {
         self.tries_left -= 1;
         let digits = digits.replace(|each: char| !each.is_ascii_digit(), "");
         let bond = Bond::new(&self.key, other).filter(|bond| bond.digits() == digits);
+        if bond.is_none() && self.tries_left == 0 {
+            self.withdraw().await;
+        }
         let bond = bond.ok_or(PairingError::WrongDigits)?;
         let sealed = bond.0.seal(account.as_bytes(), &[], &mut rand::rng());
         let sealed = base64_simd::STANDARD.encode_to_string(sealed);
         shelf.put(GRANT, &sealed).await.map_err(|error| self.meeting.blame(error))?;
-        self.tries_left = 0;
+        (self.tries_left, self.has_granted) = (0, true);
         Ok(Receipt { meeting: self.meeting.clone(), expected: bond.receipt() })
+    }
+
+    /// Grants nothing, so that no device takes the code or goes on waiting. If the relay is away, the code only runs out.
+    pub async fn withdraw(&mut self) {
+        self.tries_left = 0;
+        if !self.has_granted
+            && let Ok(mut shelf) = self.meeting.shelf().await
+            && let Err(error) = shelf.put(GRANT, &"").await
+        {
+            tracing::debug!(%error, "cannot withdraw the code");
+        }
     }
 }
 
@@ -339,7 +355,22 @@ mod tests {
             assert!(matches!(outcome, Err(PairingError::WrongDigits)));
         }
         assert!(matches!(offer.confirm(&thief.digits(), "key").await, Err(PairingError::Spent)));
-        assert_eq!(offer.meeting.shelf().await.unwrap().get::<String>(GRANT), None);
+        assert_eq!(offer.meeting.shelf().await.unwrap().get::<String>(GRANT).unwrap(), "");
+        assert!(matches!(phone.granted().await, Err(PairingError::Spent)));
+    }
+
+    #[tokio::test]
+    async fn a_withdrawn_code_is_refused_and_ends_the_wait_but_takes_no_grant_back() {
+        for is_confirmed in [false, true] {
+            let (mut offer, _relay, _folder) = offer().await;
+            let phone = Request::make(&offer.code()).await.unwrap();
+            if is_confirmed {
+                offer.confirm(&phone.digits(), "key").await.unwrap();
+            }
+            offer.withdraw().await;
+            assert!(matches!(Request::make(&offer.code()).await, Err(PairingError::Spent)));
+            assert_eq!(phone.granted().await.ok().as_deref(), is_confirmed.then_some("key"));
+        }
     }
 
     #[tokio::test]
