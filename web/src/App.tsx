@@ -1,9 +1,11 @@
 import { useEffect, useLayoutEffect } from "react";
 import { call } from "./api/connection";
 import { UnopenedNotice } from "./shell/Banner";
+import { SettingsDialog } from "./shell/Settings";
 import { Shell } from "./shell/Shell";
 import { BrokenDown } from "./site/BrokenDown";
 import { ClearedScreen } from "./site/ClearedScreen";
+import { openDialog } from "./state/overlays";
 import { usePreferences } from "./state/preferences";
 import { useRoute } from "./state/route";
 import { useStore } from "./state/store";
@@ -54,6 +56,8 @@ function Screen() {
   const breakdown = useStore((store) => store.breakdown);
   const invite = useRoute((route) => route.invite);
   const isCleared = useStore((store) => store.isCleared);
+  const isEnding = useStore((store) => store.isEnding);
+  if (isEnding && !breakdown) return <Loading>Closing Folkmoot…</Loading>;
   if (breakdown) return <BrokenDown breakdown={breakdown} />;
   if (isCleared)
     return account?.state === "ready" ? <ClearedScreen /> : <BrokenDown breakdown={{ cause: "cleared" }} />;
@@ -77,6 +81,12 @@ function Screen() {
     <Welcome step={3} title="Find your people">
       <UnopenedNotice />
       <AddCommunity />
+      <div className="elsewhere">
+        <p className="help">
+          You are <bdi>{account.name}</bdi> here.
+        </p>
+        <Button onPress={() => openDialog(<SettingsDialog />)}>Your settings</Button>
+      </div>
       <DialogHost />
     </Welcome>
   );

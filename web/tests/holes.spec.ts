@@ -167,20 +167,25 @@ test("a mention does not quote a post that was deleted while its channel was clo
   await expect.poll(() => bede.bot.mentions).toMatchObject([{ replyTo: { state: "missing" } }]);
 });
 
-test("a search says what it has left out, and searches that when asked to", async ({ world }) => {
+test("a search finds recent messages unasked, says what it has left out, and searches that when asked to", async ({
+  world,
+}) => {
   const { ada, bede } = await withLog(world);
   await writeSlowly(ada, 0, 300);
   const panel = bede.page.getByRole("complementary", { name: "Search" });
   await bede.button("Search").click();
+  await bede.page.getByRole("searchbox").fill("Entry 290");
+  await expect(panel.getByRole("button", { name: "Entry 290" })).toBeVisible();
+  await expect(panel).toContainText("have not been searched yet");
   await bede.page.getByRole("searchbox").fill("Entry 77");
-  await expect(panel).toContainText("No match on this device");
+  await expect(panel).toContainText("No match so far");
   await bede.inspect("search-further");
   await bede.button("Search further").click();
   await expect(panel.getByRole("button", { name: "Entry 77" })).toBeVisible();
   await expect(bede.button("Search further")).toBeHidden();
 
   await bede.page.getByRole("searchbox").fill("kraken");
-  await expect(panel).toContainText("No match on this device");
+  await expect(panel).toContainText("No match so far");
   await bede.button("Search further").click();
   await expect(panel).toContainText("Nothing found");
 });

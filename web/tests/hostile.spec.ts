@@ -49,6 +49,7 @@ test("hostile markup stays text", async ({ world }) => {
   await expect(mallory.post("Still here")).toBeVisible();
 
   await ada.menu("Audit log");
+  await ada.page.getByText("Everything", { exact: true }).click();
   const admission = ada.page.getByRole("listitem").filter({ hasText: "admitted <b>Ada</b>" });
   expect(await admission.textContent()).not.toContain("\u202e");
 });

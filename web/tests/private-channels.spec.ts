@@ -50,3 +50,15 @@ test("an owner outside a private channel sees neither its name nor its topic unt
   await expect(ada.page.getByRole("button", { name: "Add people to #surprise" })).toBeVisible();
   await expect(ada.page.getByText("Ada’s party")).toBeVisible();
 });
+
+test("a member leaves a private channel", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  const channel = (await ada.bot.call("createChannel", { private: true, change: { name: "den" } })).channel ?? "";
+  await ada.bot.call("addToChannel", { channel, members: [bede.key] });
+  await bede.channel("den").click();
+  await bede.button("Leave channel").click();
+  await bede.inspect("leave-channel");
+  await bede.submit("Leave");
+  await expect(bede.channel("den")).toBeHidden();
+  await expect.poll(() => ada.bot.call("channelMembers", { channel })).toEqual([ada.key]);
+});

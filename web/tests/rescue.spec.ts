@@ -18,7 +18,7 @@ test("an owner moves the community from its last relay, after accepting the risk
   await ada.dialog.getByText("I accept these risks").click();
   await ada.inspect("rescue");
   await ada.submit("Move");
-  await expect(ben.text("3 of 3 relays")).toBeVisible();
+  await expect(ben.page.getByTitle("3 of 3 relays")).toBeVisible();
 
   await expect(ada.page.getByText("Nothing can be copied from what is out of reach")).toBeVisible();
   await ada.button("Retire them").scrollIntoViewIfNeeded();

@@ -15,8 +15,8 @@ pub enum Error {
     #[error("there is already a {what} called {name:?}")]
     Taken { what: &'static str, name: String },
     #[error(
-        "{member} would lose the role {role}, since a member has one role at a time. If you mean that, give `--replace`, \
-         or `replace` in the API"
+        "{member} would lose the role {role}, since a member has one role at a time. If you mean that, choose to replace it \
+         (--replace, or `replace` in the API)"
     )]
     WouldLoseRole { member: String, role: String },
     #[error(transparent)]

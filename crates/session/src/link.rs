@@ -16,7 +16,16 @@ pub struct MessageLink {
 }
 
 impl MessageLink {
-    pub const PREFIX: &str = "folkmoot:message/";
+    const PREFIX: &str = "folkmoot:message/";
+
+    /// Whether `text` is meant as one. The address of a web app and a `#` may come first.
+    pub fn is_meant(text: &str) -> bool {
+        Self::fields(text).is_some()
+    }
+
+    fn fields(text: &str) -> Option<&str> {
+        text.trim().rsplit('#').next()?.strip_prefix(Self::PREFIX)
+    }
 }
 
 impl fmt::Display for MessageLink {
@@ -31,7 +40,7 @@ impl FromStr for MessageLink {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         let read = || {
-            let parts = Vec::from_iter(text.trim().strip_prefix(Self::PREFIX)?.split('/'));
+            let parts = Vec::from_iter(Self::fields(text)?.split('/'));
             let [community, channel, at_ms, id] = parts[..] else { return None };
             let post = Cursor { at_ms: at_ms.parse().ok()?, id: id.parse().ok()? };
             Some(Self { community: community.parse().ok()?, channel: channel.parse().ok()?, post })

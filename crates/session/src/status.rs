@@ -11,7 +11,7 @@ use crate::names;
 const COPIERS_NAMED: usize = 5;
 
 pub const FILES_GIVEN_UP: &str = "Some files could not be copied, and go with the old servers. While those run, \
-    `moot servers copy` can still fetch the ones that you can read.";
+    you can still copy the ones that you can read (`moot servers copy`).";
 
 pub const DISK_BEHIND: &str =
     "the disk is full or has stalled, and changes to the community are not shown until it has them";
@@ -81,7 +81,7 @@ pub const COPY_UNFINISHED: &str = "the community has moved, but not all of its h
 
 /// The owner's way out of the doubt about a key that only former staff or an earlier owner may have.
 pub const KEY_MAY_BE_GONE: &str = "If a key from a term that is over can no longer come, as when only a thief had it, the owner can give up \
-    whatever was said under it with `moot format accept --from WHEN`. Reads then only warn.";
+    whatever was said under it, by accepting the loss (`moot format accept --from WHEN`). Reads then only warn.";
 
 /// Why the former relays cannot be retired yet, and who can do something about it.
 pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
@@ -120,7 +120,7 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
                 let (name, who) = private_scope(view, channel, *lacks_keys);
                 format!(
                     "- {name} is not wholly copied from {from}. One of its members who has all its keys \
-                     must open the app or run `moot relays copy`: {who}."
+                     must come online (`moot relays copy`): {who}."
                 )
             }
         });
@@ -129,7 +129,7 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
         let named =
             status.attesters.iter().take(COPIERS_NAMED).map(|&key| names::describe(view, key));
         lines.push(format!(
-            "- These say that they hold a key which is lacking: {}. If that is false, it stops counting once they are banned with --purge.",
+            "- These say that they hold a key which is lacking: {}. If that is false, it stops counting once they are banned with their posts hidden (--purge).",
             Vec::from_iter(named).join(", ")
         ));
     }
@@ -137,7 +137,7 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
         lines.push(format!("- {KEY_MAY_BE_GONE}"));
     }
     lines.push(
-        "Until then they are still read, and one that has lost its data stays owed. The owner retires them on the Trust page or with `moot relays retire`, where --anyway gives this up."
+        "Until then they are still read, and one that has lost its data stays owed. The owner retires them on the Trust page (`moot relays retire`), and can choose to give up what is listed here (--anyway)."
             .to_owned(),
     );
     lines.join("\n")
@@ -148,18 +148,18 @@ pub fn files_owed(view: &View, owed: &[Scope]) -> String {
     let mut lines = vec!["only those who can read a post can find its files.".to_owned()];
     for &scope in owed {
         let Scope::Channel(channel) = scope else {
-            lines.push("- This device lacks early keys of the public channels, so one of the staff who can read all of them must run `moot servers copy`.".into());
+            lines.push("- This device lacks early keys of the public channels, so one of the staff who can read all of them must copy the missing files (`moot servers copy`).".into());
             continue;
         };
         let (name, who) = private_scope(view, channel, true);
         lines.push(format!(
-            "- {name} needs a member who has all its keys to open the app or run `moot servers copy`: {who}."
+            "- {name} needs a member who has all its keys to come online (`moot servers copy`): {who}."
         ));
     }
     if view.authority().succession().is_some() {
         lines.push(format!("- {KEY_MAY_BE_GONE}"));
     }
-    lines.push("Until then the old servers are still read. Give the change again when that is done, or with --anyway to give those files up.".into());
+    lines.push("Until then the old servers are still read. Give the change again when that is done, or choose to give those files up (--anyway).".into());
     lines.join("\n")
 }
 
@@ -180,7 +180,10 @@ fn private_scope(view: &View, channel: ChannelId, but_me: bool) -> (String, Stri
     let members = members.filter(|&member| !but_me || member != view.me());
     let named = members.take(COPIERS_NAMED).map(|key| names::describe(view, key));
     let who = match view.authority().member_count(scope) {
-        0 => "it has none now, so a former one must first be added again".to_owned(),
+        0 => format!(
+            "it has none now. To keep what was said there, {}add a former member again. Otherwise give it up",
+            if is_deleted { "undo its deletion in the audit log and " } else { "" }
+        ),
         _ => Vec::from_iter(named).join(", "),
     };
     (name, who)

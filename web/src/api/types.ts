@@ -18,7 +18,7 @@ uncounted: boolean | null, } | { "method": "countBackup", file: string, } | { "m
  */
 force: boolean | null, };
 
-export type DeviceCall = { "method": "offerLink", current: string | null, } | { "method": "confirmLink", digits: string, } | { "method": "awaitReceipt" } | { "method": "withdrawLink" } | { "method": "requestLink", code: string, } | { "method": "awaitLink" } | { "method": "restore", from: string, } | { "method": "syncDevices" } | { "method": "hide", on: boolean, } | { "method": "prefer", key: string, value: string | null, };
+export type DeviceCall = { "method": "offerLink", current: string | null, } | { "method": "confirmLink", digits: string, } | { "method": "awaitReceipt" } | { "method": "withdrawLink" } | { "method": "requestLink", code: string, } | { "method": "awaitLink" } | { "method": "restore", from: string, } | { "method": "syncDevices" } | { "method": "signingOut" } | { "method": "hide", on: boolean, } | { "method": "prefer", key: string, value: string | null, };
 
 export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, 
 /**
@@ -48,7 +48,7 @@ files: Array<string> | null,
 /**
  * Those of them that were given with `later`, and that `place` has not uploaded.
  */
-unplaced: Array<string> | null, } | { "method": "converse", member: string, stance: Stance | null, } | { "method": "takeRequests", on: boolean, } | { "method": "place", record: string, transfer: string | null, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "forgetRecoveryKey" } | { "method": "goOn" } | { "method": "verify" } | { "method": "cancelWork", work: string, } | { "method": "resumeWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, };
+unplaced: Array<string> | null, } | { "method": "converse", member: string, stance: Stance | null, } | { "method": "takeRequests", on: boolean, } | { "method": "place", record: string, transfer: string | null, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "forgetRecoveryKey" } | { "method": "goOn" } | { "method": "verify" } | { "method": "cancelWork", work: string, } | { "method": "resumeWork", work: string, } | { "method": "leave" } | { "method": "pickRole", role: string, on: boolean, } | { "method": "leaveChannel", channel: string, };
 
 export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, 
 /**
@@ -62,11 +62,19 @@ withoutThreads: boolean | null,
 /**
  * Any number, which tells this series of pages from others that are read at the same time.
  */
-pager: number | null, limit: number, fetch: boolean, } | { "method": "post", channel: string, post: Cursor, } | { "method": "news", after: NewsCursor | null, limit: number, } | { "method": "threads", channel: string, limit: number, } | { "method": "readMark", channel: string, thread: string | null, } | { "method": "pins", channel: string, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "exportIndex", channel: string | null, } | { "method": "exportPage", channel: string, after: Cursor | null, files: boolean, } | { "method": "members", channel: string | null, 
+pager: number | null, limit: number, fetch: boolean, } | { "method": "post", channel: string, post: Cursor, } | { "method": "news", after: NewsCursor | null, limit: number, } | { "method": "threads", channel: string, limit: number, } | { "method": "readMark", channel: string, thread: string | null, } | { "method": "pins", channel: string, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, 
+/**
+ * Fetches only about so many messages of each channel, the newest that are lacking.
+ */
+most: number | null, } | { "method": "exportIndex", channel: string | null, } | { "method": "exportPage", channel: string, after: Cursor | null, files: boolean, } | { "method": "members", channel: string | null, 
 /**
  * Only the holders of this member role.
  */
-role: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "olderRequests", before: number | null, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queue" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "filters" } | { "method": "testFilters", text: string, } | { "method": "watch", muted: Array<string>, chosen: Array<string>, } | { "method": "openPush", payload: string, } | { "method": "trust" } | { "method": "fileServers" } | { "method": "recoveryKey" } | { "method": "planRecovery", recoveryKey: string, stolenAfter: string, };
+role: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "olderRequests", before: number | null, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queue" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, 
+/**
+ * Leaves out the admissions, leaves and changes of key that count.
+ */
+decisionsOnly: boolean | null, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "filters" } | { "method": "testFilters", text: string, } | { "method": "watch", muted: Array<string>, chosen: Array<string>, } | { "method": "openPush", payload: string, } | { "method": "trust" } | { "method": "fileServers" } | { "method": "recoveryKey" } | { "method": "planRecovery", recoveryKey: string, stolenAfter: string, };
 
 export type StaffCall = { "method": "grant", member: string, role: string, 
 /**
@@ -416,7 +424,15 @@ role: string | null, colour: number | null,
 /**
  * Their member roles.
  */
-roles: Array<string>, };
+roles: Array<string>, banned: boolean, 
+/**
+ * The name could be taken for another member's, so show the start of the key beside it.
+ */
+confusable: boolean, 
+/**
+ * The name looks like that of someone senior, or claims a staff title that they lack.
+ */
+imitatesStaff: boolean, };
 
 export type MemberRole = { id: string, name: string, colour: number | null, 
 /**
@@ -442,7 +458,7 @@ export type Checkpoint = { voucher: Person,
  */
 refuted: boolean, };
 
-export type Member = { present: boolean, banned: boolean, 
+export type Member = { present: boolean, 
 /**
  * A ban hides all that they posted.
  */
@@ -466,7 +482,15 @@ role: string | null, colour: number | null,
 /**
  * Their member roles.
  */
-roles: Array<string>, };
+roles: Array<string>, banned: boolean, 
+/**
+ * The name could be taken for another member's, so show the start of the key beside it.
+ */
+confusable: boolean, 
+/**
+ * The name looks like that of someone senior, or claims a staff title that they lack.
+ */
+imitatesStaff: boolean, };
 
 export type Roster = { 
 /**
@@ -901,7 +925,11 @@ under: Grant | null,
 /**
  * Its signer acted as the owner, whoever that is now.
  */
-asOwner: boolean, kind: string, summary: string, reason: string | null, counts: boolean, 
+asOwner: boolean, kind: string, summary: string, 
+/**
+ * The tags in `summary` that follow a name which nobody else has.
+ */
+needlessTags: Array<string>, reason: string | null, counts: boolean, 
 /**
  * Why it does not count.
  */

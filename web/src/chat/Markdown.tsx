@@ -7,7 +7,7 @@ import type { Person, Post } from "../api/types";
 import { showProfile } from "../people/Profile";
 import { useSeat } from "../state/community";
 import { folded } from "./fold";
-import { withMessageLinks } from "./links";
+import { asMessageLink, withMessageLinks } from "./links";
 import { type Markup, parse } from "./markup";
 import { namedAt } from "./named";
 
@@ -48,7 +48,7 @@ function element(node: Markup, mentions: Mention[]): ReactNode {
         </li>
       );
     case "link":
-      return <Link {...node}>{draw(node.children, [])}</Link>;
+      return (!node.masked && asMessageLink(node.href)) || <Link {...node}>{draw(node.children, [])}</Link>;
     default:
       return createElement(node.kind, null, draw(node.children, mentions));
   }

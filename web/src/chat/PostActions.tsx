@@ -78,9 +78,7 @@ export function PostActions({ post, inThread, onIntent }: Props) {
           </MenuItem>
           <MenuItem
             icon={Link2}
-            onAction={() =>
-              copy(linkTo(community.id, post), "Copied. The link opens when it is pasted into a message.")
-            }
+            onAction={() => copy(linkTo(community, post), "Copied. The link opens only for those who can read this.")}
           >
             Copy link
           </MenuItem>

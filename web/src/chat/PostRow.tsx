@@ -1,4 +1,4 @@
-import { CircleAlert, Clock, CornerUpRight } from "lucide-react";
+import { Check, CircleAlert, Clock, CornerUpRight } from "lucide-react";
 import { memo, use, useState } from "react";
 import type { Change, Delivery, Person, Post, PostMark, Progress, Quote } from "../api/types";
 import { showProfile } from "../people/Profile";
@@ -11,7 +11,7 @@ import { useZone } from "../state/time";
 import { Boundary } from "../ui/Boundary";
 import { moment, number, time } from "../ui/format";
 import { Arms, Name, RoleBadge } from "../ui/Person";
-import { Ring, Spinner } from "../ui/Ring";
+import { Spinner } from "../ui/Ring";
 import { Attachments, FileNames } from "./Attachments";
 import type { Intent } from "./drafts";
 import { Markdown } from "./Markdown";
@@ -32,6 +32,9 @@ const MARKS: Record<PostMark, string> = {
   repeated: "Filtered: repeated too often",
   newcomersLink: "Filtered: a link from a newcomer",
 };
+
+const BACKDATED =
+  "They could no longer post freely here when this device fetched the message, so they could have written it later than its date says.";
 
 interface Props {
   post: Post;
@@ -100,12 +103,9 @@ function Row({ post, continued, progress, changes, inThread, latestOwn, sought, 
         <Heading author={post.author} tabIndex={tabIndex}>
           <time title={hovered ? moment(post.at) : undefined}>{time(post.at)}</time>
           {post.pinned && !post.deleted && <span className="chip">Pinned</span>}
-          {post.unverified && (
-            <span
-              className="chip waiting"
-              title="They could no longer post freely here when this device fetched the message, so they could have written it later than its date says."
-            >
-              Date unverified
+          {(post.unverified || post.author.banned) && (
+            <span className="chip waiting" title={post.unverified ? BACKDATED : undefined}>
+              {post.author.banned ? "Banned" : "May be backdated"}
             </span>
           )}
         </Heading>
@@ -138,9 +138,13 @@ function Row({ post, continued, progress, changes, inThread, latestOwn, sought, 
       </div>
       {progress?.state === "saved" && !post.deleted && !changes && (
         <span className="saved" data-latest={latestOwn || undefined}>
-          <Ring filled={progress.acks} of={progress.relays} />
+          <Check />
           <span>
-            Saved on {progress.acks} of {progress.relays}
+            Saved
+            <span className="on-request">
+              {" "}
+              on {progress.acks} of {progress.relays} relays
+            </span>
           </span>
         </span>
       )}

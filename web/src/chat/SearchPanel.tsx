@@ -21,6 +21,9 @@ import { unshowable } from "./PostRow";
 const PAGE = 30;
 /** How often the results are brought up to date. Only the open channel's edits and deletions are pushed. */
 const AGAIN_MS = 4000;
+/** The channels whose newest messages are fetched unasked. */
+const RECENT_CHANNELS = 50;
+const FILTER = /(?:^|\s)(?:from|in|has|before|after):\S/i;
 const EXCERPT = { before: 80, length: 280 };
 
 /** Outlives the panel, which is drawn anew when a result leads to another channel. */
@@ -44,47 +47,63 @@ export function SearchPanel({ channel }: { channel: Channel }) {
           value={scope}
           onChange={(scope) => useSearch.setState({ scope })}
         />
+        {FILTER.test(query) && (
+          <p className="help">Search has no filters such as “from:”, and looks for those words.</p>
+        )}
       </div>
       {query ? (
-        <Results key={only} text={query} channel={only} />
+        <Results key={only} text={query} channel={only} open={channel.id} />
       ) : (
-        <Empty icon={Search} title="Search this device">
-          <p>Relays cannot read messages, so search begins with the ones that your app has already received.</p>
+        <Empty icon={Search} title="Search messages">
+          <p>Recent ones are searched at once, and older ones if you ask. What you type stays on this device.</p>
         </Empty>
       )}
     </aside>
   );
 }
 
-function Results({ text, channel }: { text: string; channel: string | null }) {
+/** `open` is the channel on screen. */
+function Results({ text, channel, open }: { text: string; channel: string | null; open: string }) {
   const community = use(CommunityId);
   const seat = useSeat((seat) => seat);
   const [limit, setLimit] = useState(PAGE);
   const [fetching, setFetching] = useState<{ stop: AbortController; progress?: Backfill }>();
   const results = useQuery("search", { text, channel, limit }, useLongHidden() ? undefined : AGAIN_MS);
   // The words may change during a long fetch.
-  const latest = useRef({ text, limit, found: results.data });
-  latest.current = { text, limit, found: results.data };
+  const latest = useRef({ text, limit, found: results.data, retry: results.retry });
+  latest.current = { text, limit, found: results.data, retry: results.retry };
   const unsearched = useQuery("unsearched", { channel, fetch: false });
   const ask = useAsk();
   // More may have been said by the next search, so what a fetch has left holds only for this one.
   const [further, setFurther] = useState<{ text: string; gaps: Gap[]; posts: Post[]; replaces?: Post[] }>();
-  const searchFurther = async () => {
+  /** With `isRecent`, only the newest messages, of the channels in which a match is likeliest. */
+  const searchFurther = async (isRecent = false) => {
     const stop = new AbortController();
     setFetching({ stop });
     try {
-      const lacking = new Set((await ask("unsearched", { channel, fetch: false })).map((gap) => gap.channel));
-      const gaps = await backfill(ask, [...lacking], stop.signal, (progress) => setFetching({ stop, progress }));
+      const before = await ask("unsearched", { channel, fetch: false });
+      const likelihood = (id: string) => 2 * Number(id === open) + Number(seat.unread.has(id));
+      const lacking = [...new Set(before.map((gap) => gap.channel))].sort((a, b) => likelihood(b) - likelihood(a));
+      const chosen = isRecent ? lacking.slice(0, RECENT_CHANNELS) : lacking;
+      const watch = (progress: Backfill) => {
+        setFetching({ stop, progress });
+        latest.current.retry();
+      };
+      const left = await backfill(ask, chosen, stop.signal, watch, isRecent ? 1 : undefined);
+      const gaps = [...left, ...before.filter((gap) => !chosen.includes(gap.channel))];
       const { text, limit } = latest.current;
       const posts = await ask("search", { text, channel, limit });
       setFurther({ text, gaps, posts, replaces: latest.current.found });
     } catch (error) {
-      if (!stop.signal.aborted) complain(error);
+      // What she has not asked for fails in silence, and the panel says what is left out.
+      if (!stop.signal.aborted && !isRecent) complain(error);
     }
     setFetching((now) => (now?.stop === stop ? undefined : now));
     results.retry();
     unsearched.retry();
   };
+  const searchRecent = useEffectEvent(() => void searchFurther(true));
+  useEffect(() => searchRecent(), []);
   const stop = fetching?.stop;
   useEffect(() => () => stop?.abort(), [stop]);
   const fetched = further?.text === text ? further : undefined;
@@ -107,13 +126,13 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
         <Button onPress={() => setFetching(undefined)}>Stop</Button>
       </>
     ) : (
-      <Unsearched searchFurther={searchFurther} gaps={gaps} />
+      <Unsearched searchFurther={() => searchFurther()} gaps={gaps} />
     );
   return (
     <Loaded query={query}>
       {({ posts, gaps }) =>
         posts.length === 0 ? (
-          <Empty icon={SearchX} title={gaps.length === 0 ? "Nothing found" : "No match on this device"}>
+          <Empty icon={SearchX} title={gaps.length === 0 ? "Nothing found" : "No match so far"}>
             {rest(gaps)}
           </Empty>
         ) : (
@@ -131,7 +150,7 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
               </button>
             ))}
             {posts.length >= limit && <Button onPress={() => setLimit(limit + PAGE)}>Show older results</Button>}
-            {rest(gaps)}
+            <div className="search-rest">{rest(gaps)}</div>
           </div>
         )
       }
@@ -146,9 +165,7 @@ function Unsearched({ gaps, searchFurther }: { gaps: Gap[]; searchFurther(): Pro
   if (channels.size === 0) return <p className="help">Messages that the relays no longer have cannot be searched.</p>;
   return (
     <>
-      <p className="help">
-        Part of {count(channels.size, "channel")} has not been fetched to this device, and was not searched.
-      </p>
+      <p className="help">Some messages in {count(channels.size, "channel")} have not been searched yet.</p>
       <Button action={searchFurther}>Search further</Button>
     </>
   );

@@ -106,6 +106,7 @@ function Item({ staged }: { staged: Staged }) {
         ) : state.is === "failed" ? (
           <p className="help trouble" role="alert">
             {state.why}
+            {staged.packed && " If you send it now, it is kept and tried again."}
           </p>
         ) : (
           <p className="help">{state.is === "waiting" ? "Waiting" : bytes(file.size)}</p>

@@ -59,7 +59,8 @@ function adopt(own: Drafts, left: Drafts): Drafts {
 }
 
 const useDrafts = create<Drafts>(() => ({}));
-keepSealed("sealed-drafts", useDrafts, adopt);
+export const DRAFTS = "sealed-drafts";
+keepSealed(DRAFTS, useDrafts, adopt);
 
 export const useChannelDraft = (channel: string) => useDrafts((drafts) => drafts[channel] ?? EMPTY);
 

@@ -2,15 +2,26 @@
 
 import { Link2 } from "lucide-react";
 import { createElement, Fragment, type ReactNode } from "react";
-import type { Post } from "../api/types";
+import type { Community, Post } from "../api/types";
 import { placeName } from "../direct/conversations";
+import { siteAddress } from "../site/mode";
 import { go } from "../state/route";
 import { useStore } from "../state/store";
 
 const PREFIX = "folkmoot:message/";
 const LINK = /(folkmoot:message\/[0-9a-f]{64}\/[0-9a-f]{32}\/\d{1,15}\/[0-9a-f]{40})/;
 
-export const linkTo = (community: string, { channel, at, id }: Post) => PREFIX + [community, channel, at, id].join("/");
+/** It is a web address if the community has a web app, or this is one. */
+export function linkTo({ id: community, appUrl }: Community, { channel, at, id }: Post): string {
+  const app = appUrl ?? siteAddress();
+  return `${app ? `${app}#` : ""}${PREFIX}${[community, channel, at, id].join("/")}`;
+}
+
+/** What to draw for a web address that ends in such a link. It opens here, whichever app the address names. */
+export function asMessageLink(address: string): ReactNode {
+  const [before, link, after] = address.split(LINK);
+  return link && before?.endsWith("#") && after === "" ? <MessageLink link={link} /> : undefined;
+}
 
 /** Has `draw` make the text between the links. */
 export function withMessageLinks(text: string, draw: (text: string) => ReactNode): ReactNode {

@@ -7,7 +7,7 @@ import { count, moment, number, short } from "../ui/format";
 import { Listing } from "../ui/Listing";
 import { FormDialog } from "../ui/Overlay";
 import { Paged } from "../ui/Paged";
-import { Arms, Name } from "../ui/Person";
+import { Arms, Name, toldApart } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
 import { Section } from "./Section";
 
@@ -15,6 +15,7 @@ export function Applicants() {
   const query = useQuery("applicants", {});
   const answer = useAnswer();
   const all = query.data ?? [];
+  const people = new Map(toldApart(all.map(({ person }) => person)).map((person) => [person.key, person]));
   const answerAll = all.length > 1 && (
     <div className="row">
       <Button onPress={() => openDialog(<DeclineAll applicants={all} />)}>Decline all {number(all.length)}</Button>
@@ -42,7 +43,7 @@ export function Applicants() {
                 <li key={applicant.person.key}>
                   <Arms id={applicant.person.key} />
                   <div className="grow">
-                    <Name person={applicant.person} />{" "}
+                    <Name person={people.get(applicant.person.key) ?? applicant.person} />{" "}
                     {applicant.wasKicked && <span className="chip trouble">Kicked before</span>}{" "}
                     {applicant.inviteRevoked && <span className="chip trouble">Invite revoked</span>}{" "}
                     {applicant.inviteExpired && <span className="chip trouble">Invite expired</span>}{" "}

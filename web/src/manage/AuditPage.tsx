@@ -6,9 +6,9 @@ import { may, report, useAsk, useCommunity, useQuery } from "../state/community"
 import { messageOf, openDialog } from "../state/overlays";
 import { Button, IconButton } from "../ui/Button";
 import { Segments } from "../ui/Form";
-import { moment, number, short } from "../ui/format";
+import { moment, number } from "../ui/format";
 import { Listing } from "../ui/Listing";
-import { Arms, Name, Tagged } from "../ui/Person";
+import { Arms, Name, nameAndTag, Tagged } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
 import { QueuedWork } from "./QueuedWork";
 import { Section } from "./Section";
@@ -16,6 +16,7 @@ import { UndoDialog, UndoEntryDialog } from "./UndoDialog";
 
 const PAGE = 50;
 const VIEWS = [
+  ["decisions", "Decisions"],
   ["all", "Everything"],
   ["void", "Did not count"],
 ] as const;
@@ -31,10 +32,16 @@ export function AuditPage() {
 
 function Log() {
   const community = useCommunity();
-  const [view, setView] = useState<"all" | "void">("all");
+  const [view, setView] = useState<(typeof VIEWS)[number][0]>("decisions");
   const [by, setBy] = useState<Person>();
   const [page, setPage] = useState(0);
-  const query = useQuery("audit", { by: by?.key, voidOnly: view === "void", offset: page * PAGE, limit: PAGE + 1 });
+  const query = useQuery("audit", {
+    by: by?.key,
+    voidOnly: view === "void",
+    decisionsOnly: view === "decisions",
+    offset: page * PAGE,
+    limit: PAGE + 1,
+  });
   const fromTop =
     <T,>(set: (value: T) => void) =>
     (value: T) => {
@@ -44,7 +51,7 @@ function Log() {
   return (
     <Section
       title="Who did what"
-      about="Every staff action is signed, and your own app has judged each one."
+      about="Your own app has checked each action. “Everything” adds who joined or left, and changes of key."
       action={<Segments label="Show" options={VIEWS} value={view} onChange={fromTop(setView)} />}
     >
       {by && (
@@ -89,8 +96,8 @@ function Log() {
 }
 
 function authority({ under, asOwner }: AuditEntry): string {
-  if (!under) return asOwner ? "as the owner" : "under no grant";
-  return `at rank ${under.rank}, under grant ${short(under.id)} from ${under.by.name}`;
+  if (!under) return asOwner ? "as the owner" : "with no staff role";
+  return `as staff, appointed by ${nameAndTag(under.by)}`;
 }
 
 function Entry({ entry, onFilter }: { entry: AuditEntry; onFilter(by: Person): void }) {
@@ -108,7 +115,7 @@ function Entry({ entry, onFilter }: { entry: AuditEntry; onFilter(by: Person): v
             <Name person={by} />
           </button>{" "}
           <bdi className="summary">
-            <Tagged text={summary} />
+            <Tagged text={summary} needless={entry.needlessTags} />
           </bdi>{" "}
           {unnamed > 0 && (
             <button type="button" className="link" aria-expanded={isExpanded} onClick={() => setExpanded(!isExpanded)}>

@@ -2,7 +2,7 @@ import { FolderSync, Pencil } from "lucide-react";
 import { useState } from "react";
 import type { Done } from "../api/types";
 import { report, useAsk, useCommunity, useQuery } from "../state/community";
-import { openDialog, toast } from "../state/overlays";
+import { complain, openDialog } from "../state/overlays";
 import { Button } from "../ui/Button";
 import { Switch, TextField } from "../ui/Form";
 import { words } from "../ui/format";
@@ -13,7 +13,7 @@ import { Section } from "./Section";
 
 const reportCopying = (text: string) => (done: Done) => {
   report(text)(done);
-  for (const sentence of done.remains) toast(sentence, "trouble");
+  for (const sentence of done.remains) complain(sentence);
 };
 
 export function FileServers() {

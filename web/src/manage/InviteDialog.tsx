@@ -37,7 +37,7 @@ export function InviteDialog() {
           <Switch label="A moderator approves each person" {...bind("needsApproval")} />
           <Switch
             label="Hide history from them"
-            help="They are not given the keys from before they joined."
+            help="They cannot read what was said before they joined."
             {...bind("withholdsHistory")}
           />
         </Form>

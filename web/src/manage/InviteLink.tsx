@@ -17,7 +17,7 @@ export function InviteLink({ invite }: { invite: string }) {
       <textarea
         className="input code"
         aria-label="Invite link"
-        rows={app ? 2 : 5}
+        rows={2}
         readOnly
         // biome-ignore lint/a11y/noAutofocus: it takes the place of the button that had the focus
         autoFocus
@@ -29,9 +29,13 @@ export function InviteLink({ invite }: { invite: string }) {
       )}
       <p className="help">
         {app ? "They open the link or scan the code, and need nothing but a browser." : "They paste it into Folkmoot."}{" "}
-        Copy it now: it is not stored. It holds no key to names or messages. But whoever gets it can see for ever which
-        keys are members, staff, banned or in a private channel, even once it is revoked.
+        Copy it now, since it is shown only once.
       </p>
+      <details className="help">
+        <summary>What a stranger could learn from it</summary>
+        No names and no messages. But even after it is revoked, it shows how many people are members, staff, banned or
+        in each private channel, and their public keys.
+      </details>
       <div className="form-actions">
         <CopyButton tone="primary" text={link}>
           Copy link

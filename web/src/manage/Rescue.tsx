@@ -3,11 +3,12 @@
 import { useState } from "react";
 import type { Relay } from "../api/types";
 import { report, useAsk, useCommunity, useQuery } from "../state/community";
-import { openDialog } from "../state/overlays";
+import { openDialog, withoutCommands } from "../state/overlays";
 import { Button } from "../ui/Button";
 import { Checkbox, Switch, TextField } from "../ui/Form";
 import { host, words } from "../ui/format";
 import { FormDialog } from "../ui/Overlay";
+import { Tagged } from "../ui/Person";
 import { OWNER_RANK } from "./permissions";
 import { Section } from "./Section";
 
@@ -70,7 +71,7 @@ export function FormerRelays({ relays, stillOwed }: { relays: Relay[]; stillOwed
     >
       {stillOwed && (
         <p className="note waiting lines" role="status">
-          {stillOwed}
+          <Tagged text={withoutCommands(stillOwed)} />
         </p>
       )}
       <table className="card">

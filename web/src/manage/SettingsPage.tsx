@@ -4,8 +4,8 @@ import { OWNER_RANK } from "./permissions";
 import { Section } from "./Section";
 
 const QUORUMS = [
-  [0, "A majority of the relays (safest)"],
-  [3, "Any 3 relays"],
+  [0, "Messages wait for most of the relays (safest)"],
+  [3, "Messages go out with any 3 relays"],
 ] as const;
 
 export function SettingsPage() {
@@ -33,13 +33,13 @@ export function SettingsPage() {
           />
           <Switch
             label="Hide history from newcomers"
-            help="They are not given the keys from before they joined."
+            help="They cannot read what was said before they joined."
             {...bind("withholdHistory")}
           />
           <Select
-            label="Members may send when in touch with"
-            help="With 3, a group that is cut off keeps talking, but may miss a ban and go on using a key that the banned account holds."
-            options={known ? QUORUMS : [...QUORUMS, [sendQuorum, `Any ${sendQuorum} relays`]]}
+            label="If some relays are down"
+            help="With 3, members who are cut off can keep talking, but someone who was just banned may be able to read them."
+            options={known ? QUORUMS : [...QUORUMS, [sendQuorum, `Messages go out with any ${sendQuorum} relays`]]}
             {...bind("sendQuorum")}
           />
         </Form>

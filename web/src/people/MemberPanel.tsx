@@ -9,6 +9,7 @@ import { Button } from "../ui/Button";
 import { SearchField } from "../ui/Form";
 import { Dialog } from "../ui/Overlay";
 import { Tagged } from "../ui/Person";
+import { LeaveChannel } from "./LeaveChannel";
 import { PeopleList } from "./PeopleList";
 import { showProfile } from "./Profile";
 
@@ -26,6 +27,7 @@ export function MemberPanel({ channel }: { channel: Channel }) {
             Add people
           </Button>
         )}
+        {within && <LeaveChannel channel={channel} />}
         {channel.lentToOwner && (
           <p className="help">
             A change of relays let the owner see the times, sizes and mentions of this channel’s messages until then,

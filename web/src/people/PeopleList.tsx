@@ -3,7 +3,7 @@ import { type ReactNode, useCallback, useMemo, useState } from "react";
 import type { Group, Person } from "../api/types";
 import { useQuery } from "../state/community";
 import { number } from "../ui/format";
-import { PersonLine } from "../ui/Person";
+import { PersonLine, toldApart } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
 import { VirtualList } from "../ui/VirtualList";
 
@@ -47,6 +47,7 @@ export function PeopleList({ of, channel, holding, query, empty, whyNot, onChoos
   const shape = JSON.stringify(roster.data?.groups ?? []);
   const groups = useMemo((): Group[] => JSON.parse(shape), [shape]);
 
+  const listed = useMemo(() => toldApart(roster.data?.people ?? []), [roster.data]);
   const onRange = useCallback((first: number) => setPage(Math.floor(first / PAGE)), []);
   const rows = groups.reduce((sum, group) => sum + group.size + 1, 0);
   const title = of === "members" ? "Members" : "Banned";
@@ -80,7 +81,7 @@ export function PeopleList({ of, channel, holding, query, empty, whyNot, onChoos
                   </h3>
                 );
               }
-              const person = people[found - offset];
+              const person = listed[found - offset];
               if (!person) return <span className="placeholder" />;
               const obstacle = whyNot?.(person);
               return (

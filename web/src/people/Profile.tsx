@@ -40,6 +40,7 @@ function Profile({ person, within }: { person: Person; within?: Channel }) {
   const now = useNow(1000);
   const query = useQuery("member", { member: person.key });
   const { role, colour, roles } = query.data ?? person;
+  const managesInvites = may(useCommunity(), "invites");
   const held = useMemberRoles().filter(({ id }) => roles.includes(id));
   const title = (
     <span className="profile">
@@ -77,16 +78,22 @@ function Profile({ person, within }: { person: Person; within?: Channel }) {
                   <dt>{member.firstJoinedAt === null ? "Joined" : "Came back"}</dt>
                   <dd>
                     {moment(member.joinedAt)}
-                    {member.invite && `, by invite ${short(member.invite)}`}
+                    {member.invite && managesInvites && `, by invite ${short(member.invite)}`}
                   </dd>
                 </>
               )}
-              <dt>Key</dt>
-              <dd>
-                <code>{member.key}</code>
-                <p className="help">Anyone can take any name. The shield and the tag come from this key.</p>
-              </dd>
             </dl>
+            {member.imitatesStaff && (
+              <p className="note trouble">
+                This name looks like that of staff, but it is another account. Staff never ask for your backup, your
+                passphrase or a code for linking a device.
+              </p>
+            )}
+            <details className="help">
+              <summary>Make sure who this is</summary>
+              <p>Anyone can take any name. The shield comes from this key, which only they have:</p>
+              <code className="path">{member.key}</code>
+            </details>
             <Actions member={member} within={within} />
           </>
         )}

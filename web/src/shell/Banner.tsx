@@ -29,8 +29,7 @@ import { messageOf, openDialog } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
 import { useStore } from "../state/store";
 import { useSettled } from "../state/time";
-import { short } from "../ui/format";
-import { Tagged } from "../ui/Person";
+import { nameAndTag, Tagged } from "../ui/Person";
 import { RefetchDialog } from "./Leave";
 import { StillReadingNotice } from "./StillReading";
 
@@ -82,7 +81,7 @@ function standing({ membership, joining, me, diskTrouble }: Community): Notice |
 }
 
 function holding({ hold, relays, relaysReached, heldUpBy, logPercent }: Community): Notice | undefined {
-  const names = heldUpBy.map(({ name, key }) => `${name} (${short(key)})`).join(", ");
+  const names = heldUpBy.map(nameAndTag).join(", ");
   const blame = names && ` It is held up by ${names}.`;
   switch (hold?.kind) {
     case "offline":
@@ -128,7 +127,7 @@ function holding({ hold, relays, relaysReached, heldUpBy, logPercent }: Communit
 
 function outdated({ newerVersionUsedBy: [signer], hold }: Community): Notice | undefined {
   if (!signer) return;
-  const cause = `${signer.name} (${short(signer.key)}) has done something that only a newer version understands.`;
+  const cause = `${nameAndTag(signer)} has done something that only a newer version understands.`;
   return hold?.kind === "outdated"
     ? trouble(RefreshCw, "Update Folkmoot to go on.", `${cause} ${KEPT}`)
     : waiting(RefreshCw, "Please update Folkmoot.", `${cause} Until you do, you will not see it.`);
@@ -146,7 +145,7 @@ function behindLink({ behindLink }: Community): Notice | undefined {
 function flooded({ floodedBy, me }: Community): Notice | undefined {
   if (!floodedBy) return;
   const effect = "Messages from staff and recent speakers arrive as usual, and others may be late.";
-  const names = floodedBy.map(({ name, key }) => `${name} (${short(key)})`).join(", ");
+  const names = floodedBy.map(nameAndTag).join(", ");
   const advice = names
     ? `It is signed by ${names}, and a ban stops it.`
     : "It names nobody. To stop it, remove recent joiners with the raid tools.";

@@ -1,7 +1,9 @@
-import { Download, MonitorSmartphone } from "lucide-react";
+import { Download, Lock, LogOut, MonitorSmartphone } from "lucide-react";
 import { Fragment, useState } from "react";
 import { call } from "../api/connection";
+import { lockApp } from "../site/ending";
 import { isSite } from "../site/mode";
+import { SignOutDialog } from "../site/SignOut";
 import { notificationPermission } from "../state/notifications";
 import { complain, openDialog, toast } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
@@ -35,21 +37,27 @@ async function restorePassphrase({ passphrase, current }: { passphrase?: string;
   toast(current ? "Cancelled. Your passphrase is as it was." : "Cancelled. No passphrase is set.");
 }
 
-function ProtectDialog() {
+/** With `locks`, it then locks the app. */
+function ProtectDialog({ locks }: { locks?: boolean }) {
   const { fields, checked } = usePassphrases(
     "Folkmoot will ask for it when it starts. Several random words work well.",
   );
   const protect = async (isOpen: () => boolean) => {
     await call("protect", checked());
-    if (isOpen()) toast("Your passphrase is set.");
+    if (isOpen() && locks) await lockApp();
+    else if (isOpen()) toast("Your passphrase is set.");
   };
   return (
     <FormDialog
       title="Set a passphrase"
-      submit="Set passphrase"
+      submit={locks ? "Set it and lock" : "Set passphrase"}
       onSubmit={protect}
       undo={() => restorePassphrase(checked())}
     >
+      <p>
+        It encrypts your account and your messages on this device. Without one, whoever can read the device’s files can
+        take both. If you forget it, only a backup lets you back in.
+      </p>
       {fields}
     </FormDialog>
   );
@@ -94,7 +102,7 @@ export function SettingsDialog() {
         value={account?.keepsApart ?? false}
         onChange={(on) => call("keepApart", { on }).catch(complain)}
       />
-      <h3 className="eyebrow">Your key</h3>
+      <h3 className="eyebrow">Your account</h3>
       <div className="row">
         <Button icon={Download} onPress={() => openDialog(<BackupDialog />)}>
           Save a backup
@@ -112,6 +120,21 @@ export function SettingsDialog() {
       </div>
       {Boolean(account?.otherDevices) && (
         <p className="help">Your account is also on {count(account?.otherDevices ?? 0, "other device")}.</p>
+      )}
+      {isSite ? (
+        <div className="row">
+          <Button
+            icon={Lock}
+            action={async () => (account?.protected ? lockApp() : openDialog(<ProtectDialog locks />))}
+          >
+            Lock
+          </Button>
+          <Button icon={LogOut} onPress={() => openDialog(<SignOutDialog />)}>
+            Sign out
+          </Button>
+        </div>
+      ) : (
+        <p className="help">To lock Folkmoot, set a passphrase and stop “moot app”.</p>
       )}
       <h3 className="eyebrow">Keyboard</h3>
       <dl className="facts">

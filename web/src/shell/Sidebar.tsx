@@ -5,6 +5,7 @@ import {
   ChevronDown,
   DoorOpen,
   Download,
+  KeyRound,
   Plus,
   Search,
   UserCog,
@@ -43,7 +44,7 @@ const closeDrawer = () => setDrawer(false);
 /** Lists the channels, or `pages` while one of those is open. */
 export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: string }) {
   const community = useCommunity();
-  const { id, me, applicants, relays, relaysReached, hold } = community;
+  const { id, me, applicants } = community;
   const isOnlySteward = useIsOnlySteward();
   return (
     <nav className="sidebar" aria-label={pages ? "Community pages" : "Channels"}>
@@ -91,21 +92,28 @@ export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: st
       <div className="me">
         <Arms id={me.key} />
         <Name person={me} />
-        <a
-          href={href(id, "trust")}
-          className={hold?.kind === "offline" ? "reach offline" : "reach"}
-          onClick={closeDrawer}
-        >
-          <Ring filled={relaysReached} of={relays.length} />
-          {relaysReached} of {relays.length} relays
-        </a>
+        <Reach />
       </div>
     </nav>
   );
 }
 
-/** A gap in the mentions is often filled within this. */
+/** A gap in the mentions is often filled within this, and a relay reached. */
 const BLINK_MS = 2000;
+
+/** The relays are counted only while some have been out of reach for a while. */
+function Reach() {
+  const { id, relays, relaysReached, hold } = useCommunity();
+  const [isShort, isOffline] = [relaysReached < relays.length, hold?.kind === "offline"];
+  const lasts = useSettled(isShort, BLINK_MS, false) && isShort;
+  const counted = `${relaysReached} of ${relays.length} relays`;
+  return (
+    <a href={href(id, "trust")} className={isOffline ? "reach offline" : "reach"} title={counted} onClick={closeDrawer}>
+      <Ring filled={relaysReached} of={relays.length} />
+      {lasts ? counted : isOffline || relaysReached === 0 ? "Connecting…" : "Connected"}
+    </a>
+  );
+}
 
 /** After a long absence only the newest mentions come at once, so the counts above may be too low. */
 function MentionsComing() {
@@ -126,14 +134,17 @@ function BackupOffer() {
   const isListed = useStore(({ account }) => account?.state === "ready" && account.restorable.includes(id));
   const hasMoved = named?.every((url) => !relays.includes(url));
   if (isListed || (backedUp && !hasMoved) || membership !== "member") return null;
+  const save = () => openDialog(<BackupDialog />);
+  if (!hasMoved)
+    return (
+      <Button className="nav-link backup-offer" onPress={save}>
+        <KeyRound /> <span>Save a new backup</span>
+      </Button>
+    );
   return (
     <div className="note waiting backup-offer">
-      {hasMoved ? (
-        <p>This community has moved to other relays, where your last backup cannot find it.</p>
-      ) : (
-        <p>No backup holds this community yet. If this device is lost, you may need one to get back in.</p>
-      )}
-      <Button className="link" onPress={() => openDialog(<BackupDialog />)}>
+      <p>This community has moved to other relays, where your last backup cannot find it.</p>
+      <Button className="link" onPress={save}>
         Save a new backup
       </Button>
     </div>

@@ -4,7 +4,8 @@ import { Eye } from "lucide-react";
 import { may, report, useAsk, useCommunity } from "../state/community";
 import { complain } from "../state/overlays";
 import { useSettled } from "../state/time";
-import { count, short } from "../ui/format";
+import { count } from "../ui/format";
+import { nameAndTag, toldApart } from "../ui/Person";
 
 /** A single ban changes the key within this. */
 const BLINK_MS = 800;
@@ -16,7 +17,7 @@ export function StillReadingNotice() {
   const lasts = useSettled(stillReadingCount > 0, BLINK_MS);
   if (!lasts || stillReadingCount === 0 || membership !== "member") return null;
   const others = stillReadingCount - stillReading.length;
-  const names = stillReading.map(({ name, key }) => `${name} (${short(key)})`);
+  const names = toldApart(stillReading).map(nameAndTag);
   const who = new Intl.ListFormat("en").format(others > 0 ? [...names, count(others, "other")] : names);
   const lockOut = () => ask("rotate", {}).then(report("The key has changed."), complain);
   return (

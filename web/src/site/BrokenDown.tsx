@@ -31,6 +31,10 @@ const WORDS: Record<Breakdown["cause"], { title: string; advice: string }> = {
     title: "Another version of Folkmoot is open",
     advice: "Close its other tabs, and then reload this one.",
   },
+  signOut: {
+    title: "You are not signed out",
+    advice: "This browser would not delete Folkmoot’s files. Close its other tabs, reload this one and try again.",
+  },
   crash: {
     title: "Folkmoot keeps hitting a bug",
     advice: "Your key and your messages are still stored in this browser. Do not clear this site’s data.",

@@ -8,6 +8,9 @@ import type { FileJob } from "../api/files";
 /** The channel on which tabs and the serving worker find each other. A tab's own channel is named by its id. */
 export const DOOR = "door";
 
+/** Every worker shares this lock for as long as it could have the key. Anything on the channel of that name ends them all. */
+export const WORKERS = "workers";
+
 /** A tab asks to be served. Without a tab, a worker has begun to serve, and tabs should ask again. */
 export interface Knock {
   tab?: string;
@@ -40,18 +43,18 @@ export interface FileOutcome {
 
 /** Why the client cannot run. A worker sends it to the tab that started it. */
 export interface Breakdown {
-  cause: "framed" | "insecure" | "download" | "storage" | "cleared" | "otherVersion" | "crash";
+  cause: "framed" | "insecure" | "download" | "storage" | "cleared" | "otherVersion" | "crash" | "signOut";
   detail?: string;
 }
 
 /** Resolves once the lock is ours. It is held until `released`, or else for the life of this tab or worker. */
-export function hold(lock: string, released = new Promise<void>(() => {})): Promise<void> {
+export function hold(lock: string, released = new Promise<void>(() => {}), mode?: LockMode): Promise<void> {
   return new Promise((resolve, reject) => {
     const keep = () => {
       resolve();
       return released;
     };
-    navigator.locks.request(lock, keep).catch(reject);
+    navigator.locks.request(lock, { mode }, keep).catch(reject);
   });
 }
 

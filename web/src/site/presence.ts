@@ -1,14 +1,14 @@
 // Noticing that the browser has cleared the site's data. Files that are open go on taking writes, which nobody will read.
 
 /** Where SQLite's pool keeps every file of the home. */
-const FOLDER = ".opfs-sahpool";
+export const HOME_FOLDER = ".opfs-sahpool";
 const LOOK_MS = 2000;
 
 const { promise, resolve } = Promise.withResolvers<void>();
 export const cleared = promise;
 
 export async function isHomeThere(): Promise<boolean> {
-  const look = async () => (await navigator.storage.getDirectory()).getDirectoryHandle(FOLDER);
+  const look = async () => (await navigator.storage.getDirectory()).getDirectoryHandle(HOME_FOLDER);
   const isThere = await look().then(Boolean, ({ name }) => name !== "NotFoundError");
   if (!isThere) resolve();
   return isThere;

@@ -5,6 +5,7 @@ import { connect } from "../api/worker";
 import { notify } from "../state/notifications";
 import { followMember } from "../state/settings";
 import { applyPush, setLink, useStore } from "../state/store";
+import { followEndings } from "./ending";
 import type { Breakdown } from "./messages";
 import { keepCopy, returnsToCopy } from "./offline";
 import { keepWatch } from "./push/keep";
@@ -16,6 +17,7 @@ export async function start() {
   if (window.top !== window) return onBreakdown({ cause: "framed" });
   if (!isSecureContext) return onBreakdown({ cause: "insecure" });
   if (await returnsToCopy().catch(console.warn)) return;
+  followEndings();
   onPush(applyPush);
   onPush(notify);
   followMember();

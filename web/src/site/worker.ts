@@ -12,6 +12,7 @@ import {
   gone,
   hold,
   type Knock,
+  WORKERS,
 } from "./messages";
 import { cleared, refusal, watchHome } from "./presence";
 
@@ -82,6 +83,10 @@ function serveTabs(app: App, greeting: Greeting) {
 }
 
 async function run() {
+  new BroadcastChannel(WORKERS).onmessage = () => close();
+  cause = "storage";
+  await hold(WORKERS, undefined, "shared");
+  cause = "download";
   const [id, heirs] = [crypto.randomUUID(), new BroadcastChannel(HEIRS)];
   let inherited: string | undefined;
   heirs.onmessage = ({ data }: MessageEvent<string | null>) => {

@@ -63,8 +63,11 @@ export function toast(text: string, tone: Toast["tone"] = "good") {
   );
 }
 
+/** The client's sentences have in brackets what only the command line needs. */
+export const withoutCommands = (text: string) => text.replace(/ \((?:--|`moot )[^)]*\)/g, "");
+
 export function messageOf(error: unknown): string {
-  const text = error instanceof Error ? error.message : String(error);
+  const text = withoutCommands(error instanceof Error ? error.message : String(error));
   return `${text.charAt(0).toUpperCase()}${text.slice(1)}${/[.?]$/.test(text) ? "" : "."}`;
 }
 

@@ -1,4 +1,4 @@
-// Where the member is, kept in the address bar: #/COMMUNITY/CHANNEL, with /thread/ROOT after it in a thread, or #/COMMUNITY/PAGE, or an invite.
+// Where the member is, kept in the address bar: #/COMMUNITY/CHANNEL, with /thread/ROOT after it in a thread, or #/COMMUNITY/PAGE, or an invite or a message's link.
 
 import { create } from "zustand";
 import type { Cursor } from "../api/types";
@@ -19,7 +19,7 @@ function read(): Route {
   // Some programs escape the punctuation of a link that they pass on.
   const [, code] = /^#folkmoot(?::|%3A)invite(?:\/|%2F)(.*)/i.exec(location.hash) ?? [];
   if (code !== undefined) return { invite: `folkmoot:invite/${code}` };
-  const [, community, place, ...rest] = location.hash.split("/");
+  const [, community, place, ...rest] = location.hash.replace(/^#folkmoot:message/, "#").split("/");
   const thread = rest[0] === "thread" ? rest.splice(0, 2)[1] : undefined;
   const [at, id] = rest;
   return { community: community || undefined, place, thread, post: id ? { at: Number(at), id } : undefined };

@@ -20,6 +20,8 @@ interface Store {
   breakdown?: Breakdown;
   /** The browser has deleted the home, and the client has the key only in its memory. */
   isCleared?: boolean;
+  /** The member is locking the app or signing out, and the page is about to reload. */
+  isEnding?: boolean;
   /** The site has another version than the one that this browser runs. */
   hasUpdate?: boolean;
   account?: Account;

@@ -1,5 +1,5 @@
 import type { Person } from "../api/types";
-import { Name, Tagged } from "./Person";
+import { Name, Tagged, toldApart } from "./Person";
 
 interface Props {
   title: string;
@@ -22,7 +22,7 @@ export function Listing({ title, tone, lines = [], people = [] }: Props) {
             {length > 1 && ` (${length} times)`}
           </li>
         ))}
-        {people.map((person) => (
+        {toldApart(people).map((person) => (
           <li key={person.key}>
             <Name person={person} />
           </li>

@@ -6,7 +6,7 @@ import { closeDialog, complain, messageOf } from "../state/overlays";
 import { go } from "../state/route";
 import { useStore } from "../state/store";
 import { Form, Segments, TextField, useDraft } from "../ui/Form";
-import { count, host, short, words } from "../ui/format";
+import { count, host, short, unaccented, words } from "../ui/format";
 import { Seal } from "../ui/Person";
 import { RestoreForm } from "./Devices";
 
@@ -79,17 +79,22 @@ export function JoinForm() {
 }
 
 export function PreviewCard({ preview: { community, name, relays } }: { preview: Preview }) {
+  const hasNamesake = useStore(({ account, seats }) => {
+    const others = account?.state === "ready" ? account.communities.filter((id) => id !== community) : [];
+    return name !== null && others.some((id) => unaccented(seats[id]?.community.name ?? "") === unaccented(name));
+  });
   return (
     <div className="preview">
       <Seal id={community} name={name ?? ""} />
       <div>
         <h2>
-          {name ?? "A community of yours"} <span className="tag">{short(community)}</span>
+          {name ?? "A community of yours"} {hasNamesake && <span className="tag">{short(community)}</span>}
         </h2>
-        <p className="help">
-          Runs on {count(relays.length, "relay")}, which will see your network address but not your name or messages:{" "}
-          {relays.map(host).join(", ")}.
-        </p>
+        {hasNamesake && <p className="help trouble">This is not the community of that name that you are in.</p>}
+        <details className="help">
+          <summary>Its relays see your network address, but not your name or messages.</summary>
+          Runs on {count(relays.length, "relay")}: {relays.map(host).join(", ")}.
+        </details>
         {isSite && !relays.every((relay) => IN_REACH_OF_A_PAGE.test(relay)) && (
           <p className="help trouble">Some have no wss:// address, so a browser cannot reach them. Tell the owner.</p>
         )}

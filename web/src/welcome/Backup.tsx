@@ -34,6 +34,10 @@ export function contents(communities: string[]): string {
 export function BackupDialog() {
   return (
     <Dialog title="Save a backup">
+      <p>
+        Nobody can reset your account. A backup brings it back, with your communities, if this device is lost
+        {isSite && " or the browser clears its storage"}.
+      </p>
       <BackupForm onDone={closeDialog} />
     </Dialog>
   );

@@ -12,15 +12,21 @@ import { Dialog } from "../ui/Overlay";
 import { Loading } from "../ui/States";
 import { CurrentPassphrase } from "./Backup";
 
+const withdraw = () => void call("withdrawLink", {}).catch(console.warn);
+
 export function LinkDeviceDialog() {
   const isProtected = useStore(({ account }) => account?.state === "ready" && account.protected);
   const [current, setCurrent] = useState("");
   const [offer, setOffer] = useState<{ code: string | null }>();
-  useEffect(() => () => void call("withdrawLink", {}).catch(console.warn), []);
+  useEffect(() => withdraw, []);
+  const restart = () => {
+    withdraw();
+    setOffer(undefined);
+  };
   return (
     <Dialog title="Link a device">
       {offer ? (
-        <Confirmation code={offer.code} onRestart={() => setOffer(undefined)} />
+        <Confirmation code={offer.code} onRestart={restart} />
       ) : (
         <Form submit="Make a code" onSubmit={() => call("offerLink", { current }).then((code) => setOffer({ code }))}>
           <p>Your communities, your name, your settings and what you have read will be on both devices.</p>
@@ -95,6 +101,7 @@ export function NewDeviceForm() {
           {state.digits.replace(/.../, "$& ")}
         </p>
         <Loading>Waiting for it…</Loading>
+        <p className="help">If it no longer asks for them, make a new code there.</p>
         <Button tone="quiet" onPress={() => setState({})}>
           Enter another code
         </Button>

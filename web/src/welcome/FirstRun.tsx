@@ -3,12 +3,14 @@ import { FileTrigger } from "react-aria-components";
 import { call } from "../api/connection";
 import type { Backup } from "../api/types";
 import { isSite } from "../site/mode";
-import { complain } from "../state/overlays";
+import { SignOutDialog } from "../site/SignOut";
+import { complain, openDialog } from "../state/overlays";
 import { prefer } from "../state/preferences";
 import { useRoute } from "../state/route";
 import { useStore } from "../state/store";
 import { Button } from "../ui/Button";
 import { Form, Segments, TextField, useDraft } from "../ui/Form";
+import { DialogHost } from "../ui/Overlay";
 import { BackupForm, contents, readBackup } from "./Backup";
 import { NewDeviceForm } from "./Devices";
 import { Welcome } from "./Welcome";
@@ -20,7 +22,7 @@ const WAYS = [
 ] as const;
 
 export const NO_SIGN_UP =
-  "There is no sign-up. Your account is a key that stays on this device. Whoever can read the device’s files can take it and read your messages, unless you set a passphrase.";
+  "There is no sign-up. Your account stays on this device, and you can lock it with a passphrase later.";
 
 const OTHERS = "Any others come back from the relays, once you name one of those or paste an invite.";
 
@@ -157,6 +159,11 @@ export function Unlock() {
           onChange={setPassphrase}
         />
       </Form>
+      <div className="elsewhere">
+        <p className="help">Not your account, or no way back in?</p>
+        <Button onPress={() => openDialog(<SignOutDialog />)}>Sign out</Button>
+      </div>
+      <DialogHost />
     </Welcome>
   );
 }

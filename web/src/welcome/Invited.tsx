@@ -1,6 +1,6 @@
 // The page that an invite's link opens. It is drawn at once, so that a name can be typed while the client downloads.
 //
-// Whoever made the link chose who serves this page. So it never asks for a key or a backup.
+// Whoever made the link chose who serves this page. So it never asks for a key, a backup or a device's code.
 
 import { useState } from "react";
 import { call } from "../api/connection";
@@ -16,6 +16,7 @@ import { Welcome } from "./Welcome";
 export function Invited({ link }: { link: string }) {
   const account = useStore(({ account }) => (account?.state === "ready" ? account : undefined));
   const [name, setName] = useState("");
+  const [isLinking, setLinking] = useState(false);
   const { preview, error } = usePreview(link);
   const isMember = useStore(({ seats }) => {
     const id = preview?.community ?? "";
@@ -34,6 +35,20 @@ export function Invited({ link }: { link: string }) {
     </Button>
   );
 
+  if (isLinking && !account && !error)
+    return (
+      <Welcome title="Bring your account here">
+        <p>An invite’s page never asks for your account, since whoever made the link chose who serves it. Instead:</p>
+        <ol className="recipe">
+          <li>On the device that has your account, choose “Add a community” and paste the invite.</li>
+          <li>On this one, type in the address at which that device opens Folkmoot, and choose “I have a device”.</li>
+        </ol>
+        <CopyButton text={link}>Copy the invite</CopyButton>
+        <Button tone="quiet" onPress={() => setLinking(false)}>
+          Back to the invite
+        </Button>
+      </Welcome>
+    );
   if (error)
     return (
       <Welcome title="This invite cannot be read">
@@ -60,7 +75,10 @@ export function Invited({ link }: { link: string }) {
       {!account && (
         <div className="elsewhere">
           <p className="help">Already use Folkmoot somewhere else? Paste the invite there, and keep your account.</p>
-          <CopyButton text={link}>Copy the invite</CopyButton>
+          <div className="row">
+            <CopyButton text={link}>Copy the invite</CopyButton>
+            <Button onPress={() => setLinking(true)}>I have a device</Button>
+          </div>
         </div>
       )}
     </Welcome>

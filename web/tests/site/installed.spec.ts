@@ -154,7 +154,7 @@ test("a phone is linked to a laptop, and is used by touch alone", async ({ site 
   await phone.button("Continue").tap();
   await laptop.page.getByLabel("The six digits").fill(await phone.page.locator(".device-digits").innerText());
   await laptop.submit("Link it");
-  await expect(laptop.text("Your account is only in this browser")).toBeHidden();
+  await expect(laptop.text("Your account is only here")).toBeHidden();
 
   await expect(phone.box).toBeVisible();
   await ada.bot.say("Who has the oars?");

@@ -38,7 +38,7 @@ test("a name can be given while the client downloads, and nothing comes from oth
   const bede = await site.tab(profile, link);
   await bede.page.getByLabel("Your name").fill("Bede");
   await bede.inspect("site-invited-loading");
-  await expect(bede.page.getByRole("button")).toHaveText(["Join", "Copy the invite"]);
+  await expect(bede.page.getByRole("button")).toHaveText(["Join", "Copy the invite", "I have a device"]);
   await bede.button("Join").click();
   network.emit("done");
   await expect(bede.box).toBeVisible();

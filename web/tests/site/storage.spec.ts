@@ -121,7 +121,7 @@ test("the app presses for a backup, which restores an account that the browser h
   const backup = await saveBackup(bede, secret);
   await bede.inspect("site-backup");
   await bede.submit("Done");
-  await expect(bede.text("Your account is only in this browser")).toBeHidden();
+  await expect(bede.text("Your account is only here")).toBeHidden();
 
   const [devtools, bookmark] = [await bede.page.context().newCDPSession(bede.page), bede.page.url()];
   await bede.page.goto("about:blank");

@@ -252,6 +252,7 @@ impl Account {
                 };
                 return Ok(json!(self.devices()?.restore(self, &relays).await?));
             }
+            DeviceCall::SigningOut => self.devices()?.sign_out(self).await,
             DeviceCall::SyncDevices => self.devices()?.ask(),
             // Its connection has seen to it.
             DeviceCall::Hide { .. } => {}

@@ -11,8 +11,8 @@ use anyhow::Result;
 use folkmoot_client::Command;
 use folkmoot_protocol::message::{Body, PostParts};
 use folkmoot_session::api::{ChatCall, Uploaded, bare};
-use folkmoot_session::plan;
 use folkmoot_session::timeline::Part;
+use folkmoot_session::{plan, queue};
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
 use serde_json::{Value, json};
@@ -79,6 +79,10 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
         ChatCall::CancelWork { work } => return command(Command::CancelWork(work.parse()?)).await,
         ChatCall::ResumeWork { work } => return command(Command::ResumeWork(work.parse()?)).await,
         ChatCall::Leave => return command(Command::Leave).await,
+        ChatCall::LeaveChannel { channel } => {
+            let role = queue::to_leave(&seat.community.latest_view().await?, channel.0)?;
+            return command(Command::PickRole { role, on: false }).await;
+        }
         ChatCall::PickRole { role, on } => {
             return command(Command::PickRole { role: role.0, on }).await;
         }

@@ -35,6 +35,9 @@ struct Mentions {
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Notes {
     pub device: String,
+    /// The other devices are to count this one no longer.
+    #[serde(skip)]
+    is_signing_out: bool,
     /// The mark of the folder in which `device` was chosen.
     #[serde(default)]
     folder: Option<String>,
@@ -130,7 +133,13 @@ impl Notes {
     }
 
     pub fn note_device(&mut self, device: &str, now_ms: u64) {
-        self.account.set(format!("{DEVICE}{device}"), json!(now_ms / DAY_MS), now_ms);
+        let day = if self.is_signing_out && device == self.device { 0 } else { now_ms / DAY_MS };
+        self.account.set(format!("{DEVICE}{device}"), json!(day), now_ms);
+    }
+
+    pub fn note_signing_out(&mut self, now_ms: u64) {
+        self.is_signing_out = true;
+        self.note_device(&self.device.clone(), now_ms);
     }
 
     pub fn other_devices(&self, now_ms: u64) -> usize {

@@ -258,6 +258,14 @@ impl Devices {
         }
     }
 
+    /// Leaves the relays this device's last marks, and word that it is gone. Or the others would count on it as a copy of the key.
+    pub async fn sign_out(&self, account: &Account) {
+        let tour = self.look_around(account).await;
+        lock(&self.notes).note_signing_out(now_ms());
+        let visits = Vec::from_iter(tour.iter().map(|(url, ids)| self.visit(url, ids)));
+        _ = timeout(LISTING_PATIENCE, join_all(visits)).await;
+    }
+
     /// Has the other devices make a round, if its relays have just been given a name or a device that they cannot know of.
     async fn beckon(&self, seat: &Seat) -> Result<()> {
         let (id, beckoned) = (seat.community.id(), seat.community.beckoned().await?);

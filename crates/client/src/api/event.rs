@@ -178,7 +178,7 @@ pub enum Hold {
     RelaysEmptied { emptied: usize },
     /// Only on a device of the owner's. [`super::Command::GoOn`] ends it.
     #[error(
-        "most relays have lost data, and this device may have missed a ban that they held. If another device has been online since this one, bring it online first. Then run `moot relays go-on`"
+        "most relays have lost data, and this device may have missed a ban that they held. If another device has been online since this one, bring it online first. Then go on from this one (`moot relays go-on`)"
     )]
     Unconfirmed,
     #[error("catching up with the relays")]

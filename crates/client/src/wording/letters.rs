@@ -169,3 +169,8 @@ pub fn without_disguise(text: &str) -> Cow<'_, str> {
         false => tidy(text).chars().map(|c| Letter::of(c).glyph).collect(),
     }
 }
+
+/// With each character as what it looks like once its accents are gone.
+pub fn without_accents(text: &str) -> String {
+    text.nfd().filter(|&c| !is_loose_accent(c)).map(|c| Letter::of(c).glyph).collect()
+}

@@ -96,6 +96,22 @@ fn as_drawn(text: &str) -> Option<String> {
     Some(drawn.collect())
 }
 
+/// What two names share if a reader could take one for the other. Case, accents, gaps and decoration do not count.
+pub fn look_of(name: &str) -> String {
+    let drawn = as_drawn(name);
+    let plain = letters::without_disguise(drawn.as_deref().unwrap_or(name));
+    let plain = if plain.is_ascii() { plain } else { letters::without_accents(&plain).into() };
+    let glyphs = plain.chars().filter_map(|c| match c.to_ascii_lowercase() {
+        'i' | '1' | '|' => Some('l'),
+        '0' => Some('o'),
+        c => c.is_alphanumeric().then_some(c),
+    });
+    match String::from_iter(glyphs) {
+        nothing if nothing.is_empty() => plain.split_whitespace().collect(),
+        glyphs => glyphs.replace("rn", "m").replace("vv", "w"),
+    }
+}
+
 /// What two texts share if one repeats the other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Gist {

@@ -168,3 +168,18 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn names_that_can_be_confused_have_one_look() {
+    use super::look_of;
+    let disguises = ["olive", "OLIVE ", "0live", "OIive", "Оlivе", "Ölivé", "O l i v e."];
+    for name in disguises.into_iter().chain(["Oli\u{200b}ve", "ᴏʟɪᴠᴇ", "Olive ✅", "\u{202e}evilO"])
+    {
+        assert_eq!(look_of(name), look_of("Olive"), "{name:?}");
+    }
+    assert_eq!(look_of("Tirn"), look_of("Tim"));
+    for [one, other] in [["Olive", "Oliver"], ["Sam 2", "Sam 3"], ["太郎", "次郎"], ["🦊", "🐻"]]
+    {
+        assert_ne!(look_of(one), look_of(other));
+    }
+}

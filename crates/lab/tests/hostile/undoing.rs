@@ -98,7 +98,7 @@ fn undoing_the_making_of_a_role_says_that_it_deletes_it_and_ends_its_powers() {
     moot.order(OWNER, staff::grant(&view, xan, &view.roles()[0], false).unwrap());
 
     let undo = plan(&moot, ANN);
-    assert_eq!(undo.steps.last().unwrap(), "Record that you deleted the role Warden.");
+    assert_eq!(undo.steps.last().unwrap(), "Delete the role Warden.");
     carry_out(&mut moot, undo);
     assert_eq!(moot.fold(YUL).rank(xan), Rank::MEMBER);
 }
@@ -185,7 +185,7 @@ fn the_log_and_an_undo_give_the_name_that_was_set() {
     moot.set(ANN, Field::ChannelName(moot.general()), Setting::Text("scabs".into()));
     moot.wait(2);
     let steps = undo_all(&mut moot, ANN).steps;
-    assert_eq!(steps, ["Record that you gave the name #general to what is now #scabs."]);
+    assert_eq!(steps, ["Give the name #general to what is now #scabs."]);
 }
 
 #[test]

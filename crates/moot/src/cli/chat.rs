@@ -184,7 +184,7 @@ fn read_text(text: String) -> Result<String> {
 }
 
 pub async fn find(session: &Session<'_>, id: &str) -> Result<Post> {
-    if id.trim().starts_with(MessageLink::PREFIX) {
+    if MessageLink::is_meant(id) {
         return super::threads::follow_link(session, id.parse()?).await;
     }
     let found = session.community.find_post(id).await;

@@ -131,7 +131,7 @@ async fn download(
     number: Option<usize>,
 ) -> Result<()> {
     let mut post = chat::find(session, message).await?;
-    if !message.trim().starts_with(MessageLink::PREFIX) {
+    if !MessageLink::is_meant(message) {
         // It is from the disk, and a server that missed its deletion still has its files.
         let (wanted, patience) = (vec![(post.id, post.cursor().second())], session.patience());
         match session.community.fetch_posts(post.channel, wanted, || sleep(patience)).await {

@@ -32,7 +32,7 @@ impl Community {
         if has_come().await? || !self.read(move |reader| reader.awaits_post(post)).await? {
             return Ok(());
         }
-        self.fetch_gaps(channel, &unread().await?, &mut None, &|_, _| ()).await?;
+        self.fetch_gaps(channel, &unread().await?, usize::MAX, &mut None, &|_, _| ()).await?;
         if unread().await?.is_empty() && !has_come().await? {
             self.0.dispatch.store.message_writer.store(Job::Seen(post)).await?;
         }

@@ -85,7 +85,7 @@ impl<'a> Sweep<'a> {
         match longest(staying).await.filter(|&kept_s| kept_s < age_s) {
             Some(kept_s) if longest(going).await > Some(kept_s) => Err(FileError::NotCopied(format!(
                 "those that stay keep files for only {} days, so older ones would be lost. List one that keeps \
-                 more, or give them up with --anyway",
+                 more, or choose to give them up (--anyway)",
                 kept_s / 86_400
             )).into()),
             _ => Ok(()),
@@ -298,8 +298,8 @@ fn check_not_servers(view: &View, mut relays: Vec<Server>) -> Result<()> {
         return Ok(());
     }
     Err(FileError::NotCopied(format!(
-        "these relays are also servers of files: {}. Finish `moot servers set` without them, and then give \
-         `moot relays retire`. If they are to go on as servers, give that with --anyway",
+        "these relays are also servers of files: {}. Finish a change of servers without them (`moot servers set`), and then \
+         retire them (`moot relays retire`). If they are to go on as servers, choose to retire them all the same (--anyway)",
         names(&relays).join(", ")
     ))
     .into())

@@ -66,7 +66,7 @@ impl Community {
             }
         };
         tokio::select! {
-            fetched = self.fetch_gaps(channel, &gaps, &mut reached, &note) => {
+            fetched = self.fetch_gaps(channel, &gaps, usize::MAX, &mut reached, &note) => {
                 _ = fetched.inspect_err(|error| tracing::debug!("cannot look for reactions: {error}"));
             }
             () = stall => {}

@@ -100,6 +100,8 @@ pub enum DeviceCall {
     },
     /// The member has come to this device, or is leaving it.
     SyncDevices,
+    /// Tells the other devices that this one is about to lose the account. It deletes nothing.
+    SigningOut,
     /// Says whether this connection is out of sight. While all are, the app does not look for unread channels.
     Hide {
         on: bool,
@@ -216,6 +218,10 @@ pub enum ChatCall {
         role: Id<RoleId>,
         on: bool,
     },
+    /// Gives up a private channel that is no role's. It is in `Community.picks`, under its own id, until a steward has answered.
+    LeaveChannel {
+        channel: Id<ChannelId>,
+    },
 }
 
 #[derive(Debug, Deserialize, TS)]
@@ -267,6 +273,8 @@ pub enum ReadCall {
     Unsearched {
         channel: Option<Id<ChannelId>>,
         fetch: bool,
+        /// Fetches only about so many messages of each channel, the newest that are lacking.
+        most: Option<usize>,
     },
     /// What an export of one channel or conversation has, or else one of all the channels that the member is in.
     ExportIndex {
@@ -322,6 +330,8 @@ pub enum ReadCall {
     Audit {
         by: Option<Id<MemberKey>>,
         void_only: bool,
+        /// Leaves out the admissions, leaves and changes of key that count.
+        decisions_only: Option<bool>,
         offset: usize,
         limit: usize,
     },

@@ -254,6 +254,7 @@ pub struct MemberRole {
 
 /// Names are chosen freely and may repeat. Only the key says who someone is.
 #[derive(Debug, Clone, PartialEq, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
 pub struct Person {
     pub key: Id<MemberKey>,
     pub name: String,
@@ -263,6 +264,11 @@ pub struct Person {
     pub colour: Option<u32>,
     /// Their member roles.
     pub roles: Vec<Id<RoleId>>,
+    pub banned: bool,
+    /// The name could be taken for another member's, so show the start of the key beside it.
+    pub confusable: bool,
+    /// The name looks like that of someone senior, or claims a staff title that they lack.
+    pub imitates_staff: bool,
 }
 
 #[derive(Debug, Serialize, TS)]
@@ -271,7 +277,6 @@ pub struct Member {
     #[serde(flatten)]
     pub person: Person,
     pub present: bool,
-    pub banned: bool,
     /// A ban hides all that they posted.
     pub purged: bool,
     /// A pardon has left their earlier posts hidden.

@@ -113,6 +113,8 @@ pub struct AuditEntry {
     pub as_owner: bool,
     pub kind: &'static str,
     pub summary: String,
+    /// The tags in `summary` that follow a name which nobody else has.
+    pub needless_tags: Vec<String>,
     pub reason: Option<String>,
     pub counts: bool,
     /// Why it does not count.

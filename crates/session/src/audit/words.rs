@@ -113,7 +113,14 @@ pub(super) fn summary(view: &View, roles: &[Role], action: &Action) -> (&'static
 fn changes(view: &View, edits: &[Edit]) -> Vec<String> {
     // A community that begins in the present format has not changed it.
     let is_told = |edit: &&Edit| edits.len() == 1 || edit.field != Extension::SWITCHED.field();
-    let mut changes: Vec<_> = edits.iter().filter(is_told).map(|edit| change(view, edit)).collect();
+    let is_made = |id| edits.iter().any(|edit| edit.field == Field::InviteKey(id));
+    let word = |edit: &Edit| match (edit.field, &edit.value) {
+        (Field::InviteNeedsApproval(id), Value::Flag(true)) if !is_made(id) => {
+            format!("made invite {id:.8} need approval")
+        }
+        _ => change(view, edit),
+    };
+    let mut changes: Vec<_> = edits.iter().filter(is_told).map(word).collect();
     changes.dedup();
     changes
 }
@@ -193,6 +200,28 @@ pub(super) fn setting_changes(view: &View, settings: &[(Field, Setting)]) -> Vec
         Edit { field: *field, value }
     };
     changes(view, &Vec::from_iter(settings.iter().map(edit)))
+}
+
+/// One of [`setting_changes`] as a step to take: "deleted #hall" becomes "Delete #hall."
+pub(super) fn as_order(change: &str) -> String {
+    let (past, rest) = change.split_once(' ').unwrap_or((change, ""));
+    let verb = match past {
+        "began" => "begin",
+        "gave" => "give",
+        "kept" => "keep",
+        "made" => "make",
+        "notified" => "notify",
+        "pinned" => "pin",
+        "stopped" => "stop",
+        "unpinned" => "unpin",
+        "withdrew" => "withdraw",
+        "accepted" | "blocked" | "ended" | "exempted" | "limited" | "opened" | "reopened"
+        | "switched" | "unblocked" => past.trim_end_matches("ed"),
+        _ => past.strip_suffix('d').unwrap_or(past),
+    };
+    let mut order = format!("{verb} {rest}.");
+    order.get_mut(..1).into_iter().for_each(str::make_ascii_uppercase);
+    order
 }
 
 fn change(view: &View, Edit { field, value }: &Edit) -> String {

@@ -13,7 +13,7 @@ use super::Roster;
 use crate::api::{self, Id, Permission, Person, to_ms};
 use crate::limits::QUOTE_CHARS;
 use crate::timeline::Post;
-use crate::{names, staff};
+use crate::{label, names, staff};
 
 const PERMISSIONS: [(Permission, Permissions); 12] = [
     (Permission::Admit, Permissions::ADMIT),
@@ -67,8 +67,14 @@ impl Describer {
         let colour =
             self.roles.iter().find(|known| Some(known.id) == role).and_then(|role| role.colour);
         let roles = self.view.roles_of(key).into_iter().map(Id).collect();
+        let namesake = self.roster.namesake(key, &name);
         Person {
             key: Id(key),
+            banned: log.is_banned(key),
+            // A name with a # could pass for another's name and tag.
+            confusable: namesake.is_some() || name.contains('#') || label::is_blank(&name),
+            imitates_staff: namesake.is_some_and(|other| log.rank(other) > rank)
+                || rank == Rank::MEMBER && self.roster.claims_title(&name),
             name,
             rank: rank.0,
             role: title(&self.roles, rank, role),
@@ -82,6 +88,19 @@ impl Describer {
         self.named(key, listed.unwrap_or_else(|| names::account(&self.view, key).name))
     }
 
+    /// The tags in a sentence about `targets` that a reader can do without, since the names before them are unmistakable.
+    pub fn needless_tags(&self, sentence: &str, targets: &[MemberKey]) -> Vec<String> {
+        let is_needless = |tag: &&str| {
+            let Ok(start) = hex::FromHex::from_hex(tag) else { return false };
+            let listed = self.roster.labelled_as(start);
+            let meant = listed.chain(targets.iter().copied().filter(|it| it.0.starts_with(&start)));
+            let mut meant = meant.map(|key| self.named(key, names::account(&self.view, key).name));
+            meant.next().is_some_and(|it| !it.confusable) && meant.all(|it| !it.confusable)
+        };
+        let tags = sentence.split('#').skip(1).filter_map(|rest| rest.get(..8));
+        tags.filter(is_needless).map(str::to_owned).collect()
+    }
+
     pub fn member(&self, member: &Member) -> api::Member {
         let log = self.view.authority();
         let first_at = log.admissions(Scope::Community, member.key).first().map(|event| event.at());
@@ -90,7 +109,6 @@ impl Describer {
             person: self
                 .named(member.key, self.roster.name_of(member.key).unwrap_or(&member.name).into()),
             present: log.is_member(Scope::Community, member.key),
-            banned: log.is_banned(member.key),
             purged: self.view.is_purged(member.key),
             pardoned: !log.is_banned(member.key)
                 && last_removal.is_some_and(|removal| removal.event.action().is_ban()),

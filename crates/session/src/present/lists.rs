@@ -152,6 +152,7 @@ pub fn entries(now: &Describer, entries: Vec<audit::Entry>) -> Vec<api::AuditEnt
         under: entry.under.and_then(grant),
         as_owner: entry.as_owner,
         kind: entry.kind,
+        needless_tags: now.needless_tags(&entry.summary, &entry.targets),
         summary: entry.summary,
         reason: entry.reason,
         counts: entry.counts,

@@ -4,6 +4,7 @@ mod batch;
 mod channel_list;
 mod describe;
 pub mod lists;
+mod namesakes;
 mod roster;
 pub mod state;
 

@@ -4,13 +4,14 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use folkmoot_client::{Listing, Member, Role, View};
+use folkmoot_client::{Listing, Member, Role, View, look_of};
 use folkmoot_protocol::authority::{MemberSet, Moment};
 use folkmoot_protocol::control::{Action, Field};
-use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::ids::{MemberKey, PublicKey, Scope};
 use imbl::{OrdMap, OrdSet};
 
 use super::describe;
+use super::namesakes::{Namesakes, claims_title};
 use crate::label::unaccented;
 use crate::staff;
 
@@ -60,6 +61,9 @@ pub struct Roster {
     pub renamings: u64,
     sorted: OrdSet<Arc<Listed>>,
     by_key: OrdMap<MemberKey, Arc<Listed>>,
+    namesakes: Namesakes,
+    /// The looks of the staff roles' names.
+    titles: Vec<String>,
     /// Those whose names are under a key that has not come.
     unnamed: OrdSet<MemberKey>,
     source: Option<Source>,
@@ -107,14 +111,17 @@ impl Roster {
         let (log, roles) = (view.authority(), staff::roles(view));
         match keys {
             Some(keys) => keys.iter().for_each(|key| self.remove(key)),
-            None => (self.sorted, self.by_key, self.unnamed) = Default::default(),
+            None => (self.sorted, self.by_key, self.namesakes, self.unnamed) = Default::default(),
         }
         for member in listing.members {
             let listed = Arc::new(Listed::new(member, &roles));
             self.by_key.insert(listed.member.key, listed.clone());
+            self.namesakes.insert(&listed.member);
             self.sorted.insert(listed);
         }
         self.unnamed.extend(listing.unnamed);
+        let titles = roles.iter().map(|role| role.name.as_str()).chain(["owner", "staff"]);
+        self.titles = titles.map(look_of).collect();
         self.source = Some(Source {
             moment: log.moment(),
             members: log.member_set(Scope::Community),
@@ -127,6 +134,7 @@ impl Roster {
     fn remove(&mut self, key: &MemberKey) {
         self.unnamed.remove(key);
         if let Some(listed) = self.by_key.remove(key) {
+            self.namesakes.remove(&listed.member);
             self.sorted.remove(&listed);
         }
     }
@@ -134,6 +142,22 @@ impl Roster {
     /// By rank, role and name.
     pub fn members(&self) -> impl Iterator<Item = &Listed> {
         self.sorted.iter().map(Arc::as_ref)
+    }
+
+    /// The most senior member, other than `key`, whose name looks like `name`.
+    pub fn namesake(&self, key: MemberKey, name: &str) -> Option<MemberKey> {
+        self.namesakes.senior(key, name)
+    }
+
+    /// Whether `name` has the title of some staff role in it.
+    pub fn claims_title(&self, name: &str) -> bool {
+        claims_title(name, &self.titles)
+    }
+
+    /// The members whose keys begin with the same four bytes as `key`, which are all that a label has.
+    pub fn labelled_as(&self, key: [u8; 4]) -> impl Iterator<Item = MemberKey> {
+        let first = PublicKey(std::array::from_fn(|at| *key.get(at).unwrap_or(&0)));
+        self.by_key.range(first..).map(|it| *it.0).take_while(move |it| it.0.starts_with(&key))
     }
 
     pub fn name_of(&self, key: MemberKey) -> Option<&str> {

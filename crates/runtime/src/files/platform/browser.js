@@ -6,6 +6,9 @@ const MOST_IN_MEMORY = 8 << 20;
 /** How long a tab has to save a file that it was lent. */
 const LENT_MS = 10 * 60_000;
 
+/** A browser does not say why a request has failed. */
+const UNREACHED = "it cannot be reached";
+
 /** Deletes what an earlier worker left. If that fails, the next one tries again. */
 export async function clearScratch() {
   const root = await navigator.storage.getDirectory();
@@ -74,7 +77,9 @@ export class Exchange {
   async ask() {
     const { method, url, headers, stop } = this;
     const quietly = { cache: "no-store", credentials: "omit", referrerPolicy: "no-referrer" };
-    const response = await fetch(url, { method, headers, signal: stop.signal, ...quietly });
+    const response = await fetch(url, { method, headers, signal: stop.signal, ...quietly }).catch(() => {
+      throw new Error(UNREACHED);
+    });
     this.reader = response.body?.getReader();
     return [response.status, response.headers.get("x-reason")];
   }
@@ -90,7 +95,7 @@ export class Exchange {
     // An answer is held in memory, so a long one is not waited for.
     request.onprogress = ({ loaded }) => loaded > 1 << 16 && request.abort();
     request.onloadend = () => {
-      if (!request.status) return answer.reject(new Error("the browser does not say why"));
+      if (!request.status) return answer.reject(new Error(UNREACHED));
       this.reader = new Blob([request.response]).stream().getReader();
       answer.resolve([request.status, /^x-reason: (.*)\r/m.exec(request.getAllResponseHeaders())?.[1]]);
     };
