@@ -171,11 +171,11 @@ test("a search finds recent messages unasked, says what it has left out, and sea
   world,
 }) => {
   const { ada, bede } = await withLog(world);
-  await writeSlowly(ada, 0, 300);
+  await writeSlowly(ada, 0, 600);
   const panel = bede.page.getByRole("complementary", { name: "Search" });
   await bede.button("Search").click();
-  await bede.page.getByRole("searchbox").fill("Entry 290");
-  await expect(panel.getByRole("button", { name: "Entry 290" })).toBeVisible();
+  await bede.page.getByRole("searchbox").fill("Entry 590");
+  await expect(panel.getByRole("button", { name: "Entry 590" })).toBeVisible();
   await expect(panel).toContainText("have not been searched yet");
   await bede.page.getByRole("searchbox").fill("Entry 77");
   await expect(panel).toContainText("No match so far");
