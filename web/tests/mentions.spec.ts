@@ -11,7 +11,7 @@ test("a name that is typed, and not picked from the list, is a mention too", asy
 test("a completed name that has been deleted is not mentioned by a longer one", async ({ world }) => {
   const [ada, , anabel] = await world.community("Ada", "Ana", "Anabel");
   await ada.box.pressSequentially("@An");
-  await ada.page.getByRole("option", { name: /^Ana / }).click();
+  await ada.page.getByRole("option", { name: "Ana", exact: true }).click();
   await expect(ada.box).toHaveValue("@Ana ");
   await ada.box.press("Backspace");
   await ada.box.pressSequentially("bel about the surprise");

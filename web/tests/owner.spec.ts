@@ -69,8 +69,8 @@ test("a new identity takes the community back from a thief", async ({ world }) =
   await inspect(ada, "take-over");
   await ada.button("See what is undone").click();
   await expect(ada.page.getByRole("checkbox")).toHaveCount(2);
-  await expect(ada.dialog).toContainText(/lose a role or a private channel.*Cy/);
-  await ada.page.getByRole("dialog").getByText("Dot", { exact: true }).click();
+  await expect(ada.dialog).toContainText(new RegExp(`lose a role or a private channel.*${cy.key.slice(0, 6)}`));
+  await ada.page.getByRole("dialog").getByText(dot.key.slice(0, 4)).click();
   await inspect(ada, "fallout");
   await ada.submit("Take over");
 

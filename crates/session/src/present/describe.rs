@@ -67,12 +67,13 @@ impl Describer {
         let colour =
             self.roles.iter().find(|known| Some(known.id) == role).and_then(|role| role.colour);
         let roles = self.view.roles_of(key).into_iter().map(Id).collect();
-        let namesake = self.roster.namesake(key, &name);
+        let is_blank = label::is_blank(&name);
+        let namesake = self.roster.namesake(key, &name).filter(|_| !is_blank);
         Person {
             key: Id(key),
             banned: log.is_banned(key),
             // A name with a # could pass for another's name and tag.
-            confusable: namesake.is_some() || name.contains('#') || label::is_blank(&name),
+            confusable: namesake.is_some() || name.contains('#') || is_blank,
             imitates_staff: namesake.is_some_and(|other| log.rank(other) > rank)
                 || rank == Rank::MEMBER && self.roster.claims_title(&name),
             name,
