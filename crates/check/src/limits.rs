@@ -37,3 +37,6 @@ pub const LEAST_TELLTALE_BYTES: usize = 8;
 
 /// How far a message's date is believed. Clients set their clocks by the relays, which tell whole seconds.
 pub const CLOCK_ERROR: Time = 2 * SECOND;
+
+/// How many clients' folds one process reads at a time. One that is in pages is then all in memory.
+pub const FOLDS_AT_ONCE: usize = 8;

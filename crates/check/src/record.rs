@@ -1,12 +1,15 @@
 //! What one process hands to the judge: histograms for the many deliveries that went well, and the rest in full.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use folkmoot_protocol::authority::Authority;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::belief::Belief;
 use crate::histogram::{Coarse, Code, Fine};
-use crate::limits::WINDOW;
+use crate::limits::{FOLDS_AT_ONCE, WINDOW};
 use crate::promise::Tally;
 use crate::recorder::{
     Bytes, Epochs, FirstCopies, FirstFolded, Gap, Presence, Publication, Run, Sample, Sent,
@@ -31,7 +34,8 @@ pub struct Record {
 }
 
 impl Record {
-    pub fn reduce(stage: &Stage, recorders: Vec<Recorder>) -> Self {
+    pub fn reduce(stage: &Stage, mut recorders: Vec<Recorder>) -> Self {
+        read_folds(&mut recorders);
         let mut first_folded = FirstFolded::default();
         recorders.iter().for_each(|recorder| first_folded.add(stage, recorder.knowledge()));
         let mut record = Self::default();
@@ -61,6 +65,28 @@ impl Record {
     pub fn from_bytes(bytes: &[u8]) -> postcard::Result<Self> {
         postcard::from_bytes(bytes)
     }
+}
+
+/// Reads each fold that was left for later, and once only, however many clients share it.
+fn read_folds(recorders: &mut [Recorder]) {
+    let mut folds = BTreeMap::new();
+    for (index, recorder) in recorders.iter_mut().enumerate() {
+        for (at, life, fold) in std::mem::take(&mut recorder.folds) {
+            let (_, holders) = folds.entry(Arc::as_ptr(&fold)).or_insert((fold, Vec::new()));
+            holders.push((index, at, life));
+        }
+    }
+    let folds = Vec::from_iter(folds.into_values());
+    let batch = folds.len().div_ceil(FOLDS_AT_ONCE);
+    let read = |(fold, holders): (Arc<Authority>, _)| (Belief::of(0, 0, &fold), holders);
+    let read: Vec<(_, Vec<_>)> = folds.into_par_iter().with_min_len(batch).map(read).collect();
+    let mut beliefs = Vec::from_iter(read.into_iter().flat_map(|(belief, holders)| {
+        holders
+            .into_iter()
+            .map(move |(index, at, life)| (index, Belief { at, life, ..belief.clone() }))
+    }));
+    beliefs.sort_by_key(|(_, belief)| (belief.at, belief.life));
+    beliefs.into_iter().for_each(|(index, belief)| recorders[index].add_belief(belief));
 }
 
 /// What is kept of one client.

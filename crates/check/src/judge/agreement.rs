@@ -63,7 +63,7 @@ fn rollbacks(case: &Case<'_>, witness: &Witness, firm: &Events, tally: &mut Tall
     let beliefs = witness.beliefs.array_windows();
     for [before, after] in beliefs.filter(|[a, b]| remembers((a.life, a.at), (b.life, b.at))) {
         if let (Some(had), Some(has)) = (case.under(&before.heads), case.under(&after.heads)) {
-            let lost = had.intersection(firm).find(|&event| !has.contains(event));
+            let lost = had.difference(&has).find(|&event| firm.contains(event));
             tally.check(Promise::NoRollback, lost.is_none(), || {
                 let lost = lost.map(|event| case.name(event)).unwrap_or_default();
                 format!("by {} s account {account} had forgotten event {lost}", seconds(after.at))

@@ -3,15 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use folkmoot_protocol::control::{Action, ControlEvent};
 use folkmoot_protocol::ids::{MemberKey, Scope};
 
+use super::Events;
 use crate::{Short, short};
-
-/// A set of events, by their numbers in the log.
-pub type Events = FixedBitSet;
 
 /// Events are numbered parents first. One whose past was never published in full is left out.
 #[derive(Debug, Default)]
@@ -25,12 +22,14 @@ pub struct Log {
     reigns: BTreeMap<usize, MemberKey>,
     /// The genesis and every rotation, each with its scope and height.
     rotations: BTreeMap<usize, (Scope, u32)>,
+    /// A scope's rotations of each height.
+    by_height: BTreeMap<Scope, BTreeMap<u32, Vec<usize>>>,
 }
 
 impl Log {
     pub fn new(events: impl IntoIterator<Item = ControlEvent>) -> Self {
         let mut ready: Vec<ControlEvent> = events.into_iter().collect();
-        let (mut log, size) = (Self::default(), ready.len());
+        let mut log = Self::default();
         let mut waiting: HashMap<Short, Vec<ControlEvent>> = HashMap::default();
         while let Some(event) = ready.pop() {
             let mut parents = event.parents().iter().map(|parent| short(&parent.0));
@@ -38,15 +37,15 @@ impl Log {
                 waiting.entry(parent).or_default().push(event);
             } else {
                 ready.extend(waiting.remove(&short(&event.id().0)).unwrap_or_default());
-                log.push(event, size);
+                log.push(event);
             }
         }
         log
     }
 
-    fn push(&mut self, event: ControlEvent, size: usize) {
+    fn push(&mut self, event: ControlEvent) {
         let number = self.events.len();
-        let mut past = Events::with_capacity(size);
+        let mut past = Events::default();
         for parent in event.parents() {
             let parent = self.numbers[&short(&parent.0)];
             past.union_with(&self.pasts[parent]);
@@ -55,9 +54,12 @@ impl Log {
         match *event.action() {
             Action::Genesis { .. } => _ = self.rotations.insert(number, (Scope::Community, 0)),
             Action::Rotate { scope, .. } => {
-                let earlier = self.rotations(scope).filter(|&rotation| past.contains(rotation));
-                let height = earlier.map(|rotation| self.height(rotation)).max().unwrap_or(0);
-                self.rotations.insert(number, (scope, height + 1));
+                let heights = self.by_height.entry(scope).or_default();
+                let reached =
+                    heights.iter().rfind(|(_, at)| at.iter().any(|&it| past.contains(it)));
+                let height = reached.map_or(0, |(&height, _)| height) + 1;
+                heights.entry(height).or_default().push(number);
+                self.rotations.insert(number, (scope, height));
             }
             _ => {}
         }
@@ -102,7 +104,7 @@ impl Log {
 
     /// These events and their pasts.
     pub fn closure(&self, heads: impl IntoIterator<Item = usize>) -> Events {
-        let mut events = Events::with_capacity(self.pasts.first().map_or(0, Events::len));
+        let mut events = Events::default();
         for head in heads {
             events.union_with(&self.pasts[head]);
             events.insert(head);
