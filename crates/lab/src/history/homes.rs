@@ -1,6 +1,7 @@
 //! What each member has on disk when a run begins: the log up to some epoch, and the keys gathered by then.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -8,9 +9,13 @@ use folkmoot_client::{Write, keyring_writes};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::Unverified;
+use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::keys::{EpochSecret, Keyring, Opening, Piece, PieceName};
-use rand::Rng;
+use folkmoot_runtime::driver::Storage;
+use folkmoot_runtime::{Sqlite, lab};
+use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 
 use super::{Folder, Past};
@@ -23,7 +28,12 @@ pub(super) type KeysFile = (Vec<(EventId, EpochSecret)>, Vec<Box<[u8]>>);
 pub struct Home {
     /// Folds of one history share nearly all their memory.
     pub log: Arc<Authority>,
+    /// The epochs before its last. All who were last online together have the same ones, and share their memory too.
+    pub earlier_keys: Keyring,
+    /// Its last epoch, its cohorts and any request key.
     pub keys: Vec<Write>,
+    /// For a member who shares nothing, a store with the log and the earlier keys.
+    original: Option<PathBuf>,
 }
 
 #[derive(Debug)]
@@ -33,12 +43,15 @@ pub struct Homes {
 }
 
 impl Homes {
+    /// The stores that homes are copied from are left in `scratch`.
     pub fn load(
         folder: Folder<'_>,
         plan: &Plan,
         past: &Past,
         members: &[MemberNo],
+        scratch: &Path,
     ) -> anyhow::Result<Self> {
+        lab::use_one_key_for_folds();
         let last_epoch = |member: MemberNo| match plan.members[member as usize].origin {
             Origin::Online => Some(past.log_lengths.len() - 1),
             Origin::Offline { missed_epochs } => {
@@ -46,21 +59,38 @@ impl Homes {
             }
             Origin::New | Origin::Gone => None,
         };
-        let members = Vec::from_iter(members.iter().filter_map(|&m| Some((m, last_epoch(m)?))));
-        let logs = logs(folder, past, members.iter().map(|&(_, epoch)| epoch).collect())?;
+        let mut by_epoch = BTreeMap::<usize, Vec<MemberNo>>::new();
+        for (member, epoch) in members.iter().filter_map(|&it| Some((it, last_epoch(it)?))) {
+            by_epoch.entry(epoch).or_default().push(member);
+        }
+        let logs = logs(folder, past, by_epoch.keys().copied().collect())?;
         let (secrets, pieces) = KeysFile::from_bytes(&std::fs::read(folder.keys())?)?;
         let pieces = pieces.into_par_iter().map(|bytes| Piece::new(&bytes));
         let pieces = pieces.map(|piece| (piece.name(), piece)).collect();
-        let homes = members.into_par_iter().map(|(member, epoch)| {
-            let log = logs[&epoch].clone();
-            let mut keyring = keyring(plan, past, member, &log, &secrets[..=epoch], &pieces)?;
-            Ok((member, Home { log, keys: keyring_writes(&mut keyring) }))
+
+        let homes = by_epoch.into_par_iter().map(|(epoch, members)| {
+            let (log, last) = (&logs[&epoch], secrets[epoch].0);
+            let mut earlier_keys = earlier_keys(plan, log, &secrets[..epoch])?;
+            let writes = keyring_writes(&mut earlier_keys);
+            let is_unshared = |&member: &MemberNo| plan.members[member as usize].unshared;
+            let original = scratch.join(format!("epoch-{epoch}"));
+            if members.iter().any(is_unshared) {
+                make_original(&original, past.address(), log, writes)?;
+            }
+            let home = |member: MemberNo| {
+                let me = past.address().member_key(&plan.seed().identity(member));
+                let keys = own_keys(&me, log, earlier_keys.clone(), last, &pieces)
+                    .with_context(|| format!("account {member}"))?;
+                let (log, earlier_keys) = (log.clone(), earlier_keys.clone());
+                let original = is_unshared(&member).then(|| original.clone());
+                Ok((member, Home { log, earlier_keys, keys, original }))
+            };
+            members.into_par_iter().map(home).collect::<anyhow::Result<Vec<_>>>()
         });
-        let empty = Arc::new(Authority::new(past.address().community));
-        Ok(Self {
-            empty: Home { log: empty, keys: Vec::new() },
-            homes: homes.collect::<anyhow::Result<_>>()?,
-        })
+        let homes = homes.collect::<anyhow::Result<Vec<_>>>()?.into_iter().flatten().collect();
+        let log = Arc::new(Authority::new(past.address().community));
+        let (earlier_keys, keys, original) = Default::default();
+        Ok(Self { empty: Home { log, earlier_keys, keys, original }, homes })
     }
 
     pub fn of(&self, member: MemberNo) -> &Home {
@@ -70,6 +100,48 @@ impl Homes {
     pub fn empty(&self) -> &Home {
         &self.empty
     }
+}
+
+impl Home {
+    /// Fills the community's folder of a member who shares nothing.
+    pub fn store(
+        &self,
+        folder: &Path,
+        identity: &SecretKey,
+        address: &Address,
+    ) -> anyhow::Result<()> {
+        let original = self.original.as_deref().context("this member has no store")?;
+        lab::copy_store(address.community, (original, &maker()), (folder, identity))?;
+        write(folder, identity, address, self.keys.iter().cloned())
+    }
+}
+
+/// Whose the original stores are.
+fn maker() -> SecretKey {
+    SecretKey::from_seed(&Secret([0; 32]))
+}
+
+fn make_original(
+    folder: &Path,
+    address: &Address,
+    log: &Authority,
+    keys: Vec<Write>,
+) -> anyhow::Result<()> {
+    write(folder, &maker(), address, log.events().cloned().map(Write::Control).chain(keys))?;
+    // This saves the fold, as a member's earlier starts would have.
+    write(folder, &maker(), address, [])
+}
+
+fn write(
+    folder: &Path,
+    identity: &SecretKey,
+    address: &Address,
+    writes: impl IntoIterator<Item = Write>,
+) -> anyhow::Result<()> {
+    let (mut sqlite, _) = Sqlite::open(folder, identity, address, |_| {})?;
+    writes.into_iter().for_each(|write| sqlite.write(write));
+    sqlite.commit();
+    Ok(sqlite.close()?)
 }
 
 /// The log as it stood just after each of these epochs began.
@@ -89,32 +161,39 @@ fn logs(
     Ok(epochs.into_iter().map(fold).collect())
 }
 
-/// A member has opened the last of `secrets` through its own cohorts, and each earlier one if it was online then. Staff also
-/// have the request keys.
-fn keyring(
+/// A member has opened those of the epochs during which it was online.
+fn earlier_keys(
     plan: &Plan,
-    past: &Past,
-    member: MemberNo,
     log: &Authority,
     secrets: &[(EventId, EpochSecret)],
-    pieces: &HashMap<PieceName, Piece>,
 ) -> anyhow::Result<Keyring> {
-    let me = past.address().member_key(&plan.seed().identity(member));
-    let ((last, _), earlier) = secrets.split_last().context("the history has no epoch")?;
-    let mut keyring = Keyring::default();
-    let opening = keyring.open(&me, log, *last, pieces);
-    ensure!(matches!(opening, Opening::Opened(_)), "account {member} has no key: {opening:?}");
-
     let online = plan.scenario.population.online_fraction.at(0.0);
-    let mut rng = plan.seed().rng("epochs online", member.into());
-    for (epoch, secret) in earlier.iter().filter(|_| rng.random_bool(online)) {
+    let mut rng = plan.seed().rng("epochs online", secrets.len() as u64);
+    let mut keyring = Keyring::default();
+    for (epoch, secret) in
+        secrets.choose_multiple(&mut rng, (online * secrets.len() as f64).round() as usize)
+    {
         keyring.accept(log, *epoch, secret)?;
     }
+    keyring.survey(log, &[]);
+    Ok(keyring)
+}
+
+/// It has opened its last epoch through its own cohorts. Staff also have the request key.
+fn own_keys(
+    me: &SecretKey,
+    log: &Authority,
+    mut keyring: Keyring,
+    last: EventId,
+    pieces: &HashMap<PieceName, Piece>,
+) -> anyhow::Result<Vec<Write>> {
+    let opening = keyring.open(me, log, last, pieces);
+    ensure!(matches!(opening, Opening::Opened(_)), "it has no key: {opening:?}");
     if log.has_powers(me.public())
         && let Some((_, renewal)) = log.renewals().next()
-        && let Some(key) = pieces.get(&renewal.piece).and_then(|piece| renewal.open(&me, piece))
+        && let Some(key) = pieces.get(&renewal.piece).and_then(|piece| renewal.open(me, piece))
     {
         keyring.learn_request_key(log, key);
     }
-    Ok(keyring)
+    Ok(keyring_writes(&mut keyring))
 }

@@ -5,6 +5,7 @@ use folkmoot_protocol::authority::Verdict;
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::keys::{Keyring, SignedHeader};
+use folkmoot_runtime::Sqlite;
 
 use super::schedule::{Change, Schedule};
 use super::*;
@@ -99,10 +100,10 @@ fn a_member_starts_with_the_keys_of_the_times_that_it_was_online() {
     let (plan, folder) = (aged_village(), tempfile::tempdir().unwrap());
     let past = build(&plan, UNTIL, Folder(folder.path())).unwrap();
     let all = Vec::from_iter(0..plan.members.len() as MemberNo);
-    let homes = Homes::load(Folder(folder.path()), &plan, &past, &all).unwrap();
+    let homes = Homes::load(Folder(folder.path()), &plan, &past, &all, folder.path()).unwrap();
     let (mut held, mut passed) = (0, 0);
     for (number, member) in (0..).zip(&plan.members) {
-        let Home { log, keys } = homes.of(number);
+        let home @ Home { log, earlier_keys, keys, .. } = homes.of(number);
         let missed = match member.origin {
             Origin::Online => 0,
             Origin::Offline { missed_epochs } => missed_epochs as usize,
@@ -116,8 +117,19 @@ fn a_member_starts_with_the_keys_of_the_times_that_it_was_online() {
             Write::Put { key, value } => (key, value),
             other => panic!("{other:?}"),
         }));
-        let stored = records.iter().map(|(key, value)| keyring_record(key, value).unwrap());
-        let keyring = Keyring::restore(stored, log);
+        let identity = plan.seed().identity(number);
+        let saved = if member.unshared {
+            let store = folder.path().join(number.to_string());
+            home.store(&store, &identity, past.address()).unwrap();
+            let (sqlite, saved) = Sqlite::open(&store, &identity, past.address(), |_| {}).unwrap();
+            sqlite.close().unwrap();
+            assert_eq!(saved.log.held(), log.held());
+            saved
+        } else {
+            Saved { keyring: earlier_keys.clone(), ..Saved::new(log.clone(), records) }
+        };
+        let stored = saved.records.iter().map(|(key, value)| keyring_record(key, value).unwrap());
+        let keyring = saved.keyring.clone().resume(stored, log);
         assert!(keyring.secret(log.epoch(Scope::Community).unwrap()).is_some());
         assert_eq!(keyring.known_epochs(), 72 - missed, "it has followed every link");
         if log.renewals().next().is_some() && !log.has_powers(past.members[number as usize]) {
@@ -128,10 +140,8 @@ fn a_member_starts_with_the_keys_of_the_times_that_it_was_online() {
         held += log.rotation_ids(Scope::Community).filter_map(|id| keyring.secret(id)).count() - 1;
         passed += 70 - missed;
 
-        let (identity, name) = (plan.seed().identity(number), String::new());
-        let setup = Setup { identity, name, seed: [0; 32], steward: false };
+        let setup = Setup { identity, name: String::new(), seed: [0; 32], steward: false };
         let now = Now { unix_ms: UNTIL * 1000, elapsed: <_>::default() };
-        let saved = Saved::new(log.clone(), records);
         let view = Client::open(now, setup, past.address().clone(), saved).unwrap().view();
         assert!(view.is_switched());
         assert_eq!(view.name(), "Lab Commons");

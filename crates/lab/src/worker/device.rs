@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use folkmoot_client::{Arrival, Client, Now, Saved, Write};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::ids::MessageId;
+use folkmoot_protocol::keys::Keyring;
 use folkmoot_protocol::message::Message;
 use folkmoot_runtime::driver::{Handle, Memory, Sink, Storage};
 use folkmoot_runtime::session::timeline::Update;
@@ -17,7 +18,6 @@ use super::app::App;
 use super::marks::Marks;
 use super::witness::Witness;
 use crate::heap::uncharged;
-use crate::history;
 use crate::plan::{MemberNo, member_name};
 
 /// Messages on their way to the disk. It announces posts, and the recorder wants the messages behind them.
@@ -84,6 +84,7 @@ pub struct Device {
     homes: u32,
     /// What a member who shares has in place of that.
     log: Arc<Authority>,
+    earlier_keys: Keyring,
     memory: Memory,
     pub marks: Marks,
     /// The home has yet to be given those.
@@ -100,6 +101,7 @@ impl Device {
             home: None,
             homes: 0,
             log: worker.homes.empty().log.clone(),
+            earlier_keys: Keyring::default(),
             memory: Memory::default(),
             marks: Marks::default(),
             lacks_marks: false,
@@ -115,34 +117,27 @@ impl Device {
     /// Goes back to how it was at the start.
     pub fn restore(&mut self, witness: &Witness) -> anyhow::Result<()> {
         self.wipe()?;
-        let (run, history::Home { log, keys }) =
-            (&self.worker.run, self.worker.homes.of(self.member));
-        if log.genesis().is_none() {
+        let (run, start) = (&self.worker.run, self.worker.homes.of(self.member));
+        if start.log.genesis().is_none() {
             return Ok(());
         }
         self.marks = Marks::at_start(run.plan.members[self.member as usize].origin, &run.past);
         (self.is_empty, self.lacks_marks) = (false, true);
-        witness.note(|recorder, _| keys.iter().for_each(|write| recorder.stored(write)));
+        witness.note(|recorder, _| start.keys.iter().for_each(|write| recorder.stored(write)));
         let Some(home) = &self.home else {
-            self.log = log.clone();
-            keys.iter().for_each(|write| self.memory.write(write.clone()));
+            (self.log, self.earlier_keys) = (start.log.clone(), start.earlier_keys.clone());
+            start.keys.iter().for_each(|write| self.memory.write(write.clone()));
             return Ok(());
         };
+        let address = run.past.address();
         uncharged(|| {
-            let (address, identity) = (run.past.address(), home.identity().key());
-            let folder = home.folder_of(address.community);
-            let (mut sqlite, _) = Sqlite::open(&folder, identity, address, |_| {})?;
-            log.events().for_each(|event| sqlite.write(Write::Control(event.clone())));
-            keys.iter().for_each(|write| sqlite.write(write.clone()));
-            sqlite.commit();
-            sqlite.close()?;
-            // This saves the fold, as the member's earlier starts would have.
-            Ok(Sqlite::open(&folder, identity, address, |_| {})?.0.close()?)
+            start.store(&home.folder_of(address.community), home.identity().key(), address)
         })
     }
 
     pub fn wipe(&mut self) -> anyhow::Result<()> {
         (self.log, self.memory) = (self.worker.homes.empty().log.clone(), Memory::default());
+        self.earlier_keys = Keyring::default();
         (self.marks, self.lacks_marks, self.is_empty) = (Marks::default(), false, true);
         let plan = &self.worker.run.plan;
         if plan.members[self.member as usize].unshared {
@@ -162,6 +157,7 @@ impl Device {
     /// For a member who shares.
     pub fn open_memory(&mut self) -> (Store, Saved) {
         let saved = Saved::new(self.log.clone(), self.memory.records());
+        let saved = Saved { keyring: self.earlier_keys.clone(), ..saved };
         (Store::Memory(std::mem::take(&mut self.memory)), saved)
     }
 

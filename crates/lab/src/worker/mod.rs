@@ -144,18 +144,25 @@ pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
     };
     let data = args.data.unwrap_or_else(std::env::temp_dir);
     std::fs::create_dir_all(&data)?;
+    let disks = tempfile::Builder::new().prefix("moot-lab-members-").tempdir_in(data)?;
     let worker = Arc::new(Worker {
         index: args.index,
         end: run.plan.troubles.last_moment(args.index).unwrap_or(run.plan.end()),
         readers_apart: args.readers > 0,
         stage: Arc::new(Stage::new(script::script(&run, &[]))),
-        homes: Homes::load(Folder(&run.args.history), &run.plan, &run.past, &members)?,
+        homes: Homes::load(
+            Folder(&run.args.history),
+            &run.plan,
+            &run.past,
+            &members,
+            disks.path(),
+        )?,
         shared: Shared::default(),
         network: Network::new(run.plan.clone(), run.args.relays.clone()),
         sockets: WebSockets::default(),
         cues: Cues::start(&run),
         insiders: Insiders::new(run.clone()),
-        disks: tempfile::Builder::new().prefix("moot-lab-members-").tempdir_in(data)?,
+        disks,
         steps: (0..run.plan.steps.len()).map(progress).collect(),
         not_run: Mutex::default(),
         late: 0.into(),

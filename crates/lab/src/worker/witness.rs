@@ -102,6 +102,15 @@ impl Witness {
         }
     }
 
+    /// A fold that is kept for `later` holds up no other member, but is still in its own member's memory.
+    pub fn believes(&self, client: &Client, later: bool) {
+        let view = client.view();
+        self.note(|recorder, now| match later {
+            true => recorder.believes_later(now, view.authority().clone()),
+            false => recorder.believes(now, view.authority()),
+        });
+    }
+
     /// Nothing is noted after this.
     pub fn close(&self) -> Option<Recorder> {
         self.0.recorder.lock().unwrap_or_else(PoisonError::into_inner).take()

@@ -54,7 +54,10 @@ pub(crate) struct FoldCache {
 impl FoldCache {
     pub(super) fn new(folder: &Path, state: &StateDatabase) -> Arc<Self> {
         let state = state.whereabouts();
-        let file = PageFile::new(folder, state.key.derive("folkmoot/1/fold-pages", &[]));
+        let key = state.key.derive("folkmoot/1/fold-pages", &[]);
+        #[cfg(feature = "lab")]
+        let key = super::lab::FOLD_KEY.get().cloned().unwrap_or(key);
+        let file = PageFile::new(folder, key);
         let shared = Shared { community: state.community, file, state, is_due: Notify::new() };
         Arc::new(Self {
             shared: Arc::new(shared),
