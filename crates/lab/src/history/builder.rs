@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::checkpoint::Warrant;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{
     Action, Admission, ControlEvent, Draft, Edit, Extension, Field, Permissions, Rank, SealedText,
@@ -25,9 +26,10 @@ use folkmoot_protocol::wire::ControlKey;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
+use super::offers::{self, Offers};
 use super::schedule::{Change, Schedule};
 use crate::plan::{MemberNo, OWNER, Plan, Standing, channel_id, member_name};
-use crate::scenario::Quorum;
+use crate::scenario::{Checkpoints, Quorum};
 
 const NOT_STAFF: &str = "`past_rotations_by` must name staff";
 
@@ -61,6 +63,7 @@ pub struct BuiltHistory {
     pub attested: Vec<Dated<Arc<ControlEvent>>>,
     /// Those who were admitted singly, each with the epoch whose secret it was sent.
     pub welcomed: Vec<Dated<(MemberNo, EventId)>>,
+    pub offers: Offers,
 }
 
 struct HistoryBuilder<'a> {
@@ -92,6 +95,14 @@ pub fn write(plan: &Plan, until: u64) -> anyhow::Result<BuiltHistory> {
     }
     for (turn, &moderator) in moderators.iter().enumerate() {
         builder.promote(in_turn(&seniors, turn), moderator)?;
+    }
+    let (checkpoints, base) = (plan.scenario.history.checkpoints(), offers::base_period(&schedule));
+    let liar = offers::liar(plan)?;
+    if let Some(liar) = liar {
+        builder.grant(OWNER, liar, Rank::ADMIN, Permissions::ADMIN)?;
+    }
+    if checkpoints != Checkpoints::Off {
+        builder.name_vouchers(&[])?;
     }
 
     for (epoch, period) in schedule.periods.iter().enumerate() {
@@ -126,9 +137,23 @@ pub fn write(plan: &Plan, until: u64) -> anyhow::Result<BuiltHistory> {
         }
         builder.now = period.rotated_at;
         let renews_addresses = (epoch + 1).is_multiple_of(EPOCHS_PER_ADDRESS);
-        let renews_key = period.changes.iter().any(|(_, it)| matches!(it, Change::Demote(_)));
+        let mut renews_key = period.changes.iter().any(|(_, it)| matches!(it, Change::Demote(_)));
+        let is_last = epoch + 1 == schedule.periods.len();
+        if let Some(liar) = liar.filter(|_| is_last && checkpoints == Checkpoints::Removed) {
+            let target = builder.key(liar);
+            builder.name_vouchers(&[target])?;
+            builder.sign(OWNER, Action::Demote { target })?;
+            renews_key = true;
+        }
+        if is_last && checkpoints == Checkpoints::Spoiled {
+            let BuiltHistory { authority, epochs, .. } = &builder.built;
+            let base = epochs.get(base).and_then(|base| authority.event(base.id));
+            let parents = base.context("checkpoints need more epochs")?.parents().to_vec();
+            builder.sign_after(parents, juniors[0], Action::Merge { packed: false })?;
+        }
         builder.rotate(steward, renews_addresses, renews_key).context(NOT_STAFF)?;
     }
+    builder.built.offers = offers::make(plan, &builder.built, base)?;
     let staff = admins.iter().map(|&admin| builder.key(admin)).collect();
     builder.built.invite.address.staff = staff;
     Ok(builder.built)
@@ -178,6 +203,7 @@ impl<'a> HistoryBuilder<'a> {
             pieces: Vec::new(),
             attested: Vec::new(),
             welcomed: Vec::new(),
+            offers: Offers::default(),
         };
         built.authority.insert(genesis.clone())?;
         built.keyring.accept(&built.authority, genesis.id(), &epoch.secret)?;
@@ -189,12 +215,21 @@ impl<'a> HistoryBuilder<'a> {
     }
 
     fn sign(&mut self, by: MemberNo, action: Action) -> anyhow::Result<Arc<ControlEvent>> {
+        self.sign_after(self.built.authority.heads().collect(), by, action)
+    }
+
+    fn sign_after(
+        &mut self,
+        parents: Vec<EventId>,
+        by: MemberNo,
+        action: Action,
+    ) -> anyhow::Result<Arc<ControlEvent>> {
         let BuiltHistory { accounts, authority, events, .. } = &mut self.built;
         let signer = &accounts[by as usize].0;
         let draft = Draft {
             community: Some(authority.community()),
             under: authority.term_for(signer.public(), &action)?,
-            parents: authority.heads().collect(),
+            parents,
             at: self.now,
             action,
         };
@@ -244,6 +279,13 @@ impl<'a> HistoryBuilder<'a> {
         }
         let switch = Edit { field: Extension::SWITCHED.field(), value: Value::Flag(true) };
         self.sign(OWNER, Action::Edit { edits: vec![switch] }).map(drop)
+    }
+
+    /// `leaving` are about to lose their terms.
+    fn name_vouchers(&mut self, leaving: &[PublicKey]) -> anyhow::Result<()> {
+        let warrant = Warrant::due(&self.built.authority, true, leaving);
+        self.sign(OWNER, Action::Edit { edits: vec![warrant.context("no warrant is due")?] })?;
+        Ok(())
     }
 
     fn welcome(&mut self, by: MemberNo, member: MemberNo) -> anyhow::Result<()> {

@@ -15,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use super::builder::{BuiltHistory, Dated};
+use super::offers::{Offers, liar};
 use super::{Folder, Past};
 use crate::plan::{Plan, SendNo, channel_id, member_name};
 
@@ -54,6 +55,13 @@ pub fn print(
         let sealed = sealed.into_iter().map(|payload| (to, payload.into())).collect();
         Ok(publisher.deliveries(sealed, false, rng))
     })?;
+    let Offers { manifests, parts } = &built.offers;
+    encoder.payloads(&mut file, "parts", parts, |publisher, part, rng| {
+        Ok(vec![publisher.part(part, rng)])
+    })?;
+    encoder.payloads(&mut file, "manifests", manifests, |publisher, manifest, rng| {
+        Ok(vec![publisher.manifest(manifest, authority.community(), rng)])
+    })?;
     file.flush()?;
 
     let (count, first_ms) = (u64::from(plan.scenario.history.messages), epochs[0].at * 1000);
@@ -74,6 +82,7 @@ pub fn print(
         epoch_times: epochs.iter().map(|epoch| epoch.at).collect(),
         log_lengths: epochs.iter().map(|epoch| epoch.log_length).collect(),
         message_times: times,
+        liar: liar(plan)?,
     })
 }
 

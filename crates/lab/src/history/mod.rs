@@ -1,11 +1,12 @@
 //! The community's past, built before the run with real keys and signatures, as its staff would have made it.
 //!
 //! `schedule` says what happens when. `builder` signs the control log and deals the keys, one event after another. `encoder`
-//! then puts all that and the messages into envelopes, on every core. `homes` has what members keep of it.
+//! then puts all that and the messages into envelopes, on every core. `offers` has its checkpoints, and `homes` what members keep of it.
 
 mod builder;
 mod encoder;
 mod homes;
+mod offers;
 mod past;
 mod schedule;
 #[cfg(test)]

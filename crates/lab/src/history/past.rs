@@ -30,6 +30,8 @@ pub struct Past {
     /// What a device needs for a watch.
     pub belfry: Belfry,
     pub herald: PublicKey,
+    /// The voucher whose checkpoint is false.
+    pub liar: Option<MemberNo>,
 }
 
 codec_struct!(Past {
@@ -40,7 +42,8 @@ codec_struct!(Past {
     log_lengths,
     message_times,
     belfry,
-    herald
+    herald,
+    liar
 });
 
 impl Past {
@@ -54,7 +57,7 @@ impl Past {
             population;
         let people = (members, admins, moderators, &plan.past_rotators);
         let counts = (channels, relays, history.epochs, history.bans, history.role_changes);
-        let counts = (counts, history.leaves, history.admitted_singly);
+        let counts = (counts, history.leaves, history.admitted_singly, history.checkpoints());
         let messages = &plan.sends[..history.messages as usize];
         let all = format!("{:?}", (seed, people, counts, send_quorum, messages));
         crypto::hash("history", &[all.as_bytes()])

@@ -7,6 +7,7 @@ mod control;
 mod rotation;
 #[cfg(test)]
 mod tests;
+mod voucher;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -24,6 +25,7 @@ use crate::scenario::InsiderBehaviour;
 use crate::tally::Tally;
 use crate::time::{Micros, SECOND};
 pub use attacker::{Aim, Attack, Attacker, Known};
+pub use voucher::forged;
 
 /// More insiders than this share their process's connections. A raid would otherwise double the sockets in use.
 const MOST_WITH_OWN_CONNECTIONS: usize = 16;

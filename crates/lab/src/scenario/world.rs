@@ -60,7 +60,34 @@ pub struct History {
     pub messages: u32,
     pub past_rotations_by: Who,
     pub missed_epochs: Vec<Missed>,
+    checkpoints: Option<Checkpoints>,
     pub note: Remark,
+}
+
+impl History {
+    /// Unless the scenario says otherwise, the owner of an old community has turned them on.
+    pub fn checkpoints(&self) -> Checkpoints {
+        const OLD_FROM_EVENTS: u64 = 100_000;
+        let events = [self.epochs, self.bans, self.leaves, self.admitted_singly, self.role_changes];
+        let is_old = events.into_iter().map(u64::from).sum::<u64>() >= OLD_FROM_EVENTS;
+        self.checkpoints.unwrap_or(if is_old { Checkpoints::Honest } else { Checkpoints::Off })
+    }
+}
+
+/// What newcomers find on the relays. With any but the first, an honest admin has offered a checkpoint.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Checkpoints {
+    Off,
+    Honest,
+    /// Another voucher has offered a newer one, which is false.
+    Lying,
+    /// The same, and the owner has since removed him.
+    Removed,
+    /// The voucher went before he had published all its parts.
+    Absent,
+    /// A moderator has cited the past of its base.
+    Spoiled,
 }
 
 #[derive(Debug, Clone, Deserialize)]
