@@ -65,6 +65,7 @@ fn script(rng: &mut ChaCha8Rng) -> Script {
         heals: Vec::new(),
         send_quorum: None,
         unreliable_relays: Vec::new(),
+        lying_vouchers: Vec::new(),
     }
 }
 

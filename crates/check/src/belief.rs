@@ -5,11 +5,12 @@ use std::hash::{BuildHasher, Hash};
 use foldhash::HashSet;
 use foldhash::quality::FixedState;
 use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Extension, Field};
 use folkmoot_protocol::ids::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::rules::{Fold, Log};
-use crate::{Short, Time, short};
+use crate::{Account, Short, Time, short};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Belief {
@@ -18,6 +19,8 @@ pub struct Belief {
     pub life: u32,
     /// With their pasts, the events that it holds.
     pub heads: Vec<Short>,
+    /// That of its checkpoint, if it has yet to verify. Its state then has only what a checkpoint promises.
+    pub base: Option<Short>,
     pub state: State,
 }
 
@@ -36,13 +39,19 @@ pub struct State {
 }
 
 impl Belief {
-    pub fn of(at: Time, life: u32, authority: &Authority) -> Self {
+    pub fn of(at: Time, life: u32, authority: &Authority, accounts: &[Account]) -> Self {
         let cited = authority.events().flat_map(|event| event.parents());
         let cited: HashSet<Short> = cited.map(|parent| short(&parent.0)).collect();
-        let held = authority.events().map(|event| short(&event.id().0));
+        let (ids, base) = (authority.events().map(|event| event.id()), authority.base());
+        let held = ids.filter(|&id| Some(id) == base || !authority.is_vouched_for(id));
+        let held = held.map(|id| short(&id.0));
         let mut heads: Vec<Short> = held.filter(|id| !cited.contains(id)).collect();
         heads.sort_unstable();
-        Self { at, life, heads, state: State::believed(authority) }
+        let state = match base {
+            Some(_) => State::believed_from_a_base(authority, accounts),
+            None => State::believed(authority),
+        };
+        Self { at, life, heads, base: base.map(|id| short(&id.0)), state }
     }
 }
 
@@ -82,6 +91,58 @@ impl State {
         }
     }
 
+    /// Exception 2. Such a fold cannot list the accounts, so it is asked about each, and how many members there are.
+    fn believed_from_a_base(authority: &Authority, accounts: &[Account]) -> Self {
+        let keys = || accounts.iter().map(|account| account.key);
+        let is_later = |id| !authority.is_vouched_for(id);
+        let later = authority.events().map(|event| event.id()).filter(|&id| is_later(id));
+        let members = |scope| {
+            keys().filter(move |&key| authority.is_member(scope, key)).map(move |key| (scope, key))
+        };
+        let editions = authority.editions().map(|(field, _, event)| (field, event));
+        let count = authority.member_count(Scope::Community) as u64;
+        Self {
+            counting: digest(later.filter(|&id| authority.verdict(id).is_some_and(|v| v.counts()))),
+            roster: digest(members(Scope::Community)) ^ count,
+            ranks: digest(authority.staff().into_iter()),
+            banlist: digest(keys().filter(|&key| authority.is_banned(key))),
+            editions: digest(editions.filter(|&(field, id)| is_later(id) || !may_lapse(field))),
+            epoch: authority.epoch(Scope::Community).map(|id| short(&id.0)),
+            sendable: authority.sendable(Scope::Community).is_ok(),
+            private_rosters: digest(
+                authority.private_channels().map(Scope::Channel).flat_map(members),
+            ),
+            private_epochs: 0,
+        }
+    }
+
+    /// The same of the whole fold.
+    pub fn by_the_rules_from(
+        base: usize,
+        log: &Log,
+        fold: &Fold<'_>,
+        accounts: &[Account],
+    ) -> Self {
+        let (id, covered) = (|event: usize| log.events[event].id(), log.closure([base]));
+        let keys = || accounts.iter().map(|account| account.key);
+        let members = |scope| {
+            keys().filter(move |&key| fold.is_member(scope, key)).map(move |key| (scope, key))
+        };
+        let editions = fold.editions().into_iter();
+        let editions = editions.filter(|&(field, it)| !covered.contains(it) || !may_lapse(field));
+        let private = log.scopes().into_iter().filter(|&scope| scope != Scope::Community);
+        let count = fold.members(Scope::Community).count() as u64;
+        Self {
+            counting: digest(fold.held.difference(&covered).filter(|&it| fold.counts(it)).map(id)),
+            roster: digest(members(Scope::Community)) ^ count,
+            banlist: digest(keys().filter(|&key| fold.is_banned(key))),
+            editions: digest(editions.map(|(field, event)| (field, id(event)))),
+            private_rosters: digest(private.flat_map(members)),
+            private_epochs: 0,
+            ..Self::by_the_rules(log, fold)
+        }
+    }
+
     /// The parts in which two states differ, in words.
     pub fn differences(&self, other: &Self) -> String {
         let parts = [
@@ -98,6 +159,20 @@ impl State {
         let differing = parts.iter().filter(|(_, differs)| *differs);
         differing.map(|(part, _)| *part).collect::<Vec<_>>().join(", ")
     }
+}
+
+/// A checkpoint leaves out an edit of such a field once that can no longer matter.
+fn may_lapse(field: Field) -> bool {
+    field.removes_posts_of().is_some()
+        || matches!(
+            field,
+            Field::MessageRemoved(..)
+                | Field::Call(..)
+                | Field::Pinned(..)
+                | Field::Timeout(_)
+                | Field::Declined(_)
+                | Field::Extension(Extension::PURGE_KEPT, _)
+        )
 }
 
 /// The same in whatever order the items come, and in every process of one build.

@@ -12,7 +12,7 @@ use crate::histogram::{Coarse, Code, Fine};
 use crate::limits::{FOLDS_AT_ONCE, WINDOW};
 use crate::promise::Tally;
 use crate::recorder::{
-    Bytes, Epochs, FirstCopies, FirstFolded, Gap, Presence, Publication, Run, Sample, Sent,
+    Bytes, Epochs, FirstCopies, FirstFolded, Gap, Presence, Publication, Run, Sample, Sent, Trust,
 };
 use crate::{Planned, Recorder, SECOND, Short, Stage, Time};
 
@@ -35,7 +35,7 @@ pub struct Record {
 
 impl Record {
     pub fn reduce(stage: &Stage, mut recorders: Vec<Recorder>) -> Self {
-        read_folds(&mut recorders);
+        read_folds(stage, &mut recorders);
         let mut first_folded = FirstFolded::default();
         recorders.iter().for_each(|recorder| first_folded.add(stage, recorder.knowledge()));
         let mut record = Self::default();
@@ -68,7 +68,7 @@ impl Record {
 }
 
 /// Reads each fold that was left for later, and once only, however many clients share it.
-fn read_folds(recorders: &mut [Recorder]) {
+fn read_folds(stage: &Stage, recorders: &mut [Recorder]) {
     let mut folds = BTreeMap::new();
     for (index, recorder) in recorders.iter_mut().enumerate() {
         for (at, life, fold) in std::mem::take(&mut recorder.folds) {
@@ -78,7 +78,9 @@ fn read_folds(recorders: &mut [Recorder]) {
     }
     let folds = Vec::from_iter(folds.into_values());
     let batch = folds.len().div_ceil(FOLDS_AT_ONCE);
-    let read = |(fold, holders): (Arc<Authority>, _)| (Belief::of(0, 0, &fold), holders);
+    let read = |(fold, holders): (Arc<Authority>, _)| {
+        (Belief::of(0, 0, &fold, &stage.script().accounts), holders)
+    };
     let read: Vec<(_, Vec<_>)> = folds.into_par_iter().with_min_len(batch).map(read).collect();
     let mut beliefs = Vec::from_iter(read.into_iter().flat_map(|(belief, holders)| {
         holders
@@ -94,6 +96,7 @@ fn read_folds(recorders: &mut [Recorder]) {
 pub struct Witness {
     pub account: u32,
     pub presence: Presence,
+    pub trust: Trust,
     pub orders: Vec<(Time, Order)>,
     /// The control events that it reported as saved.
     pub called_saved: Vec<Short>,
@@ -107,6 +110,13 @@ pub struct Witness {
     pub first_copies: FirstCopies,
     /// The epoch secrets on its disk, if it may be removed.
     pub secrets: Vec<[u8; 32]>,
+}
+
+impl Witness {
+    /// Its sealings, but for those on a lying voucher's word, which is exception 1.
+    pub fn informed_runs(&self) -> impl Iterator<Item = &Run> {
+        self.runs.iter().filter(|run| !self.trust.was_misled(run.last, run.last))
+    }
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

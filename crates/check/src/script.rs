@@ -33,6 +33,8 @@ pub struct Script {
     pub send_quorum: Option<usize>,
     /// Those that at some time lie, are wiped or are destroyed, so that their acknowledgements promise nothing.
     pub unreliable_relays: Vec<usize>,
+    /// Those whose every checkpoint is false.
+    pub lying_vouchers: Vec<MemberKey>,
 }
 
 /// A time in which the relays cannot keep up, and from which the run should recover.

@@ -133,7 +133,7 @@ fn beliefs(events: &[Arc<ControlEvent>]) -> Vec<Belief> {
     let mut authority = Authority::new(events[0].community());
     let believe = |event: &Arc<ControlEvent>| {
         authority.insert(event.clone()).unwrap();
-        Belief::of(0, 0, &authority)
+        Belief::of(0, 0, &authority, &[])
     };
     events.iter().map(believe).collect()
 }
@@ -173,6 +173,7 @@ fn judged(events: &[Arc<ControlEvent>], clients: Vec<Vec<Belief>>) -> Report {
         heals: Vec::new(),
         send_quorum: None,
         unreliable_relays: Vec::new(),
+        lying_vouchers: Vec::new(),
     });
     let publish = |event: &Arc<ControlEvent>| {
         let payload = Payload::Control(Box::new((***event).clone())).to_bytes();

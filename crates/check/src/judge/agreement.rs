@@ -22,16 +22,25 @@ pub fn check(case: &Case<'_>, tally: &mut Tally) {
 }
 
 fn states(case: &Case<'_>, tally: &mut Tally) {
-    let mut by_heads: BTreeMap<&[Short], Vec<(u32, &Belief)>> = BTreeMap::new();
+    let mut by_heads: BTreeMap<_, Vec<(u32, &Belief)>> = BTreeMap::new();
     for witness in case.honest() {
-        for belief in &witness.beliefs {
-            by_heads.entry(&belief.heads).or_default().push((witness.account, belief));
+        for belief in witness.beliefs.iter().filter(|belief| !is_misled(witness, belief)) {
+            by_heads
+                .entry((&belief.heads, belief.base))
+                .or_default()
+                .push((witness.account, belief));
         }
     }
     // Each who left stopped at other heads, so Tidewater has hundreds of folds to make.
-    let (log, held) = (case.log, Vec::from_iter(by_heads.keys().map(|heads| case.under(heads))));
-    let by_the_rules =
-        |held: Option<Events>| Some(State::by_the_rules(log, &Fold::new(log, held?)));
+    let held = Vec::from_iter(by_heads.keys().map(|&(heads, base)| (case.under(heads), base)));
+    let (log, accounts) = (case.log, &case.stage.script().accounts);
+    let by_the_rules = |(held, base): (Option<Events>, Option<Short>)| {
+        let fold = Fold::new(log, held?);
+        Some(match base {
+            Some(base) => State::by_the_rules_from(log.number(base)?, log, &fold, accounts),
+            None => State::by_the_rules(log, &fold),
+        })
+    };
     let right: Vec<_> = held.into_par_iter().map(by_the_rules).collect();
     for (beliefs, right) in by_heads.into_values().zip(right) {
         let (first, Belief { state: agreed, .. }) = beliefs[0];
@@ -54,13 +63,19 @@ fn states(case: &Case<'_>, tally: &mut Tally) {
     }
 }
 
+/// Exception 1.
+fn is_misled(witness: &Witness, belief: &Belief) -> bool {
+    belief.base.is_some() && witness.trust.was_misled(belief.at, belief.at)
+}
+
 fn rollbacks(case: &Case<'_>, witness: &Witness, firm: &Events, tally: &mut Tally) {
     let account = witness.account;
     // A restart is no excuse, unless the disk was lost or put back.
     let remembers = |(life, at): (u32, Time), (later_life, later): (u32, Time)| {
         life == later_life || witness.presence.kept_disk(at, later)
     };
-    let beliefs = witness.beliefs.array_windows();
+    let beliefs = Vec::from_iter(witness.beliefs.iter().filter(|it| !is_misled(witness, it)));
+    let beliefs = beliefs.array_windows();
     for [before, after] in beliefs.filter(|[a, b]| remembers((a.life, a.at), (b.life, b.at))) {
         if let (Some(had), Some(has)) = (case.under(&before.heads), case.under(&after.heads)) {
             let lost = had.difference(&has).find(|&event| firm.contains(event));
@@ -70,7 +85,9 @@ fn rollbacks(case: &Case<'_>, witness: &Witness, firm: &Events, tally: &mut Tall
             });
         }
     }
-    let adoptions = witness.adoptions.array_windows();
+    let adoptions = witness.adoptions.iter().filter(|it| !witness.trust.was_misled(it.at, it.at));
+    let adoptions = Vec::from_iter(adoptions);
+    let adoptions = adoptions.array_windows();
     for [before, after] in adoptions.filter(|[a, b]| remembers((a.life, a.at), (b.life, b.at))) {
         let epoch = |id| case.log.number(id).filter(|&event| case.log.rotated(event).is_some());
         let left = epoch(before.epoch).filter(|&left| firm.contains(left));
@@ -111,7 +128,7 @@ fn convergence(case: &Case<'_>, firm: &Events, tally: &mut Tally) {
         .closure(members.iter().flat_map(|(_, heads)| heads).flatten().copied().chain(saved));
     let due =
         |&event: &usize| case.provenance(event).published <= settled && case.whole.counts(event);
-    let due = case.log.newest(&known.ones().filter(due).collect::<Vec<_>>());
+    let due = Events::from_iter(known.ones().filter(due));
 
     let repairable = case.had_steward(settled - GRACE..script.end);
     for (witness, heads) in members {
@@ -123,15 +140,22 @@ fn convergence(case: &Case<'_>, firm: &Events, tally: &mut Tally) {
             continue;
         };
         let held = case.log.closure(heads);
-        let lacking = due.iter().find(|&&event| !held.contains(event));
+        let hold = witness.presence.holds.last().filter(|(during, _)| during.end == Time::MAX);
+        // Exceptions 3 and 4.
+        if hold.is_some() && case.had_spoiled_checkpoint(witness, script.end, script.end) {
+            continue;
+        }
+        let binds = |&event: &usize| {
+            let from = case.binds_from(witness, event, settled, script.end);
+            from.is_some_and(|from| from <= settled)
+        };
+        let lacking = due.difference(&held).find(binds);
         tally.check(Promise::Convergence, lacking.is_none(), || {
-            let event = lacking.map(|&event| case.name(event)).unwrap_or_default();
+            let event = lacking.map(|event| case.name(event)).unwrap_or_default();
             format!("account {account} still lacked event {event} at the end")
         });
         if repairable {
-            let stuck = witness.presence.holds.last();
-            let stuck =
-                stuck.filter(|(during, _)| during.end == Time::MAX && during.start <= settled);
+            let stuck = hold.filter(|(during, _)| during.start <= settled);
             tally.check(Promise::Convergence, stuck.is_none(), || {
                 let (since, why) =
                     stuck.map(|(during, why)| (seconds(during.start), &**why)).unwrap_or_default();

@@ -1,11 +1,13 @@
 //! The evidence, indexed, and the questions that several checks ask of it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use foldhash::HashMap;
 use folkmoot_protocol::control::{Action, Permissions};
 use folkmoot_protocol::ids::{MemberKey, Scope};
 
+use super::checkpoints::{Base, bases};
 use crate::archive::Provenance;
 use crate::belief::Belief;
 use crate::limits::BATCH;
@@ -21,6 +23,7 @@ pub struct Case<'a> {
     pub whole: Fold<'a>,
     pub archive: &'a Archive,
     pub record: &'a Record,
+    pub bases: BTreeMap<Short, Base>,
     /// By the event's number.
     provenance: Vec<Provenance>,
     witnesses: HashMap<u32, &'a Witness>,
@@ -39,6 +42,7 @@ impl<'a> Case<'a> {
             whole: Fold::new(log, log.closure(0..log.events.len())),
             archive,
             record,
+            bases: bases(log, record.witnesses.iter()),
             provenance: log.events.iter().map(|event| archive.events[&event.id()].1).collect(),
             witnesses: record.witnesses.iter().map(|witness| (witness.account, witness)).collect(),
             sent,

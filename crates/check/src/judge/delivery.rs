@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use folkmoot_protocol::control::Action;
+use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::EpochRef;
 
 use super::Case;
@@ -89,6 +90,9 @@ fn had_every_chance(case: &Case<'_>, number: u32) -> bool {
             && sender.presence.stays_from(settled)
             && case.whole.is_member(scope, case.key(planned.sender))
             && !case.was_removed(planned.sender, scope, planned.at - GRACE..end, true)
+            // Exceptions 3 and 5.
+            && !case.had_spoiled_checkpoint(sender, settled, end)
+            && (scope == Scope::Community || sender.trust.between(settled, end).next().is_none())
             && (case.whole.is_sendable() || case.had_steward(settled - GRACE..end))
     })
 }
@@ -160,6 +164,9 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
             case.was_removed(planned.sender, case.scope(planned), planned.at..time, false)
                 || case.was_removed(reader, case.scope(planned), planned.at - GRACE..time, true)
         };
+        if is_excused_by_a_checkpoint(case, gap, number, secured) {
+            continue;
+        }
         let (promise, deadline, until) = match gap.owed {
             Owed::Fetch { asked, .. } => (Promise::Retrievable, asked, asked + GRACE),
             Owed::Follower { until, .. }
@@ -212,6 +219,25 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
     }
 }
 
+/// Exceptions 1 and 5. What matters is how the reader stood when the message came, or while she fetched it.
+fn is_excused_by_a_checkpoint(
+    case: &Case<'_>,
+    gap: &Gap,
+    number: u32,
+    secured: Option<Time>,
+) -> bool {
+    let planned = case.stage.planned(number);
+    let sealed = case.sent(number).and_then(|sent| sent.sealed).unwrap_or(planned.at);
+    let (from, to) = match gap.owed {
+        Owed::Fetch { asked, .. } => (asked, asked + GRACE),
+        Owed::Follower { .. } => (planned.at, secured.unwrap_or(sealed).max(planned.at) + GRACE),
+    };
+    case.witness(planned.sender).is_some_and(|sender| sender.trust.was_misled(sealed, sealed))
+        || case.witness(gap.reader).is_some_and(|reader| {
+            reader.trust.was_misled(from, to) || case.is_beyond_checkpoint(reader, number, from, to)
+        })
+}
+
 /// Whether any ban asked for an account's posts to be hidden, even one that turned out void.
 fn was_purged(case: &Case<'_>, account: u32) -> bool {
     let purges = |&event: &usize| matches!(case.log.action(event), Action::Ban { purge: true, .. });
@@ -229,7 +255,7 @@ fn was_still_locked_out(case: &Case<'_>, reader: u32, number: u32) -> bool {
         .channels
         .get(case.stage.planned(number).channel as usize)
         .map(|channel| channel.scope());
-    let mut scopes = scopes.into_iter().chain([folkmoot_protocol::ids::Scope::Community]);
+    let mut scopes = scopes.into_iter().chain([Scope::Community]);
     if !scopes.any(|scope| case.whole.removals(scope, key).next().is_some()) {
         return false;
     }

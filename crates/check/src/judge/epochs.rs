@@ -35,7 +35,7 @@ pub fn check(case: &Case<'_>, tally: &mut Tally, observed: &mut Observed) {
     }
     let mut keys = Keys { case, saved, decisive: decisive(case), verdicts: BTreeMap::new() };
     for witness in case.honest() {
-        witness.runs.iter().for_each(|run| keys.check(witness, run, tally));
+        witness.informed_runs().for_each(|run| keys.check(witness, run, tally));
     }
     batching(case, &rotations, &keys.decisive, tally);
 }
@@ -70,6 +70,10 @@ fn adoption(
         let spell = witness.presence.attending(saved);
         if spell.is_none_or(|spell| spell.reach != Reach::Connected { side })
             || case.was_removed(account, Scope::Community, saved - GRACE..saved + GRACE, true)
+            // Exceptions 1, 3 and 4.
+            || witness.trust.was_misled(saved, saved + GRACE)
+            || case.had_spoiled_checkpoint(witness, saved, saved + GRACE)
+            || case.binds_from(witness, rotation, saved, saved + GRACE) != Some(saved)
         {
             continue;
         }
@@ -185,7 +189,7 @@ impl Keys<'_> {
                 && whole.precedence(rotation) > whole.precedence(epoch)
         };
         self.saved.iter().copied().find(|&(rotation, saved)| {
-            saved + GRACE < at
+            self.case.binds_from(sender, rotation, saved, at).is_some_and(|from| from + GRACE < at)
                 && epochs.iter().any(|&epoch| supersedes(rotation, epoch))
                 && could_know(self.case, sender, at)
         })
@@ -204,7 +208,8 @@ fn fallen_behind(case: &Case<'_>, epoch: usize, sender: &Witness, at: Time) -> O
     let adopted = sender
         .adoptions
         .iter()
-        .filter(|adoption| adoption.at < at && sender.presence.kept_disk(adoption.at, at));
+        .filter(|adoption| adoption.at < at && sender.presence.kept_disk(adoption.at, at))
+        .filter(|adoption| !sender.trust.was_misled(adoption.at, adoption.at));
     let mut rivals = adopted
         .filter_map(|adoption| log.number(adoption.epoch))
         .filter(|&earlier| !log.in_past(earlier, epoch));

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod case;
+mod checkpoints;
 mod delivery;
 mod epochs;
 mod removal;
@@ -75,6 +76,7 @@ pub fn judge(evidence: Evidence<'_>) -> Report {
     let mut tally = std::mem::take(&mut record.tally);
     let case = Case::new(stage, &log, &archive, &record);
     agreement::check(&case, &mut tally);
+    checkpoints::check(&case, &mut tally);
     delivery::check(&case, &mut tally, &mut observed, &mut not_run);
     epochs::check(&case, &mut tally, &mut observed);
     removal::check(&case, &bans, &mut tally, &mut observed);

@@ -106,7 +106,9 @@ fn silence(case: &Case<'_>, tally: &mut Tally) {
             else {
                 continue;
             };
-            tally.check(Promise::Silence, at <= saved + GRACE || !silences(removal, author, at), || {
+            let from = case.witness(reader).and_then(|it| case.binds_from(it, removal, saved, at));
+            let is_early = from.is_none_or(|from| at <= from + GRACE);
+            tally.check(Promise::Silence, is_early || !silences(removal, author, at), || {
                 let (at, removal) = (seconds(at), case.name(removal));
                 let (written, saved) = (seconds(written), seconds(saved));
                 let removed = removed.map_or("never".into(), |at| format!("at {} s", seconds(at)));
@@ -128,7 +130,7 @@ fn lockouts(
     // For each epoch, the last sealing under it by anyone, and by a sender who was in a position to know better.
     let mut last_used: BTreeMap<usize, [Time; 2]> = BTreeMap::new();
     for witness in case.honest() {
-        for run in &witness.runs {
+        for run in witness.informed_runs() {
             if let Some(epoch) = case.log.number(short(&run.key.0)) {
                 let [by_anyone, knowingly] = last_used.entry(epoch).or_insert([Time::MIN; 2]);
                 *by_anyone = run.last.max(*by_anyone);

@@ -7,13 +7,13 @@ use foldhash::HashMap;
 use folkmoot_protocol::message::{Body, Content};
 use serde::{Deserialize, Serialize};
 
+use super::Reach;
 use super::knowledge::Knowledge;
 use super::presence::Spell;
-use super::{Presence, Reach};
 use crate::histogram::Code;
 use crate::limits::{CATCH_UP, GRACE};
 use crate::promise::{Promise, Tally};
-use crate::record::{LastShown, Record, Sighting, Slice};
+use crate::record::{LastShown, Record, Sighting, Slice, Witness};
 use crate::rules::accounts;
 use crate::{Short, Stage, Time, seconds, short};
 
@@ -180,10 +180,11 @@ impl Reading {
     pub fn reduce(
         &self,
         stage: &Stage,
-        presence: &Presence,
+        witness: &Witness,
         knowledge: &Knowledge,
         record: &mut Record,
     ) {
+        let presence = &witness.presence;
         record.deliveries += self.shown;
         record.tally.count(Promise::AsWritten, self.shown);
         record.tally.count(Promise::ExactlyOnce, self.shown);
@@ -195,7 +196,7 @@ impl Reading {
         for &(asked, channel, newest) in &self.fetches {
             self.reduce_fetch(stage, asked, channel, newest, record);
         }
-        self.reduce_silence(stage, presence, knowledge, record);
+        self.reduce_silence(stage, witness, knowledge, record);
     }
 
     /// Judges the messages that were due in the first of `spells`.
@@ -275,16 +276,19 @@ impl Reading {
     fn reduce_silence(
         &self,
         stage: &Stage,
-        presence: &Presence,
+        witness: &Witness,
         knowledge: &Knowledge,
         record: &mut Record,
     ) {
-        let reader = self.me;
+        let (reader, Witness { presence, trust, .. }) = (self.me, witness);
+        // Exception 1. Left to the judge, her sightings would hide those of other readers.
+        let mut last_shown = self.last_shown.clone();
+        last_shown.retain(|_, &mut (at, _)| !trust.was_misled(at, at));
         let mut removed_later: HashMap<Short, Time> = HashMap::default();
-        for (folded, removal) in knowledge.removals().filter(|_| !self.last_shown.is_empty()) {
+        for (folded, removal) in knowledge.removals().filter(|_| !last_shown.is_empty()) {
             for author in accounts(removal.action()) {
                 let author = short(&author.0);
-                let Some(&(at, _)) = self.last_shown.get(&author) else { continue };
+                let Some(&(at, _)) = last_shown.get(&author) else { continue };
                 record.tally.count(Promise::Silence, 1);
                 if at <= folded {
                     removed_later.entry(author).or_insert(folded);
@@ -298,7 +302,7 @@ impl Reading {
                 }
             }
         }
-        for (&author, &(at, written_ms)) in &self.last_shown {
+        for (&author, &(at, written_ms)) in &last_shown {
             if presence.attending(at - GRACE).is_some_and(|spell| spell.is_whole()) {
                 let written = stage.claimed_ms(written_ms);
                 let removed = removed_later.get(&author).copied();

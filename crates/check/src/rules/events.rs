@@ -69,6 +69,14 @@ impl Extend<usize> for Events {
     }
 }
 
+impl FromIterator<usize> for Events {
+    fn from_iter<T: IntoIterator<Item = usize>>(events: T) -> Self {
+        let mut all = Self::default();
+        all.extend(events);
+        all
+    }
+}
+
 impl BitAnd for &Events {
     type Output = Events;
 

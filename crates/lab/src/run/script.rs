@@ -36,6 +36,7 @@ pub fn script(run: &Run, busiest: &[(usize, usize)]) -> Script {
             Some(Quorum::Majority) | None => None,
         },
         unreliable_relays: unreliable_relays(plan, busiest),
+        lying_vouchers: Vec::from_iter(run.past.liar.map(|liar| run.past.members[liar as usize])),
     }
 }
 

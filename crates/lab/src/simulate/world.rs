@@ -90,6 +90,7 @@ impl World {
                 _ => None,
             }),
             unreliable_relays: plot.shaky.clone(),
+            lying_vouchers: Vec::new(),
             address,
         };
         let network = Network::new(plot, &script.address.control, Seed(seed).rng("network", 0));
