@@ -55,6 +55,9 @@ pub struct LaunchArgs {
     /// Work in this new folder, and leave it behind with the records and the relays' data
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
+    /// Leave a file there with the frames of each member who shares nothing
+    #[arg(long, requires = "keep")]
+    trace: bool,
     /// First print a line of JSON with an invite, the owner's key and the start time, for `moot` to look in with.
     /// The checker knows nothing of visitors, so whatever they do counts against the run
     #[arg(long, conflicts_with = "history")]
@@ -190,6 +193,7 @@ async fn play(
         let alike = if index < readers { readers } else { workers - readers };
         let threads = threads_needed(plan, cores).div_ceil(alike);
         worker.args([format!("--readers={readers}"), format!("--threads={threads}")]);
+        worker.args(args.trace.then_some("--trace"));
         start(children, format!("worker-{index}"), worker.arg("--data").arg(folder))?;
     }
     eprintln!(

@@ -156,7 +156,8 @@ impl Tape {
                         Ok(reply) => self.record(&reply),
                         Err(error) => error.to_string(),
                     });
-                    format!("<- {relay} {}", records.collect::<Vec<_>>().join(", "))
+                    let records = records.collect::<Vec<_>>().join(", ");
+                    format!("<- {relay} {} B: {records}", message.len())
                 }
                 _ => return None,
             };

@@ -8,6 +8,7 @@
 //! | `hands` | gives the client commands, as a person would |
 //! | `app`, `marks` | the real app for a member who shares nothing, and its unread marks for the others |
 //! | `witness`, `wiretap` | tells the checker's recorder all that passes |
+//! | `trace` | prints that for a person |
 
 mod app;
 mod conductor;
@@ -17,6 +18,7 @@ mod hands;
 mod marks;
 mod member;
 mod thread_groups;
+mod trace;
 mod wiretap;
 mod witness;
 
@@ -37,9 +39,11 @@ use self::cues::{Cue, Cues};
 use crate::history::{Folder, Homes};
 use crate::insider::Insiders;
 use crate::network::Network;
+use crate::plan::MemberNo;
 use crate::run::usage::{Role, Usage, cpu_under_load};
 use crate::run::{Run, RunArgs, process, script, sync};
 use crate::scenario::Verb;
+use crate::simulate::Entry;
 use crate::time::Micros;
 
 #[derive(Debug, Clone, clap::Args)]
@@ -62,6 +66,9 @@ pub struct WorkerArgs {
     /// Where members keep their files while it runs [default: the temporary folder]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// Leave a file with the frames of each member who shares nothing, beside the record
+    #[arg(long)]
+    trace: bool,
 }
 
 /// This worker's share of one step.
@@ -91,6 +98,8 @@ struct Worker {
     not_run: Mutex<BTreeSet<String>>,
     /// Members who were not yet caught up when the timed part started.
     late: AtomicU64,
+    /// Set if members are traced.
+    traces: Option<Mutex<Vec<(MemberNo, Vec<Entry>)>>>,
 }
 
 impl Worker {
@@ -166,6 +175,7 @@ pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
         steps: (0..run.plan.steps.len()).map(progress).collect(),
         not_run: Mutex::default(),
         late: 0.into(),
+        traces: args.trace.then(Mutex::default),
         run,
     });
 
@@ -182,6 +192,10 @@ pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
     let (outcome, (cpu_s, afterwards)) =
         tokio::try_join!(thread_groups::run(&worker, groups), watching)?;
 
+    if let Some(traces) = &worker.traces {
+        let traces = std::mem::take(&mut *traces.lock().unwrap_or_else(PoisonError::into_inner));
+        trace::save(&worker, traces)?;
+    }
     let name = format!("worker-{}", args.index);
     let record = Record::reduce(&worker.stage, outcome.recorders);
     std::fs::write(run.args.out.join(format!("{name}.record")), record.to_bytes())?;

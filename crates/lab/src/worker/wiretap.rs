@@ -18,6 +18,7 @@ use super::cues::Cue;
 use super::witness::Witness;
 use crate::network::{Access, source};
 use crate::plan::MemberNo;
+use crate::simulate::Observation;
 
 /// How long the second half of the relays is kept from a rotation: long enough for the cue to reach every worker.
 const HELD_FOR: Duration = Duration::from_secs(1);
@@ -146,6 +147,13 @@ impl Transport for Tapped {
             Inbound::Binary(message) => recorder.received_binary(now, self.relay, message),
             Inbound::Control(bytes) => recorder.received_control(now, *bytes),
         });
+        self.tap.witness.trace(|| match &frame {
+            Inbound::Text(text) => {
+                Observation::Received(self.relay, Frame::Text(text.as_str().into()))
+            }
+            Inbound::Binary(it) => Observation::Received(self.relay, Frame::Binary(it.to_vec())),
+            Inbound::Control(_) => Observation::Note(format!("pinged by {}", self.relay)),
+        });
         if let Some(text) = frame.text() {
             self.tap.overhear(text);
         }
@@ -154,6 +162,7 @@ impl Transport for Tapped {
 
     fn send(&mut self, frame: Frame) -> io::Result<()> {
         self.tap.witness.note(|recorder, now| recorder.sent(now, self.relay, &frame));
+        self.tap.witness.trace(|| Observation::Sent(self.relay, frame.clone()));
         if self.hold.is_none() && self.tap.holds_back(&frame) == Some(true) {
             self.hold = Some(Box::pin(tokio::time::sleep(HELD_FOR)));
         }

@@ -13,7 +13,10 @@ use folkmoot_protocol::message::Message;
 use folkmoot_runtime::driver::{Sink, Storage};
 use tokio::sync::{oneshot, watch};
 
+use super::trace::MOST_ENTRIES;
 use crate::heap::uncharged;
+use crate::plan::MemberNo;
+use crate::simulate::{Entry, Observation};
 use crate::time::{Micros, RunClock};
 
 /// `None` for a command that has no outcome, and for a message once it is saved.
@@ -48,6 +51,8 @@ struct Inner {
     awaited: Mutex<HashMap<Awaited, oneshot::Sender<Answer>>>,
     posture: watch::Sender<Posture>,
     channels: Mutex<Channels>,
+    /// Set if the member is traced, with its number.
+    trace: Option<(MemberNo, Mutex<Vec<Entry>>)>,
 }
 
 /// What the running client has reported.
@@ -58,10 +63,25 @@ struct Channels {
 }
 
 impl Witness {
-    pub fn new(recorder: Recorder, clock: RunClock) -> Self {
+    pub fn new(recorder: Recorder, clock: RunClock, traced: Option<MemberNo>) -> Self {
         let (recorder, posture) = (Mutex::new(Some(recorder)), watch::Sender::new(Posture::CLOSED));
         let (awaited, channels) = Default::default();
-        Self(Arc::new(Inner { clock, recorder, awaited, posture, channels }))
+        let trace = traced.map(|member| (member, Mutex::default()));
+        Self(Arc::new(Inner { clock, recorder, awaited, posture, channels, trace }))
+    }
+
+    pub fn trace(&self, what: impl FnOnce() -> Observation) {
+        let Some((member, entries)) = &self.0.trace else { return };
+        let mut entries = entries.lock().unwrap_or_else(PoisonError::into_inner);
+        let (at, account) = (self.0.clock.now(), *member as usize);
+        if at >= 0 && entries.len() < MOST_ENTRIES {
+            uncharged(|| entries.push(Entry { at, account, what: what() }));
+        }
+    }
+
+    pub fn take_trace(&self) -> Option<(MemberNo, Vec<Entry>)> {
+        let (member, entries) = self.0.trace.as_ref()?;
+        Some((*member, std::mem::take(&mut entries.lock().unwrap_or_else(PoisonError::into_inner))))
     }
 
     fn channels(&self) -> MutexGuard<'_, Channels> {
@@ -123,6 +143,7 @@ impl Witness {
     pub fn look_at(&self, client: &Client) {
         let status = client.status();
         self.note(|recorder, now| recorder.status(now, &status));
+        self.trace(|| Observation::Status(status.clone().into()));
         let posture = Posture { membership: status.membership, ready: status.hold.is_none() };
         self.0.posture.send_if_modified(|old| std::mem::replace(old, posture) != posture);
     }
@@ -153,6 +174,10 @@ impl Witness {
 
     pub fn shown(&self, message: &Message) {
         self.note(|recorder, now| recorder.shown(now, message));
+        let late_ms = |now| self.0.clock.unix_ms(now).saturating_sub(message.content.written_ms);
+        self.trace(|| {
+            Observation::Note(format!("shows a post {} ms old", late_ms(self.0.clock.now())))
+        });
     }
 }
 
@@ -162,6 +187,7 @@ impl Sink for Witness {
             return self.shown(&arrival.message);
         }
         self.note(|recorder, now| recorder.told(now, &event));
+        self.trace(|| Observation::Told(event.clone()));
         match event {
             Event::Status => self.look_at(client),
             Event::Following(channel) => {
