@@ -21,6 +21,7 @@ use crate::Result;
 use crate::host::lane::Instant;
 use crate::limits::{
     ERASURE_LOOK, ERASURES_PER_STEP, HIDDEN_SCAN_GAP, HIDDEN_SCAN_STEP, OLD_TEXT_KEPT_S,
+    SWEPT_EVENTS,
 };
 
 /// What some control events may have hidden.
@@ -106,9 +107,9 @@ impl Sweeper {
         let transaction = archive.database.unchecked_transaction()?;
         let mut reach = Reach::default();
         let mut from_newest = log.events().rev();
-        let new = from_newest.by_ref().take(placed.saturating_sub(events));
+        let new = from_newest.by_ref().take(placed.saturating_sub(events).min(SWEPT_EVENTS));
         new.for_each(|event| reach.add(log, event.action()));
-        // Otherwise the log is not the one that was looked at.
+        // Otherwise the log is not the one that was looked at, or too much of it is new.
         let goes_on = events <= placed && from_newest.next().map(|it| it.id().0) == last_event;
         is_scan_due |= reach.is_anything || !goes_on;
 
