@@ -98,6 +98,27 @@ fn so_does_one_that_was_suspended_and_kept_its_connections() {
     }
 }
 
+/// Yul starts and sends while these relays take an hour to connect. Gives the milliseconds until she has sealed.
+fn first_message_beside(hanging: Range<usize>, down: Range<usize>) -> u128 {
+    let mut moot = Moot::on(8, true);
+    moot.connect_time = hanging.map(|relay| (relay, Duration::from_secs(3_600))).collect();
+    stop(&mut moot, down);
+    moot.restart_with_records(YUL);
+    let began = moot.now().elapsed;
+    say(&mut moot, YUL, "first");
+    while sealed_under(&moot, YUL).is_empty() {
+        moot.tick();
+    }
+    (moot.now().elapsed - began).as_millis()
+}
+
+#[test]
+fn one_relay_whose_packets_are_dropped_delays_the_first_message_by_under_a_second() {
+    assert!(first_message_beside(0..1, 0..0) < 1_000);
+    assert!(first_message_beside(0..1, 1..2) < 1_000);
+    assert!(first_message_beside(0..2, 0..0) >= 2_000, "they may be the only honest holders");
+}
+
 #[test]
 fn relays_that_never_answer_delay_the_first_message_by_two_seconds_and_no_later_one() {
     let mut moot = Moot::on(8, true);
