@@ -4,5 +4,5 @@ pub mod audit;
 mod homes;
 mod shared;
 
-pub use homes::keyring_writes;
+pub use homes::{keyring_writes, progress_writes};
 pub use shared::Shared;

@@ -357,7 +357,7 @@ impl<'a> HistoryBuilder<'a> {
         let (roster, repairs) = (ScopeRoster(authority, scope), Repairs::default());
         let groundwork = Groundwork::new(&accounts[by as usize].0, &mut self.rng);
         let mut groundwork = groundwork.planned(&self.forest, &roster, &repairs);
-        // On every core. It is most of a history's work.
+        // On several cores. It is most of a history's work.
         groundwork.advance(groundwork.left());
         let mut epoch =
             self.forest.rotate_after(groundwork, &roster, &repairs, &inheritance, &mut self.rng)?;

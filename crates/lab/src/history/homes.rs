@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use folkmoot_client::{Write, keyring_writes};
+use folkmoot_client::{Client, Setup, Write, keyring_writes, progress_writes};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::Unverified;
@@ -13,7 +13,7 @@ use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::keys::{EpochSecret, Keyring, Opening, Piece, PieceName};
-use folkmoot_runtime::driver::Storage;
+use folkmoot_runtime::driver::{Clock, Storage, SystemClock};
 use folkmoot_runtime::{Sqlite, lab};
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
@@ -30,8 +30,8 @@ pub struct Home {
     pub log: Arc<Authority>,
     /// The epochs before its last. All who were last online together have the same ones, and share their memory too.
     pub earlier_keys: Keyring,
-    /// Its last epoch, its cohorts and any request key.
-    pub keys: Vec<Write>,
+    /// Its last epoch, its cohorts and any request key, and how far it had read.
+    pub records: Vec<Write>,
     /// For a member who shares nothing, a store with the log and the earlier keys.
     original: Option<PathBuf>,
 }
@@ -79,18 +79,20 @@ impl Homes {
             }
             let home = |member: MemberNo| {
                 let me = past.address().member_key(&plan.seed().identity(member));
-                let keys = own_keys(&me, log, earlier_keys.clone(), last, &pieces)
+                let mut records = own_keys(&me, log, earlier_keys.clone(), last, &pieces)
                     .with_context(|| format!("account {member}"))?;
+                let origin = plan.members[member as usize].origin;
+                records.extend(progress_writes(log, past.last_online_ms(origin) / 1000));
                 let (log, earlier_keys) = (log.clone(), earlier_keys.clone());
                 let original = is_unshared(&member).then(|| original.clone());
-                Ok((member, Home { log, earlier_keys, keys, original }))
+                Ok((member, Home { log, earlier_keys, records, original }))
             };
             members.into_par_iter().map(home).collect::<anyhow::Result<Vec<_>>>()
         });
         let homes = homes.collect::<anyhow::Result<Vec<_>>>()?.into_iter().flatten().collect();
         let log = Arc::new(Authority::new(past.address().community));
-        let (earlier_keys, keys, original) = Default::default();
-        Ok(Self { empty: Home { log, earlier_keys, keys, original }, homes })
+        let (earlier_keys, records, original) = Default::default();
+        Ok(Self { empty: Home { log, earlier_keys, records, original }, homes })
     }
 
     pub fn of(&self, member: MemberNo) -> &Home {
@@ -112,7 +114,7 @@ impl Home {
     ) -> anyhow::Result<()> {
         let original = self.original.as_deref().context("this member has no store")?;
         lab::copy_store(address.community, (original, &maker()), (folder, identity))?;
-        write(folder, identity, address, self.keys.iter().cloned())
+        write(folder, identity, address, self.records.iter().cloned())
     }
 }
 
@@ -128,8 +130,11 @@ fn make_original(
     keys: Vec<Write>,
 ) -> anyhow::Result<()> {
     write(folder, &maker(), address, log.events().cloned().map(Write::Control).chain(keys))?;
-    // This saves the fold, as a member's earlier starts would have.
-    write(folder, &maker(), address, [])
+    // A start saves the fold, and brings the archive up to date with it, as a member's earlier ones would have.
+    let (sqlite, saved) = Sqlite::open(folder, &maker(), address, |_| {})?;
+    let setup = Setup { identity: maker(), name: String::new(), seed: [0; 32], steward: false };
+    sqlite.folded(&Client::open(SystemClock::default().now(), setup, address.clone(), saved)?);
+    Ok(sqlite.close()?)
 }
 
 fn write(

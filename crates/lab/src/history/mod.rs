@@ -22,6 +22,9 @@ pub use past::Past;
 
 use crate::plan::Plan;
 
+/// Each rotation has only a few milliseconds of work to share. With more threads, waking them takes longer than that.
+const BUILDER_THREADS: usize = 8;
+
 /// Where a history is kept.
 #[derive(Debug, Clone, Copy)]
 pub struct Folder<'a>(pub &'a Path);
@@ -59,7 +62,9 @@ impl Folder<'_> {
 /// Writes the log and the events of a history that ends at the Unix time `until`.
 pub fn build(plan: &Plan, until: u64, folder: Folder<'_>) -> anyhow::Result<Past> {
     std::fs::create_dir_all(folder.0)?;
-    let built = builder::write(plan, until)?;
+    let cores = std::thread::available_parallelism()?.get();
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(cores.min(BUILDER_THREADS));
+    let built = threads.build()?.install(|| builder::write(plan, until))?;
     let log: Vec<Unverified> = built.authority.events().map(|e| Unverified::clone(e)).collect();
     std::fs::write(folder.log(), log.to_bytes())?;
     let keys: homes::KeysFile = (

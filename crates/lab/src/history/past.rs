@@ -9,7 +9,7 @@ use folkmoot_protocol::ids::{MemberKey, PublicKey};
 use folkmoot_protocol::invite::{Address, Invite};
 
 use super::Folder;
-use crate::plan::{MemberNo, Plan};
+use crate::plan::{MemberNo, Origin, Plan};
 use crate::scenario::{Population, Scenario};
 
 #[derive(Debug, Clone)]
@@ -49,6 +49,16 @@ codec_struct!(Past {
 impl Past {
     pub fn address(&self) -> &Address {
         &self.invite.address
+    }
+
+    /// The Unix millisecond up to which a member has read everything.
+    pub fn last_online_ms(&self, origin: Origin) -> u64 {
+        let began = |back: u32| self.epoch_times[self.epoch_times.len() - 1 - back as usize] * 1000;
+        match origin {
+            Origin::Online => began(0).max(self.message_times.last().copied().unwrap_or(0)),
+            Origin::Offline { missed_epochs } => began(missed_epochs),
+            Origin::New | Origin::Gone => 0,
+        }
     }
 
     pub fn basis_of(plan: &Plan) -> [u8; 16] {

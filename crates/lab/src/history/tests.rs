@@ -103,17 +103,17 @@ fn a_member_starts_with_the_keys_of_the_times_that_it_was_online() {
     let homes = Homes::load(Folder(folder.path()), &plan, &past, &all, folder.path()).unwrap();
     let (mut held, mut passed) = (0, 0);
     for (number, member) in (0..).zip(&plan.members) {
-        let home @ Home { log, earlier_keys, keys, .. } = homes.of(number);
+        let home @ Home { log, earlier_keys, records, .. } = homes.of(number);
         let missed = match member.origin {
             Origin::Online => 0,
             Origin::Offline { missed_epochs } => missed_epochs as usize,
             Origin::New | Origin::Gone => {
-                assert!(log.genesis().is_none() && keys.is_empty());
+                assert!(log.genesis().is_none() && records.is_empty());
                 continue;
             }
         };
         assert_eq!(log.rotation_count(Scope::Community), 72 - missed);
-        let records = Vec::from_iter(keys.iter().map(|write| match write.clone() {
+        let records = Vec::from_iter(records.iter().map(|write| match write.clone() {
             Write::Put { key, value } => (key, value),
             other => panic!("{other:?}"),
         }));
@@ -128,7 +128,7 @@ fn a_member_starts_with_the_keys_of_the_times_that_it_was_online() {
         } else {
             Saved { keyring: earlier_keys.clone(), ..Saved::new(log.clone(), records) }
         };
-        let stored = saved.records.iter().map(|(key, value)| keyring_record(key, value).unwrap());
+        let stored = saved.records.iter().filter_map(|(key, value)| keyring_record(key, value));
         let keyring = saved.keyring.clone().resume(stored, log);
         assert!(keyring.secret(log.epoch(Scope::Community).unwrap()).is_some());
         assert_eq!(keyring.known_epochs(), 72 - missed, "it has followed every link");

@@ -123,10 +123,10 @@ impl Device {
         }
         self.marks = Marks::at_start(run.plan.members[self.member as usize].origin, &run.past);
         (self.is_empty, self.lacks_marks) = (false, true);
-        witness.note(|recorder, _| start.keys.iter().for_each(|write| recorder.stored(write)));
+        witness.note(|recorder, _| start.records.iter().for_each(|write| recorder.stored(write)));
         let Some(home) = &self.home else {
             (self.log, self.earlier_keys) = (start.log.clone(), start.earlier_keys.clone());
-            start.keys.iter().for_each(|write| self.memory.write(write.clone()));
+            start.records.iter().for_each(|write| self.memory.write(write.clone()));
             return Ok(());
         };
         let address = run.past.address();

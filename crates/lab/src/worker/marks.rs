@@ -18,13 +18,7 @@ pub struct Marks {
 impl Marks {
     /// A member has read all that came before it was last online.
     pub fn at_start(origin: Origin, past: &Past) -> Self {
-        let began = |back: u32| past.epoch_times[past.epoch_times.len() - 1 - back as usize] * 1000;
-        let all = match origin {
-            Origin::Online => began(0).max(past.message_times.last().copied().unwrap_or(0)),
-            Origin::Offline { missed_epochs } => began(missed_epochs),
-            Origin::New | Origin::Gone => 0,
-        };
-        Self { all, ..Self::default() }
+        Self { all: past.last_online_ms(origin), ..Self::default() }
     }
 
     pub fn leave(&mut self, channel: ChannelNo, now_ms: u64) {

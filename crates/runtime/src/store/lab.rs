@@ -20,14 +20,17 @@ pub fn use_one_key_for_folds() {
     FOLD_KEY.get_or_init(|| Secret([0; 32]));
 }
 
-/// Gives a member the log, the records and the saved fold of a closed store. Each is named by its folder and its identity.
+/// Gives a member a copy of a closed store that has no messages. Each is named by its folder and its identity.
 pub fn copy_store(
     community: CommunityId,
     (original, maker): (&Path, &SecretKey),
     (folder, member): (&Path, &SecretKey),
 ) -> Result<()> {
     create_folder(folder)?;
-    for name in ["state.db", "fold.db"].into_iter().filter(|name| exists(&original.join(name))) {
+    for name in ["state.db", "fold.db", "messages.db"]
+        .into_iter()
+        .filter(|name| exists(&original.join(name)))
+    {
         std::fs::copy(original.join(name), folder.join(name)).map_err(Error::at(folder))?;
     }
     let old = StateDatabase::open(folder, community, maker)?;
