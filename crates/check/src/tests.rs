@@ -1,5 +1,5 @@
 //! The checker's reading of the rules against the clients' fold, and the breaches that only a wrong fold can commit.
-//! The other promises are broken on purpose in the lab's `tests/doctored.rs`, on the tapes of real clients.
+//! The other promises are broken on purpose in the lab's `tests/doctored`, on the tapes of real clients.
 
 use std::sync::Arc;
 

@@ -30,7 +30,14 @@ fn every_promise_holds_on_a_hundred_seeds_with_limited_rates_lines_and_processor
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
 }
 
-/// The sweep above would pass just as well if they did nothing.
+#[test]
+fn every_promise_holds_on_a_hundred_seeds_with_newcomers_on_checkpoints() {
+    let plot = |seed| Plot::random(seed).with_newcomers_on_checkpoints(seed);
+    let summary = simulate(0..100, plot, None);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+}
+
+/// The sweep with scarcity would pass just as well if they did nothing.
 #[test]
 fn each_kind_of_scarcity_slows_a_burst_of_messages() {
     let p99_ms = |scarcity| {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use folkmoot_check::{Script, Start, text};
-use folkmoot_client::{Client, Command, Frame, InviteTerms, Setting, StaffCommand};
+use folkmoot_client::{Client, Command, Frame, InviteTerms, Setting, Setup, StaffCommand};
 use folkmoot_protocol::control::{Action, Admission, Draft, Field};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
@@ -53,6 +53,9 @@ impl World {
             Deed::AdmitCrowd(count) => {
                 self.admit_crowd(count).context("the owner is not running")?
             }
+            Deed::Lie(ref hidden) => _ = self.offer_badly(account, Some(hidden)),
+            Deed::OfferInPart => _ = self.offer_badly(account, None),
+            Deed::Spoil => _ = self.spoil(account),
             Deed::Strike => _ = self.strike(account),
             Deed::Testify => self.testify(account)?,
             _ => _ = self.command(deed)?.and_then(|command| self.ask(account, command)),
@@ -73,6 +76,7 @@ impl World {
             setup(script.seed, account, &mut self.rng),
             member.store.saved(script.address.community)?,
         );
+        let setup = Setup { steward: self.bad_voucher != Some(account), ..setup };
         let client = Client::open(member.clocks(self.now), setup, script.address.clone(), saved)?;
         member.process = Some(Process::new(client));
         let (follows, until_ms) = (member.follows.clone(), member.store.followed_until_ms);
@@ -97,12 +101,12 @@ impl World {
         self.ask(account, Command::Follow { channel, since_ms });
     }
 
-    fn unix_ms(&self) -> u64 {
+    pub(super) fn unix_ms(&self) -> u64 {
         START_UNIX_MS.saturating_add_signed(self.now / 1000)
     }
 
     /// Publishes on a client's connections, but past that client.
-    fn smuggle(&mut self, account: usize, aim: Aim, envelope: &Envelope) {
+    pub(super) fn smuggle(&mut self, account: usize, aim: Aim, envelope: &Envelope) {
         let links = self.members[account].awake().map(|process| process.links.clone());
         for (relay, link) in
             links.into_iter().flat_map(BTreeMap::into_values).filter(|(relay, _)| aim.hits(*relay))
@@ -202,6 +206,8 @@ impl World {
             &Deed::SetQuorum(relays) => {
                 StaffCommand::Edit(vec![(Field::SendQuorum, Setting::Number(relays as u64))])
             }
+            Deed::Vouch => return Ok(Some(Command::Vouch)),
+            Deed::NameVouchers => StaffCommand::checkpoints(true),
             Deed::Invite => StaffCommand::Invite(InviteTerms::default()),
             &Deed::NameChannel(channel) => {
                 // A private channel has no key yet to seal a name with.

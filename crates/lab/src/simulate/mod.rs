@@ -16,6 +16,7 @@ mod scarcity;
 mod tape;
 mod treachery;
 mod trouble;
+mod vouchers;
 mod world;
 
 use std::collections::BTreeMap;
@@ -32,6 +33,7 @@ pub use relay::Relay;
 pub use scarcity::{RateLimit, Scarcity};
 pub use tape::{Entry, Observation, Tape};
 pub use treachery::Treachery;
+pub use vouchers::BAD_VOUCHER;
 
 use self::world::World;
 
@@ -52,6 +54,9 @@ pub struct SimulateArgs {
     /// Add limited rates, slow lines, slow processors and junk from strangers to each run
     #[arg(long)]
     scarce: bool,
+    /// Turn checkpoints on, with honest, lying, removed or absent vouchers or a spoiler, and add newcomers
+    #[arg(long)]
+    checkpoints: bool,
     /// Print what each client was asked and told. Given twice, print every frame too
     #[arg(long, action = clap::ArgAction::Count)]
     trace: u8,
@@ -151,6 +156,7 @@ pub fn main(args: SimulateArgs, mut out: impl Write) -> anyhow::Result<bool> {
     let draw = if args.compound { Plot::compound } else { Plot::random };
     let plot = |seed| {
         let plot = if args.insider { draw(seed).with_insider(seed) } else { draw(seed) };
+        let plot = if args.checkpoints { plot.with_newcomers_on_checkpoints(seed) } else { plot };
         if args.scarce { plot.with_scarcity(seed) } else { plot }
     };
     for seed in args.seeds.clone().filter(|_| args.trace > 0) {

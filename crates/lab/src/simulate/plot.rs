@@ -9,6 +9,7 @@ use super::junk::Junk;
 use super::scarcity::Scarcity;
 use super::treachery::Treachery;
 use crate::liar::Trick;
+use crate::scenario::Checkpoints;
 
 pub const FOUNDED: Time = -50 * SECOND;
 pub const OWNER: usize = 0;
@@ -61,6 +62,14 @@ pub enum Deed {
     Rotate {
         private: bool,
     },
+    NameVouchers,
+    Vouch,
+    /// Offers a checkpoint that leaves these accounts out.
+    Lie(Vec<usize>),
+    /// Offers a true one, and goes before he has published all of it.
+    OfferInPart,
+    /// Cites the past of every base.
+    Spoil,
     /// Attacks once, as the plot's insider.
     Strike,
     /// Has its state compared with the rules.
@@ -113,6 +122,7 @@ pub struct Plot {
     pub scenes: Vec<(Time, Scene)>,
     pub messages: Vec<Planned>,
     pub treachery: Option<Treachery>,
+    pub checkpoints: Checkpoints,
     /// When the trouble ends.
     pub healed: Time,
     pub duration: Time,
@@ -133,6 +143,7 @@ impl Plot {
             scenes: Vec::new(),
             messages: Vec::new(),
             treachery: None,
+            checkpoints: Checkpoints::Off,
             healed,
             duration: healed + RECOVERY + 5 * SECOND,
             end: healed + RECOVERY + 25 * SECOND,

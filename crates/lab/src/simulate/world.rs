@@ -17,8 +17,10 @@ use super::network::{Arrival, Network, Packet};
 use super::plot::{ACCOUNTS, CHANNELS, Deed, FOUNDED, OWNER, PRIVATE, Plot, Scene};
 use super::tape::{Entry, Observation, Tape};
 use super::treachery::Treachery;
+use super::vouchers::BAD_VOUCHER;
 use crate::insider::Attacker;
 use crate::plan::{Seed, member_name};
+use crate::scenario::Checkpoints;
 
 /// A run takes a few tens of thousands. One that takes this many is going round in circles.
 const MOST_STEPS: usize = 2_000_000;
@@ -36,6 +38,7 @@ pub struct World {
     pub(super) rng: ChaCha8Rng,
     pub(super) treachery: Option<Treachery>,
     pub(super) attacker: Option<Attacker>,
+    pub(super) bad_voucher: Option<usize>,
 }
 
 pub(super) fn setup(seed: u64, account: usize, rng: &mut ChaCha8Rng) -> Setup {
@@ -73,6 +76,7 @@ impl World {
         };
         let others = (1..CHANNELS).map(|channel| ChannelId::random(channel == PRIVATE, &mut rng));
         let heals = plot.scenes.iter().filter(|(_, scene)| matches!(scene, Scene::Heal));
+        let lies = matches!(plot.checkpoints, Checkpoints::Lying | Checkpoints::Removed);
         let script = Script {
             seed,
             start_unix_ms: START_UNIX_MS,
@@ -90,7 +94,7 @@ impl World {
                 _ => None,
             }),
             unreliable_relays: plot.shaky.clone(),
-            lying_vouchers: Vec::new(),
+            lying_vouchers: Vec::from_iter(lies.then(|| account(BAD_VOUCHER as u32).key)),
             address,
         };
         let network = Network::new(plot, &script.address.control, Seed(seed).rng("network", 0));
@@ -104,6 +108,7 @@ impl World {
             rng,
             treachery: plot.treachery.clone(),
             attacker: None,
+            bad_voucher: (lies || plot.checkpoints == Checkpoints::Absent).then_some(BAD_VOUCHER),
         };
         world.opened(OWNER, Start::Warm);
         Ok(world)

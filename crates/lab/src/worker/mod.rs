@@ -39,11 +39,9 @@ use self::cues::{Cue, Cues};
 use crate::history::{Folder, Homes};
 use crate::insider::Insiders;
 use crate::network::Network;
-use crate::plan::MemberNo;
 use crate::run::usage::{Role, Usage, cpu_under_load};
 use crate::run::{Run, RunArgs, process, script, sync};
 use crate::scenario::Verb;
-use crate::simulate::Entry;
 use crate::time::Micros;
 
 #[derive(Debug, Clone, clap::Args)]
@@ -99,7 +97,7 @@ struct Worker {
     /// Members who were not yet caught up when the timed part started.
     late: AtomicU64,
     /// Set if members are traced.
-    traces: Option<Mutex<Vec<(MemberNo, Vec<Entry>)>>>,
+    traces: Option<Mutex<Vec<trace::Trace>>>,
 }
 
 impl Worker {

@@ -7,13 +7,15 @@ use super::Worker;
 use crate::plan::MemberNo;
 use crate::simulate::{Entry, Tape};
 
+pub type Trace = (MemberNo, Vec<Entry>);
+
 /// Of each member, from the start of the timed part.
 pub const MOST_ENTRIES: usize = 20_000;
 
 /// A longer line is cut.
 const LINE_CHARS: usize = 1_500;
 
-pub fn save(worker: &Worker, traces: Vec<(MemberNo, Vec<Entry>)>) -> std::io::Result<()> {
+pub fn save(worker: &Worker, traces: Vec<Trace>) -> std::io::Result<()> {
     let (plan, script) = (&worker.run.plan, worker.stage.script().clone());
     let mut tape = Tape { script, entries: Vec::new(), holdings: Vec::new() };
     for (number, entries) in traces {

@@ -13,7 +13,7 @@ use folkmoot_protocol::message::Message;
 use folkmoot_runtime::driver::{Sink, Storage};
 use tokio::sync::{oneshot, watch};
 
-use super::trace::MOST_ENTRIES;
+use super::trace::{MOST_ENTRIES, Trace};
 use crate::heap::uncharged;
 use crate::plan::MemberNo;
 use crate::simulate::{Entry, Observation};
@@ -79,7 +79,7 @@ impl Witness {
         }
     }
 
-    pub fn take_trace(&self) -> Option<(MemberNo, Vec<Entry>)> {
+    pub fn take_trace(&self) -> Option<Trace> {
         let (member, entries) = self.0.trace.as_ref()?;
         Some((*member, std::mem::take(&mut entries.lock().unwrap_or_else(PoisonError::into_inner))))
     }
