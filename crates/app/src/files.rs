@@ -39,12 +39,15 @@ impl Account {
         Ok(seat.community.upload(file, pushing(&self.pushes, transfer)).await?.into())
     }
 
-    /// Only what a post that is shown has. So a file that staff have hidden is not given.
+    /// Only what a post that is shown has. So a file that staff have hidden is not given, unless it is reported.
     pub async fn download(&self, community: CommunityId, asked: Download) -> Result<Downloaded> {
         let (community, watch) =
             (&self.seat(community)?.community, pushing(&self.pushes, asked.transfer));
-        let post = community.post(asked.post.0).await?;
-        let file = post.as_ref().and_then(|post| post.files.get(asked.index));
+        let files = match asked.case {
+            Some(case) => community.reported_files(&case.0.to_string()).await?,
+            None => community.post(asked.post.0).await?.map(|post| post.files).unwrap_or_default(),
+        };
+        let file = files.get(asked.index);
         let file =
             file.context("there is no such file; its message may have been deleted or removed")?;
         let picture = match asked.part {

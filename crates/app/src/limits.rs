@@ -119,3 +119,6 @@ pub const BECKON_POLL: Duration = Duration::from_millis(5);
 
 /// The least time between a round and one that another device has beckoned for. A relay can send an old beckon again.
 pub const BECKONED_ROUND_GAP: Duration = Duration::from_secs(2);
+
+/// Cases in one call. Each can have several of the longest messages.
+pub const MAX_CASES: usize = 200;

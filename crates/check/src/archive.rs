@@ -119,6 +119,8 @@ impl Archive {
             | Payload::MembersWithdrawals { .. }
             | Payload::Attestation(_)
             | Payload::Claim { .. }
+            | Payload::Entry { .. }
+            | Payload::Knock
             | Payload::Manifest(_)
             | Payload::Part(_)
             | Payload::Loan(_) => {}

@@ -210,6 +210,10 @@ impl Client {
                 self.moving.drive(core, fold, keys, &mut orders, void_search);
                 replication.carry_out(core, fold, orders.finish());
             }
+            Part::Reports => {
+                let (readiness, _) = self.readiness(pass);
+                self.drive_reports(readiness)
+            }
             Part::Status if core.io.is_paused() && !self.fold.news.in_fold() => {
                 core.net.flush(&mut core.io)
             }

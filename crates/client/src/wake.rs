@@ -35,11 +35,12 @@ pub enum Part {
     Pieces,
     Replication,
     Moving,
+    Reports,
     Status,
 }
 
 impl Part {
-    pub const ALL: [Self; 24] = {
+    pub const ALL: [Self; 25] = {
         use Part::*;
         [
             Intake,
@@ -65,6 +66,7 @@ impl Part {
             Pieces,
             Replication,
             Moving,
+            Reports,
             Status,
         ]
     };
@@ -73,7 +75,7 @@ impl Part {
     fn readers(self) -> Parts {
         use Part::*;
         let readers: &[Self] = match self {
-            Net | Unread | Amendments | Outbox | Marks | Pieces | Status => &[],
+            Net | Unread | Amendments | Outbox | Marks | Pieces | Reports | Status => &[],
             Direct => &[Marks],
             Dealer => &[Pieces],
             Calls => &[Marks],

@@ -271,7 +271,10 @@ impl Client {
             Work::Block { peer, .. } if self.queue.withheld_choices().contains(&peer) => {
                 self.direct.take_back(core, &mut self.fold, peer, self.queue.choice_without(id))
             }
-            Work::Block { .. } => {
+            Work::File(_) if !self.reports.sending.has_sealed(id) => {
+                self.reports.sending.end(core, id, Err(Refusal::Cancelled))
+            }
+            Work::Block { .. } | Work::File(_) => {
                 return Err(Refusal::Invalid("that is on its way to the relays already".into()));
             }
             _ => self.staff.stop(core, id, Refusal::Cancelled)?,
@@ -353,6 +356,7 @@ impl Client {
             } else if self.staff.stop(&mut self.core, id, Refusal::Held(reason.clone())).is_err() {
                 continue;
             }
+            self.reports.sending.end(&mut self.core, id, Err(Refusal::Held(reason.clone())));
             self.queue.hold(&mut self.core, id, reason);
         }
         for follower in self.outbox.hold(&mut self.core, &messages) {

@@ -25,6 +25,7 @@ const LAYERS: &[&[&str]] = &[
     &["signing"],
     &["steward"],
     &["queue"],
+    &["reports"],
     &["staff"],
     &["moving"],
     &[
@@ -36,6 +37,7 @@ const LAYERS: &[&[&str]] = &[
         "relocation",
         "ownership",
         "review",
+        "reporting",
         "queued_records",
         "uploading",
         "verifying",

@@ -22,6 +22,7 @@ pub mod pack;
 pub mod paged;
 pub mod publish;
 pub mod recovery;
+pub mod report;
 pub mod request;
 pub mod roles;
 pub mod signatures;

@@ -84,6 +84,15 @@ pub const MAX_FILE_SERVERS: usize = 16;
 /// The URL of a server of files, or of the app, which goes into every invite and its QR code.
 pub const MAX_URL_BYTES: usize = 200;
 
+/// The reason of a report, an appeal, a decision's remark or a note. It fits a payload beside the longest message.
+pub const MAX_REPORT_TEXT_BYTES: usize = 1_500;
+
+/// Seniors to whom a report on one of the staff is sealed. Each takes an envelope.
+pub const MAX_REPORT_READERS: usize = 32;
+
+/// Reports that one decision names.
+pub const MAX_DECIDED: usize = 1_500;
+
 /// Epochs that one request may ask for.
 pub const MAX_EPOCHS_ASKED: usize = 256;
 

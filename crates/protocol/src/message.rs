@@ -352,7 +352,7 @@ impl Sealing {
 }
 
 /// A decrypted message whose signature has not been checked.
-#[derive(Debug)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Decrypted {
     sealing: Sealing,
     key: KeyRef,
@@ -363,12 +363,15 @@ impl Decrypted {
     pub fn open(content: &[u8], (key, secret): (KeyRef, &Secret)) -> Result<Self, EnvelopeError> {
         let plaintext =
             secret.open(content.get(KeyRef::BYTES..).ok_or(DecodeError::Truncated)?, &[])?;
-        let (sealing, &signature) =
-            unpad(&plaintext)?.split_last_chunk().ok_or(DecodeError::Truncated)?;
+        Ok(Self::decode(unpad(&plaintext)?, key)?)
+    }
+
+    fn decode(signed: &[u8], key: KeyRef) -> Result<Self, DecodeError> {
+        let (sealing, &signature) = signed.split_last_chunk().ok_or(DecodeError::Truncated)?;
         let sealing = Sealing::from_bytes(sealing)?;
         sealing.content.check().map_err(|over| DecodeError::TooLarge(over.what))?;
         if !sealing.content.is_canonical() {
-            return Err(DecodeError::NotCanonical("a post").into());
+            return Err(DecodeError::NotCanonical("a post"));
         }
         Ok(Self { sealing, key, signature })
     }
@@ -382,6 +385,50 @@ impl Decrypted {
         let Self { sealing, key, signature } = self;
         sealing.content.author.verify(&sealing.digest(community, key, publisher), &signature)?;
         Ok(sealing.into_message(key))
+    }
+
+    pub fn into_proof(self, publisher: PublicKey) -> Proof {
+        Proof { signed: self, publisher }
+    }
+}
+
+/// One message with all that its signature covers. It shows anyone who wrote that, and opens no other.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Proof {
+    signed: Decrypted,
+    publisher: PublicKey,
+}
+
+impl Codec for Proof {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Decrypted { sealing, key, signature } = &self.signed;
+        ((key.community, key.channel), self.publisher).encode(out);
+        Box::<[u8]>::from([&encoded(sealing)[..], signature].concat()).encode(out);
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (((community, channel), publisher), signed): (_, Box<[u8]>) = input.read()?;
+        Ok(Decrypted::decode(&signed, KeyRef { community, channel })?.into_proof(publisher))
+    }
+}
+
+impl Proof {
+    pub fn content(&self) -> &Content {
+        &self.signed.sealing.content
+    }
+
+    pub fn sent_ms(&self) -> u64 {
+        self.signed.sealing.sent_ms
+    }
+
+    /// Whether it was sealed in a direct conversation. Those look private, and are under the community's epoch alone.
+    pub fn is_direct(&self) -> bool {
+        self.content().channel.is_private() && self.signed.key.channel.is_none()
+    }
+
+    pub fn verify(&self, community: CommunityId) -> Result<(), CryptoError> {
+        let Decrypted { sealing, key, signature } = &self.signed;
+        sealing.content.author.verify(&sealing.digest(community, *key, self.publisher), signature)
     }
 }
 

@@ -17,7 +17,9 @@ use crate::keys::{Piece, PieceName, Prefix};
 use crate::limits::{MAX_MENTIONS, MAX_PAYLOAD_BYTES, MAX_RECIPIENTS};
 use crate::message::Content;
 use crate::pack::pack;
-use crate::wire::{ControlKey, Envelope, KIND, OFFSET_BUCKET_BYTES, Payload, Place, Tag};
+use crate::wire::{
+    ControlKey, EPHEMERAL_KIND, Envelope, KIND, OFFSET_BUCKET_BYTES, Payload, Place, Tag,
+};
 
 /// What the messages of one scope and epoch are published with.
 #[derive(Debug, Clone)]
@@ -57,6 +59,19 @@ impl Publisher<'_> {
         let addresses = Vec::from_iter(places.iter().map(|&place| self.control.address(place)));
         let content = self.control.encrypt(payload, rng);
         Envelope::under(Some(&write_key), self.key, KIND, self.date, &addresses, &content)
+    }
+
+    /// A payload at any addresses, with the proof of a write key if one is given.
+    pub fn under(
+        &self,
+        write_key: Option<&SecretKey>,
+        payload: &Payload,
+        addresses: &[Tag],
+        rng: &mut impl CryptoRng,
+    ) -> Envelope {
+        let kind = if matches!(payload, Payload::Knock) { EPHEMERAL_KIND } else { KIND };
+        let content = self.control.encrypt(payload, rng);
+        Envelope::under(write_key, self.key, kind, self.date, addresses, &content)
     }
 
     /// A control event with this offset, for everyone to see at once.

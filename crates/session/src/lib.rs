@@ -14,6 +14,7 @@
 //! | [`label`] | Checks the name of a community, channel, category or role |
 //! | [`staff`], [`audit`] | Staff work that takes several commands, the audit log, and undoing it |
 //! | [`filters`] | Changes the filters, and applies them to stored posts |
+//! | [`reports`] | Chooses among reports and appeals, and describes them |
 //! | [`notices`] | What a device whose app is closed shows for a push |
 //! | [`api`] | The calls, answers and pushes of the app's API |
 //! | [`present`] | Turns a view of the community into those answers and pushes |
@@ -35,6 +36,7 @@ pub mod order;
 pub mod plan;
 pub mod present;
 pub mod queue;
+pub mod reports;
 pub mod staff;
 pub mod status;
 pub mod timeline;

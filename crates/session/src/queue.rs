@@ -1,6 +1,6 @@
 //! The work that waits on this device, in a member's words.
 
-use folkmoot_client::{View, Work};
+use folkmoot_client::{Matter, View, Work};
 use folkmoot_protocol::ids::{ChannelId, RoleId};
 use folkmoot_protocol::message::Body;
 
@@ -15,6 +15,7 @@ pub fn kind(work: &Work) -> WorkKind {
         Work::Leave => WorkKind::Leave,
         Work::Pick { .. } => WorkKind::Pick,
         Work::Block { .. } => WorkKind::Block,
+        Work::File(_) => WorkKind::Report,
         Work::HandOver { .. } => WorkKind::HandOver,
     }
 }
@@ -39,6 +40,17 @@ pub fn describe(view: &View, work: &Work) -> String {
         Work::Block { peer, on } => {
             format!("{} {}", if on { "block" } else { "unblock" }, names::describe(view, peer))
         }
+        Work::File(ref draft) => match draft.matter {
+            Matter::Report(ref it) => {
+                format!("report a message by {}", names::describe(view, it.author))
+            }
+            Matter::Appeal(_) => "appeal against your ban".into(),
+            Matter::Decision { .. } => "decide on reports or an appeal".into(),
+            Matter::Note(about) => format!("add a note on {}", names::describe(view, about)),
+            Matter::Strike(about, _) => {
+                format!("remove a note on {}", names::describe(view, about))
+            }
+        },
         Work::HandOver { heir } => format!("make {} the owner", names::describe(view, heir)),
     }
 }

@@ -277,6 +277,8 @@ pub enum Update {
     Unread(ChannelId),
     /// The direct conversations in the view may have changed.
     Conversations,
+    /// Reports, appeals or notes that have been asked for may have changed.
+    Reports,
     /// Why the disk is refusing writes, or nothing once it takes them again.
     Disk(Option<String>),
     /// This subscriber fell behind and missed updates. The store has all that they said.

@@ -1,6 +1,7 @@
 //! Answers to the calls that name a community.
 
 mod read;
+mod reports;
 mod staff;
 mod watching;
 
@@ -18,6 +19,7 @@ use futures_util::{FutureExt, TryFutureExt};
 use serde_json::{Value, json};
 
 pub use self::read::{page, read};
+pub use self::reports::reports;
 pub use self::staff::staff;
 use super::files::pushing;
 use super::seat::Seat;

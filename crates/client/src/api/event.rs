@@ -55,6 +55,8 @@ pub enum Event {
     Unread(ChannelId),
     /// [`crate::View::conversations`] may have changed.
     Conversations,
+    /// [`crate::Client::casebook`] has changed.
+    Reports,
     /// Answer with [`crate::Client::handle_kept`].
     WantsKept,
     /// Answer with [`crate::Client::handle_tallies`].
@@ -222,6 +224,10 @@ pub enum Outcome {
     /// For her it takes a loan of their keys too.
     FilesOwed(Vec<Scope>),
     NotedFiles(Box<super::NotedFiles>),
+    /// A report is not proven if the relays no longer had its post, or one of the edits.
+    Filed {
+        is_proven: bool,
+    },
     /// What the relays in reach had came before this, as [`Event::Message`].
     Amendments {
         /// The Unix seconds of which none is missing, but for what is `left`. Nothing if too few relays answered in time.

@@ -3,6 +3,7 @@
 mod command;
 mod event;
 mod file_stores;
+mod filing;
 mod gap;
 mod gaps;
 mod io;
@@ -14,6 +15,7 @@ mod work;
 pub use command::*;
 pub use event::*;
 pub use file_stores::FileStores;
+pub use filing::*;
 pub use gap::*;
 pub use gaps::Gaps;
 pub use io::*;

@@ -52,6 +52,8 @@ pub enum Work {
         peer: MemberKey,
         on: bool,
     },
+    /// A report, an appeal, a decision or a note.
+    File(Box<super::Draft>),
     /// A change of owner that is not signed. It does not survive a restart.
     HandOver {
         heir: MemberKey,

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use folkmoot_feeds::push::{Body, DIRECT, MAX_PEALS, Peal, Ring};
 use folkmoot_feeds::{Address, WriteProof};
 use folkmoot_protocol::bells::{Cause, Note, Ringer, stamp};
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
 use folkmoot_protocol::message::Message;
 use folkmoot_protocol::roles::Crowd;
@@ -90,8 +91,12 @@ impl Rings {
     }
 
     pub fn for_staff(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) -> Option<Envelope> {
-        let peal = self.ringer(core)?.peal_for_staff(core.io.unix_ms(), &mut core.io.rng);
-        self.envelope(core, fold, keys, peal.bell, None, vec![peal])
+        // Any member can watch the staff's bell, and could tell by a bell key who has reported something.
+        let stranger = SecretKey::random(&mut core.io.rng);
+        let ringer = Ringer::new(&stranger, &core.address.control).ok()?;
+        let peal = ringer.peal_for_staff(core.io.unix_ms(), &mut core.io.rng);
+        let mut unnamed = Self { ringer: Some(ringer.into()), ..Self::default() };
+        unnamed.envelope(core, fold, keys, peal.bell, None, vec![peal])
     }
 
     fn envelope(

@@ -39,6 +39,8 @@ pub enum DecodedPayload {
     Withdrawals,
     Attestation,
     Loan,
+    Entry,
+    Knock,
     Claim,
     Checkpoint,
 }
@@ -65,6 +67,8 @@ impl DecodedPayload {
             Payload::Withdrawals(_) | Payload::MembersWithdrawals { .. } => Self::Withdrawals,
             Payload::Attestation(_) => Self::Attestation,
             Payload::Loan(_) => Self::Loan,
+            Payload::Entry { .. } => Self::Entry,
+            Payload::Knock => Self::Knock,
             Payload::Claim { .. } => Self::Claim,
             Payload::Manifest(_) | Payload::Part(_) => Self::Checkpoint,
         })

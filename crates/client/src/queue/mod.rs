@@ -74,6 +74,7 @@ codec_enum!(Work {
     4 => Pick { role, on },
     5 => Block { peer, on },
     6 => HandOver { heir },
+    7 => File(draft),
 });
 
 /// The place of the first item in an empty queue. Commands that come back from the signer go in front of it.
@@ -113,6 +114,11 @@ impl Item {
 
     pub fn command(&self) -> Option<&StaffCommand> {
         if let Work::Staff(command) = &self.work { Some(command) } else { None }
+    }
+
+    /// Whether it is a staff command, or something to file.
+    fn is_signed_later(&self) -> bool {
+        matches!(self.work, Work::Staff(_) | Work::File(_))
     }
 
     pub fn is_message(&self) -> bool {
@@ -155,7 +161,7 @@ impl Item {
 pub fn is_unsent(key: &[u8], value: &[u8]) -> bool {
     match Key::from_bytes(key) {
         Ok(Key::Queued(_)) => {
-            Item::from_bytes(value).is_ok_and(|it| it.command().is_some() && it.held.is_none())
+            Item::from_bytes(value).is_ok_and(|it| it.is_signed_later() && it.held.is_none())
         }
         key => matches!(key, Ok(Key::Outbox(_) | Key::Staff(_) | Key::Unsaved(_) | Key::Recovery)),
     }
@@ -405,6 +411,11 @@ impl Queue {
         edits.chain(reactions.map(|(_, id)| &self.entries[id].item))
     }
 
+    /// Whether an item need not wait for the relays to be read.
+    pub fn is_read(&self, id: WorkId) -> bool {
+        !self.unread.contains(&id)
+    }
+
     /// Whether any item that `picks` picks waits for the relays to be read.
     pub fn has_unread(&self, picks: impl Fn(&Item) -> bool) -> bool {
         self.unread.iter().any(|id| picks(&self.entries[id].item))
@@ -431,10 +442,10 @@ impl Queue {
         let is_earlier = |other: &Item| other.place < item.place;
         match item.work {
             Work::Leave => going
-                .any(|other| other.is_message() || is_earlier(other) && other.command().is_some()),
+                .any(|other| other.is_message() || is_earlier(other) && other.is_signed_later()),
             // A mention of everyone counts only if its call follows within her term.
             Work::Staff(StaffCommand::Resign) => going.any(|other| match &other.work {
-                Work::Message { .. } => is_earlier(other),
+                Work::Message { .. } | Work::File(_) => is_earlier(other),
                 Work::Staff(StaffCommand::Edit(edits)) => {
                     edits.iter().any(|(field, _)| matches!(field, Field::Call(..)))
                 }

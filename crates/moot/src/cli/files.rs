@@ -140,11 +140,24 @@ async fn download(
         }
     }
     ensure!(!post.deleted, "that message has been deleted");
-    ensure!(!post.files.is_empty(), "that message has no files");
-    let has = format!("that message has {}", count(post.files.len(), "file"));
+    if post.unverified {
+        note("warning: its author had been removed or restricted when this message was fetched");
+    }
+    save(session, &post.files, to, number).await
+}
+
+/// Downloads a message's files, or the one with this number.
+pub async fn save(
+    session: &Session<'_>,
+    files: &[Attachment],
+    to: &Path,
+    number: Option<usize>,
+) -> Result<()> {
+    ensure!(!files.is_empty(), "that message has no files");
+    let has = format!("that message has {}", count(files.len(), "file"));
     let files = match number {
-        Some(number) => post.files.get(number.wrapping_sub(1)..number).context(has.clone())?,
-        None => &post.files,
+        Some(number) => files.get(number.wrapping_sub(1)..number).context(has.clone())?,
+        None => files,
     };
     let is_output = ["-", "/dev/stdout", "/dev/fd/1"].map(Path::new).contains(&to);
     let place = caller::path(to);
@@ -159,9 +172,6 @@ async fn download(
     ensure!(place.exists() || !place.is_symlink(), "{} is a link that leads nowhere", to.display());
     if is_folder {
         std::fs::create_dir_all(&place).with_context(|| format!("cannot make {}", to.display()))?;
-    }
-    if post.unverified {
-        note("warning: its author had been removed or restricted when this message was fetched");
     }
     // If it is run again, it must not save any of them twice.
     let (mut saved, mut lines): (Vec<Value>, Vec<String>) =

@@ -9,6 +9,7 @@ mod communities;
 mod direct;
 mod export;
 mod files;
+mod filing;
 mod filters;
 mod format;
 mod go_on;
@@ -23,6 +24,7 @@ mod owner;
 mod pardon;
 mod read;
 mod relays;
+mod reports;
 mod roles;
 mod roster;
 mod search;
@@ -86,6 +88,10 @@ pub enum Inside {
     Moderation(moderation::Command),
     /// Show or change the filters: blocked words and domains, limits on repeats and mentions, and what a steward may do
     Filter(filters::Args),
+    #[command(flatten)]
+    Filing(filing::Command),
+    /// List the reported messages and appeals that wait for the staff, or deal with one
+    Reports(reports::Args),
     #[command(flatten)]
     Settings(settings::Command),
     #[command(flatten)]
@@ -165,6 +171,8 @@ impl Inside {
             Self::Roles(command) => command.run(session).await,
             Self::Moderation(command) => command.run(session).await,
             Self::Filter(args) => args.run(session).await,
+            Self::Filing(command) => command.run(session).await,
+            Self::Reports(args) => args.run(session).await,
             Self::Settings(command) => command.run(session).await,
             Self::Audit(command) => command.run(session).await,
         }

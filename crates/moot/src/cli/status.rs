@@ -154,6 +154,7 @@ async fn status(session: &Session<'_>) -> Result<()> {
         ("community", format!("{} ({:.12})", view.name(), community.id())),
         ("you", format!("{}, {role}", names::label(&me.name, me.key))),
         ("state", standing(&status)),
+        ("ban", if log.is_banned(me.key) { "`moot appeal` shows the reason" } else { "" }.into()),
         (
             "caught up",
             if status.caught_up { "" } else { "no, so these facts may be out of date" }.into(),

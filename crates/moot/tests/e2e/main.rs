@@ -33,6 +33,7 @@ mod read_at_random;
 mod reasons;
 mod recovery;
 mod relays;
+mod reports;
 mod rescue;
 mod roles;
 mod run_again;

@@ -53,8 +53,10 @@ pub enum Place<'a> {
     Receipts(EventId),
     /// One member's lists of the queued work that they have withdrawn, by the key that signs them.
     Withdrawals(PublicKey),
-    /// The lists of all members, for whoever copies the community's chat.
+    /// The lists of all members, and all reports and decisions, for whoever copies the community's chat.
     AllWithdrawals,
+    /// The reports and decisions for one key, the notes on one member, or one member's appeal. See [`crate::report`].
+    Reports([u8; 32]),
     /// The attestations of one epoch.
     Attestations(EventId),
     /// The attestations of all the epochs that one account has made.
@@ -121,6 +123,13 @@ pub enum Payload {
         names: Vec<[u8; 16]>,
     },
     Attestation(Box<Attestation>),
+    /// A [`crate::report::Entry`], sealed to one reader. The envelope has the write key of `epoch`, if any.
+    Entry {
+        epoch: crate::message::EpochRef,
+        sealed: Box<[u8]>,
+    },
+    /// Tells the staff that there is such an entry to fetch.
+    Knock,
     /// Text keys of a private channel, sealed to the owner.
     Loan(Box<[u8]>),
     /// Whoever signed the envelope may admit the applicants whose keys have these hashes. Unless `held`, she gives those places up again.
@@ -150,6 +159,8 @@ codec_enum!(Payload {
     21 => MembersWithdrawals { member, names },
     9 => Attestation(attestation),
     10 => Loan(sealed),
+    40 => Entry { epoch, sealed },
+    41 => Knock,
     25 => Claim { invite, name, applicants, held },
     26 => Manifest(signed),
     27 => Part(bytes),
@@ -183,6 +194,7 @@ impl ControlKey {
             Place::Receipts(edit) => (12, &edit.0),
             Place::Withdrawals(key) => (20, &key.0),
             Place::AllWithdrawals => (21, &[]),
+            Place::Reports(name) => (60, name),
             Place::Attestations(epoch) => (13, &epoch.0),
             Place::Rotator(signer) => (14, &signer.0),
             Place::Appointer(signer) => (33, &signer.0),

@@ -10,6 +10,7 @@ mod files;
 mod filters;
 mod gaps;
 mod pushes;
+mod reports;
 mod staff;
 mod watching;
 
@@ -22,6 +23,7 @@ pub use files::*;
 pub use filters::*;
 pub use gaps::*;
 pub use pushes::*;
+pub use reports::*;
 use serde::{Deserialize, Serialize};
 pub use staff::*;
 use ts_rs::TS;
@@ -75,6 +77,7 @@ mod tests {
             Member, Roster, Group, Trust, Relay, GraceRelay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery, Change,
             Gap, GapCause, PostMark, Replies, Thread, Pins, News<Post>, NewsCursor, Attached, Pixels, Upload, Uploaded, Download, FilePart, FileServers,
             Filters, FiltersChange,
+            ReportCall, CaseList, Ruling, Filed, Cases, Case, ReportedPost, Version, Statement, Decision, Ban, OwnBan, Notes,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
             Conversations, Conversation, ConversationState, OlderRequests, OlderRequest, Stance, ExportIndex, ExportedChannel, ExportPage, ExportedFile,
             AuditEntry, Grant, UndoPlan, RecoveryPlan, Lockout, KeyReach, QueuedWork, VoidAction,

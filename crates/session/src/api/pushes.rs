@@ -65,6 +65,10 @@ pub enum Push {
     Gap {
         community: Id<CommunityId>,
     },
+    /// What `reports`, `notes` or `ownBan` would give may have changed.
+    Reports {
+        community: Id<CommunityId>,
+    },
     /// The `gaps` of this channel's pages have changed.
     GapsChanged {
         community: Id<CommunityId>,

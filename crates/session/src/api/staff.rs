@@ -205,5 +205,7 @@ pub enum WorkKind {
     Leave,
     Pick,
     Block,
+    /// A report, an appeal, a decision or a note.
+    Report,
     HandOver,
 }
