@@ -12,6 +12,7 @@ import "./styles/composer.css";
 import "./styles/files.css";
 import "./styles/direct.css";
 import "./styles/manage.css";
+import "./styles/reports.css";
 import "./styles/phone.css";
 import { StrictMode } from "react";
 import { createRoot } from "react-dom/client";

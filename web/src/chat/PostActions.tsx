@@ -1,6 +1,7 @@
 import {
   Copy,
   Ellipsis,
+  Flag,
   Link2,
   MessagesSquare,
   Pencil,
@@ -14,7 +15,9 @@ import {
 import { Toolbar } from "react-aria-components";
 import type { Post } from "../api/types";
 import { useConversation } from "../direct/conversations";
+import { OWNER_RANK } from "../manage/permissions";
 import { showProfile } from "../people/Profile";
+import { ReportDialog } from "../reports/ReportDialog";
 import { may, report, useAsk, useCommunity } from "../state/community";
 import { complain, openDialog, toast } from "../state/overlays";
 import { goTo, threadHref } from "../state/route";
@@ -59,6 +62,20 @@ export function PostActions({ post, inThread, onIntent }: Props) {
     </FormDialog>
   );
   if (community.membership !== "member") return null;
+  const reporting = () => openDialog(<ReportDialog post={post} isDirect={isDirect} />);
+  const mayReport = !mine && post.author.rank < OWNER_RANK;
+  // A direct message has no other witness.
+  if (post.deleted)
+    return (
+      isDirect &&
+      mayReport && (
+        <div className="post-actions-track">
+          <Toolbar className="post-actions" aria-label="Message actions">
+            <IconButton icon={Flag} label="Report" onPress={reporting} />
+          </Toolbar>
+        </div>
+      )
+    );
   return (
     <div className="post-actions-track">
       <Toolbar className="post-actions" aria-label="Message actions">
@@ -90,6 +107,11 @@ export function PostActions({ post, inThread, onIntent }: Props) {
           <MenuItem icon={UserRound} onAction={() => showProfile(post.author)}>
             About the author
           </MenuItem>
+          {mayReport && (
+            <MenuItem icon={Flag} danger onAction={reporting}>
+              Report
+            </MenuItem>
+          )}
           {mine && (
             <MenuItem icon={Trash2} danger onAction={() => openDialog(deleting)}>
               Delete

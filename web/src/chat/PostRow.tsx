@@ -148,7 +148,7 @@ function Row({ post, continued, progress, changes, inThread, latestOwn, sought, 
           </span>
         </span>
       )}
-      {(hovered || focused) && !post.deleted && <PostActions post={post} inThread={inThread} onIntent={onIntent} />}
+      {(hovered || focused) && <PostActions post={post} inThread={inThread} onIntent={onIntent} />}
     </article>
   );
 }

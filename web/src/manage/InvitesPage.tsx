@@ -1,5 +1,7 @@
 import { Plus, Ticket } from "lucide-react";
 import type { Invite } from "../api/types";
+import { useWaitingCases } from "../reports/hooks";
+import { ReportsLink } from "../reports/ReportsPage";
 import { may, report, useAsk, useCommunity, useQuery } from "../state/community";
 import { openDialog } from "../state/overlays";
 import { useNow } from "../state/time";
@@ -16,6 +18,8 @@ export function InvitesPage() {
   const community = useCommunity();
   return (
     <>
+      {/* A notification of work for the staff opens this page. */}
+      <ReportsLink waiting={useWaitingCases()} />
       {may(community, "admit") && <Applicants />}
       {may(community, "invites") && <Invites />}
     </>

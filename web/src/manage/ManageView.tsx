@@ -1,3 +1,4 @@
+import { ReportsPage } from "../reports/ReportsPage";
 import { Banner } from "../shell/Banner";
 import { Topbar } from "../shell/Topbar";
 import { steadyRows } from "../ui/aim";
@@ -19,6 +20,7 @@ const VIEWS = {
   roles: RolesPage,
   members: MembersPage,
   invites: InvitesPage,
+  reports: ReportsPage,
   filters: FiltersPage,
   raid: RaidPage,
   audit: AuditPage,

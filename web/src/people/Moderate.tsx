@@ -85,12 +85,14 @@ export function BanDialog({ people, raid, onBanned }: { people: Member[]; raid?:
   );
 }
 
-export function KickDialog({ person, channel }: { person: Person; channel?: Channel }) {
+export function KickDialog({ person, channel, onDone }: { person: Person; channel?: Channel; onDone?(): void }) {
   const ask = useAsk();
   const [reason, setReason] = useState("");
   const [now, setNow] = useState(false);
   const kick = () =>
-    ask("kick", { members: [person.key], channel: channel?.id, reason, now }).then(report(`Removed ${person.name}.`));
+    ask("kick", { members: [person.key], channel: channel?.id, reason, now })
+      .then(report(`Removed ${person.name}.`))
+      .then(onDone);
   return (
     <FormDialog
       title={channel ? `Remove ${person.name} from #${channel.name}?` : `Kick ${person.name}?`}
@@ -110,11 +112,13 @@ export function KickDialog({ person, channel }: { person: Person; channel?: Chan
   );
 }
 
-export function TimeoutDialog({ person }: { person: Person }) {
+export function TimeoutDialog({ person, onDone }: { person: Person; onDone?(): void }) {
   const ask = useAsk();
   const [seconds, setSeconds] = useState(10 * MINUTE);
   const timeOut = () =>
-    ask("timeout", { member: person.key, seconds }).then(report(`Timed ${person.name} out for ${duration(seconds)}.`));
+    ask("timeout", { member: person.key, seconds })
+      .then(report(`Timed ${person.name} out for ${duration(seconds)}.`))
+      .then(onDone);
   return (
     <FormDialog title={`Time ${person.name} out?`} submit="Time out" onSubmit={timeOut}>
       <PersonLine person={person} />

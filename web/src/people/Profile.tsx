@@ -1,7 +1,20 @@
-import { Ban, Clock, DoorOpen, Eraser, Eye, EyeOff, MessageCircle, Shield, Tags, Undo2 } from "lucide-react";
+import {
+  Ban,
+  Clock,
+  DoorOpen,
+  Eraser,
+  Eye,
+  EyeOff,
+  MessageCircle,
+  NotebookPen,
+  Shield,
+  Tags,
+  Undo2,
+} from "lucide-react";
 import type { Channel, Member, Person } from "../api/types";
 import { writeTo } from "../direct/conversations";
 import { UndoDialog } from "../manage/UndoDialog";
+import { NotesDialog } from "../reports/Notes";
 import { HeldRolesDialog } from "../roles/Holders";
 import { mayGive, useMemberRoles } from "../roles/hooks";
 import { may, report, useAsk, useCommunity, useQuery } from "../state/community";
@@ -182,6 +195,11 @@ function Actions({ member, within }: { member: Member; within?: Channel }) {
           action={() => ask("unban", { members: [key] }).then(report(`${name} may ask to join again.`))}
         >
           Lift ban
+        </Button>
+      )}
+      {community.permissions.length > 0 && member.rank < community.me.rank && (
+        <Button icon={NotebookPen} {...opens(<NotesDialog person={member} />)}>
+          Notes
         </Button>
       )}
       {can("demote") && <UndoButton member={member} />}

@@ -12,6 +12,7 @@ import {
   Unplug,
   WifiOff,
 } from "lucide-react";
+import type { ReactNode } from "react";
 import { LOST } from "../api/connection";
 import type { Community } from "../api/types";
 import { AtRiskNotice } from "../chat/AtRisk";
@@ -21,6 +22,7 @@ import { FormatNotice } from "../manage/Format";
 import { GoOnNotice } from "../manage/GoOn";
 import { RecoveryReminder } from "../manage/Ownership";
 import { HeldNotice } from "../manage/QueuedWork";
+import { showOwnBan } from "../reports/OwnBan";
 import { BackupReminder } from "../site/BackupReminder";
 import { isSite } from "../site/mode";
 import { UpdateOffer } from "../site/UpdateOffer";
@@ -37,7 +39,7 @@ interface Notice {
   icon: LucideIcon;
   tone: "trouble" | "waiting";
   title: string;
-  detail: string;
+  detail: ReactNode;
 }
 
 /** A change of key holds messages for a moment, which is not worth a banner. */
@@ -48,11 +50,26 @@ const MOVED =
 const FREE_SPACE = "Free some space on this device, but do not clear this site’s data: your key is in it.";
 const AFTERWARDS = "You can read what was already on this device, but nothing new.";
 
-const trouble = (icon: LucideIcon, title: string, detail: string): Notice => ({ icon, tone: "trouble", title, detail });
+const trouble = (icon: LucideIcon, title: string, detail: ReactNode): Notice => ({
+  icon,
+  tone: "trouble",
+  title,
+  detail,
+});
 const waiting = (icon: LucideIcon, title: string, detail: string): Notice => ({ icon, tone: "waiting", title, detail });
 
 function standing({ membership, joining, me, diskTrouble }: Community): Notice | undefined {
-  if (membership === "banned") return trouble(Ban, "You were banned from this community.", AFTERWARDS);
+  if (membership === "banned")
+    return trouble(
+      Ban,
+      "You were banned from this community.",
+      <>
+        {AFTERWARDS}{" "}
+        <button type="button" className="link" onClick={showOwnBan}>
+          See why, or appeal
+        </button>
+      </>,
+    );
   if (membership === "kicked")
     return trouble(
       DoorOpen,

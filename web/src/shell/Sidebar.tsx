@@ -21,6 +21,8 @@ import { InviteDialog } from "../manage/InviteDialog";
 import { type ManagePage, pagesFor } from "../manage/pages";
 import { OWNER_RANK } from "../manage/permissions";
 import { StewardsDialog, useIsOnlySteward } from "../manage/Stewards";
+import { useWaitingCases } from "../reports/hooks";
+import { ReportsLink } from "../reports/ReportsPage";
 import { may, useAsk, useCommunity, useSeat } from "../state/community";
 import { notificationPermission } from "../state/notifications";
 import { complain, openDialog, setDrawer } from "../state/overlays";
@@ -46,6 +48,7 @@ export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: st
   const community = useCommunity();
   const { id, me, applicants } = community;
   const isOnlySteward = useIsOnlySteward();
+  const cases = useWaitingCases();
   return (
     <nav className="sidebar" aria-label={pages ? "Community pages" : "Channels"}>
       <CommunityMenu />
@@ -64,6 +67,7 @@ export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: st
             >
               <Icon /> <span>{title}</span>
               {slug === "invites" && <Count of={applicants} label="waiting" />}
+              {slug === "reports" && <Count of={cases} label="waiting" />}
             </a>
           ))}
         </div>
@@ -77,6 +81,7 @@ export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: st
               <UserPlus /> <span>Waiting to join</span> <Count of={applicants} label="people" />
             </a>
           )}
+          <ReportsLink waiting={cases} />
           <ChannelList current={current} />
           <DirectList current={current} />
         </>

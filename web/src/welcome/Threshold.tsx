@@ -3,6 +3,7 @@
 import { Check, X } from "lucide-react";
 import type { Community } from "../api/types";
 import { TakeOverButton } from "../manage/Ownership";
+import { showOwnBan } from "../reports/OwnBan";
 import { ForgetDialog } from "../shell/Leave";
 import { Topbar } from "../shell/Topbar";
 import { useCommunity } from "../state/community";
@@ -109,6 +110,7 @@ export function Threshold() {
           ))}
         </ol>
         <div className="row">
+          {community.membership === "banned" && <Button onPress={showOwnBan}>See why, or appeal</Button>}
           {failed && community.membership !== "banned" && (
             <Button onPress={() => openDialog(anotherInvite)}>Try another invite</Button>
           )}

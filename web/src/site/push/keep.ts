@@ -169,7 +169,7 @@ async function hasShown({ community, payload }: Unopened): Promise<boolean> {
   const subject = await call("openPush", { payload }, community);
   if (!subject) return false;
   const { place, thread = null } = useRoute.getState();
-  if (subject.kind === "work") return document.hasFocus() && place === "invites";
+  if (subject.kind === "work") return document.hasFocus() && (place === "invites" || place === "reports");
   if (document.hasFocus() && place === subject.channel && thread === subject.thread) return true;
   if (!told.includes(subject.post.id)) await new Promise((resolve) => setTimeout(resolve, POST_MS));
   return told.includes(subject.post.id);

@@ -22,6 +22,7 @@ use folkmoot_session::present::Describer;
 use folkmoot_session::{api, reports};
 
 use crate::direct::{conversation, dm};
+use crate::flooder::TICKS_A_SECOND;
 use crate::member_roles::{audited, view};
 use crate::moot::*;
 use crate::moves::stop;

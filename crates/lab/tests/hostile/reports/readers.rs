@@ -79,11 +79,9 @@ fn what_is_filed_about_staff_is_for_their_seniors_alone() {
     assert_eq!(waiting(&mut moot, OWNER), ["by a moderator", "by an admin"]);
     assert_eq!(readable_by(&moot, ANN), ["by a moderator", "hasty"]);
     assert_eq!(notes(&mut moot, OWNER, MEG), ["hasty"]);
-    assert_eq!(refusal(&mut moot, XAN, Folder::Notes(moot.key(MEG))), Refusal::NotPermitted);
-    assert_eq!(
-        file(&mut moot, MEG, Filing::Note(moot.key(ANN)), "x"),
-        Err(Refusal::Outranked(moot.key(ANN)))
-    );
+    let (ann, meg) = (moot.key(ANN), moot.key(MEG));
+    assert_eq!(refusal(&mut moot, XAN, Folder::Notes(meg)), Refusal::NotPermitted);
+    assert_eq!(file(&mut moot, MEG, Filing::Note(ann), "x"), Err(Refusal::Outranked(ann)));
 
     // Nor does the decision reach the others, though its subject is no longer staff by then.
     demote(&mut moot, MEG);
