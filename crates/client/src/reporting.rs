@@ -61,6 +61,6 @@ impl Client {
             self.queue.end(&mut self.core, id);
             self.reports.sending.end(&mut self.core, id, Ok(Outcome::Filed { is_proven }));
         }
-        self.reports.drive(&mut self.core, &self.fold, &self.keys, readiness);
+        self.reports.drive((&mut self.core, &self.fold, &self.keys), &self.epochs, readiness);
     }
 }

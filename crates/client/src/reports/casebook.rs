@@ -8,11 +8,14 @@ use folkmoot_protocol::codec::{Codec, DecodeError, Reader};
 use folkmoot_protocol::control::{Action, ControlEvent};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::limits::MAX_PAYLOAD_BYTES;
 use folkmoot_protocol::report::{CaseId, Entry, EntryId, Kind, Ruling};
 
 use crate::core::Core;
 use crate::io::Map;
-use crate::limits::{FILED_LEAST_BYTES, FILED_SLACK_S, NEW_REPORTER_S};
+use crate::limits::{
+    FILED_BY_STAFF_BYTES, FILED_BYTES, FILED_LEAST_BYTES, FILED_SLACK_S, NEW_REPORTER_S,
+};
 use crate::record::Key;
 use crate::{Folder, Gap};
 
@@ -88,9 +91,8 @@ impl Filed {
                 authority.removals(Scope::Community, author).iter().any(|it| is_ban(it.event))
             }
             _ if authority.is_member(Scope::Community, author) => true,
-            _ => {
-                authority.last_put_out(Scope::Community, author).is_some_and(|at| self.precedes(at))
-            }
+            _ => (authority.removals(Scope::Community, author).iter())
+                .any(|removal| self.precedes(removal.event.at())),
         }
     }
 }
@@ -147,6 +149,20 @@ pub fn may_know_of(authority: &Authority, me: MemberKey, about: MemberKey) -> bo
         && (!authority.has_powers(about) || authority.rank(me) > authority.rank(about))
 }
 
+pub fn has_served(authority: &Authority, key: MemberKey) -> bool {
+    authority.has_powers(key) || authority.grants(key).next().is_some()
+}
+
+/// The bytes of an author's entries that a device holds.
+pub fn allowance(authority: &Authority, author: MemberKey) -> usize {
+    if has_served(authority, author) { FILED_BY_STAFF_BYTES } else { FILED_BYTES }
+}
+
+/// Of those that keep an account out.
+pub fn first_ban(authority: &Authority, key: MemberKey) -> Option<&Arc<ControlEvent>> {
+    authority.unlifted_bans(key).min_by_key(|ban| (authority.offset(ban.id()), ban.id()))
+}
+
 pub fn may_strike(authority: &Authority, key: MemberKey, author: MemberKey) -> bool {
     key == author || may_know_of(authority, key, author)
 }
@@ -174,8 +190,17 @@ impl Casebook {
     }
 
     /// Those who have filed so much, or such junk, that the rest of theirs was not read.
-    pub fn flooders(&self) -> impl Iterator<Item = MemberKey> {
-        self.flooders.iter().copied()
+    pub fn flooders(&self, authority: &Authority) -> BTreeSet<MemberKey> {
+        let is_full = |&(&author, &bytes): &(&MemberKey, &usize)| {
+            bytes + MAX_PAYLOAD_BYTES > allowance(authority, author)
+        };
+        self.held
+            .iter()
+            .filter(is_full)
+            .map(|(key, _)| key)
+            .chain(&self.flooders)
+            .copied()
+            .collect()
     }
 
     /// Those that `me` is shown. The waiting ones come first, in the order in which to deal with them, and then the rest, the newest first.
@@ -213,8 +238,8 @@ impl Casebook {
 
     /// `None` unless `me` is banned.
     pub fn own_appeal(&self, authority: &Authority, me: MemberKey) -> Option<OwnAppeal> {
-        let bans = Vec::from_iter(authority.unlifted_bans(me));
-        let ban = (*bans.iter().min_by_key(|ban| (authority.offset(ban.id()), ban.id()))?).clone();
+        let (ban, bans) =
+            (first_ban(authority, me)?.clone(), Vec::from_iter(authority.unlifted_bans(me)));
         let is_ours = |case: &Case| {
             case.about == me && bans.iter().any(|ban| Some(ban.id()) == case.appealed_ban())
         };

@@ -65,7 +65,8 @@ impl Evidence {
         let was_searching = !self.searches.is_empty();
         self.searches.retain(|&search| {
             let Some(found) = core.net.finished(search) else { return true };
-            self.is_unsure |= !custody::has_heard_savers(core, fold, &found);
+            self.is_unsure |=
+                !custody::has_heard_savers(core, fold, &found.without(core.net.emptied()));
             false
         });
         if !self.searches.is_empty() {

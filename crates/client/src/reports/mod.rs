@@ -14,6 +14,9 @@ use std::time::Duration;
 
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::codec_struct;
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::keys::REFERENCE_BYTES;
 use folkmoot_protocol::report::Entry;
 
 pub use self::casebook::{Case, Casebook, Filed, OwnAppeal};
@@ -22,8 +25,10 @@ use self::reading::Reading;
 pub use self::sending::{Ended, Sending};
 use crate::core::Core;
 use crate::keys::Keys;
+use crate::keys::epochs::Epochs;
 use crate::limits::*;
 use crate::log::fold::Fold;
+use crate::log::format;
 use crate::net::Incoming;
 use crate::record::Key;
 use crate::sync::Readiness;
@@ -38,6 +43,21 @@ pub struct Mark {
 }
 
 codec_struct!(Mark { from, until });
+
+/// How far this run has read the cases.
+#[derive(Debug)]
+struct Progress {
+    mark: Mark,
+    /// Asking again does not close them, until the [`basis`] changes.
+    gaps: Vec<Gap>,
+    basis: (usize, u64),
+}
+
+/// How many request keys we have, and when the owner last accepted a loss.
+fn basis(fold: &Fold, keys: &Keys) -> (usize, u64) {
+    let accepted = format::acceptances(&fold.authority).map(|(it, _)| it.given_at);
+    (keys.keyring.request_keys().len(), accepted.max().unwrap_or(0))
+}
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 enum Disk {
@@ -70,8 +90,7 @@ pub struct Reports {
     pub sending: Sending,
     /// As the disk has it. It stays before any gap that asking again will not close, so that each run judges that afresh.
     pub stored_mark: Option<Mark>,
-    /// How far this run has got, and those gaps.
-    progress: Option<(Mark, Vec<Gap>)>,
+    progress: Option<Progress>,
     disk: Disk,
     wanted: BTreeMap<Folder, Wanted>,
     readings: BTreeMap<Folder, (Reading, Vec<Task>)>,
@@ -150,11 +169,16 @@ impl Reports {
         self.book.add(core, Filed::new(entry, date));
     }
 
-    pub fn drive(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, readiness: &Readiness) {
+    pub fn drive(
+        &mut self,
+        (core, fold, keys): (&mut Core, &Fold, &Keys),
+        epochs: &Epochs,
+        readiness: &Readiness,
+    ) {
         self.end_readings(core, fold, keys);
         self.watch(core, fold, keys);
         if !self.wanted.is_empty() {
-            self.begin_readings(core, fold, keys, readiness);
+            self.begin_readings((core, fold, keys), epochs, readiness);
         }
         if self.readings.is_empty() && std::mem::take(&mut self.book.has_changed) {
             core.io.emit(Event::Reports);
@@ -166,15 +190,7 @@ impl Reports {
             self.watch = None;
         }
         let Some(watch) = &mut self.watch else { return };
-        let lacked_a_key = |gaps: &[Gap]| gaps.iter().any(|gap| gap.cause == Cause::NoKey);
-        // The owner may have accepted a loss.
-        let has_edit = fold
-            .news
-            .has(|action| matches!(action, folkmoot_protocol::control::Action::Edit { .. }))
-            && fold.news.placed.iter().any(|it| it.signer() == core.owner(fold));
-        let is_outdated = |(_, gaps): &mut (Mark, Vec<Gap>)| {
-            keys.have_grown && lacked_a_key(gaps) || has_edit && !gaps.is_empty()
-        };
+        let is_outdated = |it: &mut Progress| !it.gaps.is_empty() && it.basis != basis(fold, keys);
         watch.is_due |= self.progress.take_if(is_outdated).is_some()
             || core.net.interrupted(&core.io) > Some(watch.read_at);
         if watch.is_due
@@ -186,7 +202,12 @@ impl Reports {
         }
     }
 
-    fn begin_readings(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, readiness: &Readiness) {
+    fn begin_readings(
+        &mut self,
+        (core, fold, keys): (&mut Core, &Fold, &Keys),
+        epochs: &Epochs,
+        readiness: &Readiness,
+    ) {
         if self.disk == Disk::Unread {
             self.disk = Disk::Asked;
             core.io.emit(Event::WantsKept);
@@ -197,7 +218,12 @@ impl Reports {
         } else if self.disk != Disk::Read {
             return;
         }
-        let idle = self.wanted.extract_if(.., |folder, _| !self.readings.contains_key(folder));
+        let awaits_reason = !is_offline
+            && self.wanted.contains_key(&Folder::OwnAppeal)
+            && epoch_of_reason(core, fold, keys).is_some_and(|it| epochs.try_for(core, keys, it));
+        let idle = self.wanted.extract_if(.., |folder, _| {
+            !(self.readings.contains_key(folder) || awaits_reason && *folder == Folder::OwnAppeal)
+        });
         for (folder, Wanted { tasks, since }) in Vec::from_iter(idle) {
             if !folder.is_for(&fold.authority, core.key()) {
                 finish(core, tasks, Err(Refusal::NotPermitted));
@@ -231,7 +257,7 @@ impl Reports {
     }
 
     fn mark(&self) -> Option<Mark> {
-        self.progress.as_ref().map(|(mark, _)| *mark).or(self.stored_mark)
+        self.progress.as_ref().map(|progress| progress.mark).or(self.stored_mark)
     }
 
     fn end_readings(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
@@ -241,7 +267,7 @@ impl Reports {
                 continue;
             };
             if folder == Folder::Cases {
-                gaps = self.end_cases(core, fold, &reading, gaps);
+                gaps = self.end_cases((core, fold, keys), &reading, gaps);
             }
             self.book.set_gaps(folder, gaps);
             finish(core, tasks, Ok(Outcome::Saved(Vec::new())));
@@ -251,8 +277,7 @@ impl Reports {
     /// Moves the mark if it may, and gives all that is lacking now.
     fn end_cases(
         &mut self,
-        core: &mut Core,
-        fold: &Fold,
+        (core, fold, keys): (&mut Core, &Fold, &Keys),
         reading: &Reading,
         mut gaps: Vec<Gap>,
     ) -> Vec<Gap> {
@@ -265,7 +290,7 @@ impl Reports {
             watch.rests_until = core.io.now + rest.max(again.unwrap_or_default());
             watch.is_due |= has_failed;
         }
-        let earlier = self.progress.iter().flat_map(|(_, gaps)| gaps);
+        let earlier = self.progress.iter().flat_map(|progress| &progress.gaps);
         gaps.extend(earlier.filter(|gap| gap.from < since).cloned());
         gaps.retain(|gap| gap.until >= since.min(window_start(core)));
         gaps.sort();
@@ -282,9 +307,19 @@ impl Reports {
         let sure_until = gaps.iter().filter(|gap| gap.is_firm()).map(|gap| gap.from).min();
         let stored = Mark { until: sure_until.unwrap_or(until).max(from), ..mark };
         core.io.put(Key::ReportsRead, self.stored_mark.insert(stored));
-        (self.progress, self.book.since) = (Some((mark, gaps.clone())), Some(from));
+        self.progress = Some(Progress { mark, gaps: gaps.clone(), basis: basis(fold, keys) });
+        self.book.since = Some(from);
         gaps
     }
+}
+
+/// The epoch under which the reason of the member's ban is sealed, if she has not opened it. The banned open none unasked.
+fn epoch_of_reason(core: &Core, fold: &Fold, keys: &Keys) -> Option<EventId> {
+    let ban = casebook::first_ban(&fold.authority, core.key())?;
+    let Action::Ban { reason: Some(sealed), .. } = ban.action() else { return None };
+    let start = sealed.get(..REFERENCE_BYTES)?;
+    let epoch = fold.authority.rotation_starting_with(Scope::Community, start)?;
+    keys.keyring.text_key(epoch).is_none().then_some(epoch)
 }
 
 fn finish(core: &mut Core, tasks: Vec<Task>, result: Result<Outcome, Refusal>) {

@@ -11,7 +11,7 @@ use folkmoot_protocol::report::{self, Entry};
 use folkmoot_protocol::wire::{NostrId, Payload, Received};
 use tracing::debug;
 
-use super::casebook::{Casebook, Filed};
+use super::casebook::{Casebook, Filed, allowance, first_ban, has_served};
 use super::places::{self, Destination};
 use crate::core::Core;
 use crate::io::Map;
@@ -19,7 +19,7 @@ use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::{custody, rules};
-use crate::net::{Incoming, Patience, Purpose, RelaySet, Search, SearchId};
+use crate::net::{Found, Incoming, Patience, Purpose, RelaySet, Search, SearchId};
 use crate::verdict;
 use crate::wake::{Change, Part};
 use crate::{Cause, Folder, Gap};
@@ -113,7 +113,7 @@ impl Reading {
             return None;
         };
         let reader = match self.folder {
-            Folder::Notes(_) if !has_served(fold, event.pubkey) => return None,
+            Folder::Notes(_) if !has_served(&fold.authority, event.pubkey) => return None,
             Folder::Notes(_) => {
                 let renewed = fold.authority.renewals().map(|(_, renewal)| renewal.key);
                 let all = [core.key()].into_iter().chain(fold.authority.first_request_key());
@@ -123,7 +123,13 @@ impl Reading {
         };
         let opener = places::opener(core, keys, reader);
         self.lacks_key |= opener.is_none();
-        opener?.open(core.address.community, event.pubkey, &sealed).ok()
+        let entry = opener?.open(core.address.community, event.pubkey, &sealed).ok()?;
+        // A decision goes to the readers that its reports name, so those must include all who have them.
+        let is_for_us = match reader == core.key() && self.folder != Folder::OwnAppeal {
+            true => entry.readers.contains(&reader),
+            false => entry.readers.is_empty(),
+        };
+        is_for_us.then_some(entry)
     }
 
     /// Says whether it was of use.
@@ -142,7 +148,7 @@ impl Reading {
         if !is_known || event.created_at > core.io.unix_s() + UNCORRECTED_SLACK_S {
             return false;
         }
-        let most = if has_served(fold, author) { FILED_BY_STAFF_BYTES } else { FILED_BYTES };
+        let most = allowance(authority, author);
         let spent = self.spent.entry(author).or_default();
         *spent += event.size();
         let filed = Filed::new(entry, event.created_at);
@@ -241,7 +247,7 @@ impl Reading {
         let first = match self.folder {
             Folder::Cases => authority.genesis(),
             Folder::Notes(about) => authority.admissions(Scope::Community, about).first().copied(),
-            Folder::OwnAppeal => authority.unlifted_bans(core.key()).min_by_key(|ban| ban.at()),
+            Folder::OwnAppeal => first_ban(authority, core.key()),
         };
         let since = first.map_or(0, |event| event.at()).clamp(since.min(until), until);
         let mut evidence = custody::evidence(core, fold, Scope::Community, self.answered);
@@ -252,14 +258,17 @@ impl Reading {
         let expired = expired.map(|until| Gap { from: since, until, cause: Cause::Expired });
         let keyless = self.lacks_key.then_some(Gap { from: since, until, cause: Cause::NoKey });
         let judged = verdict::judge(&evidence, &(since..=until)).into_gaps();
-        judged.into_iter().filter(Gap::is_firm).chain(expired).chain(keyless).collect()
+        let lost = judged.into_iter().filter(|gap| matches!(gap.cause, Cause::Lost { .. }));
+        // Entries are not tallied, and every refill copies them.
+        let heard = Found::default().with(self.answered - core.net.emptied(), &core.net);
+        let unread = (!custody::has_heard_savers(core, fold, &heard)).then(|| {
+            let relays = core.net.urls_of(heard.silent(core.net.all()));
+            Gap { from: since, until, cause: Cause::Unread { relays, could_save: true } }
+        });
+        lost.chain(unread).chain(expired).chain(keyless).collect()
     }
 }
 
 fn search(at: Destination, since: u64) -> Search {
     Search::new(Purpose::Reports, vec![at.address]).since(since).patient(true)
-}
-
-fn has_served(fold: &Fold, key: MemberKey) -> bool {
-    fold.authority.has_powers(key) || fold.authority.grants(key).next().is_some()
 }

@@ -43,5 +43,5 @@ pub use roster::{Roster, ScopeRoster, Standing};
 pub use rotate::{Inheritance, NewEpoch, RotateError, genesis};
 pub use store::{PieceCache, Pieces};
 pub use survey::Span;
-pub use texts::TextError;
+pub use texts::{REFERENCE_BYTES, TextError};
 pub use wrap::{Dealer, Wrap, WrapKey};

@@ -12,7 +12,7 @@ use crate::ids::{EventId, Scope};
 use crate::publish::Destination;
 
 /// How much of its epoch's id a text starts with. Ids that share it are all tried, so grinding gains nothing.
-pub(super) const REFERENCE_BYTES: usize = 6;
+pub const REFERENCE_BYTES: usize = 6;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum TextError {

@@ -81,8 +81,9 @@ impl Community {
         let count = |list| all.iter().filter(|case| reports::list_of(case) == list).count();
         let picked = query.pick(&all).map_err(|error| unsure(error, &read))?;
         let page = Vec::from_iter(picked.iter().skip(query.offset).take(query.limit));
+        let flooders = read.book.flooders(read.view.authority());
         let people = page.iter().flat_map(|case| reports::people_in(case));
-        let now = self.describer(read.view, people.chain(read.book.flooders()).collect()).await?;
+        let now = self.describer(read.view, people.chain(flooders.clone()).collect()).await?;
         Ok(api::Cases {
             cases: page.iter().map(|case| reports::describe(&now, case)).collect(),
             total: picked.len(),
@@ -90,7 +91,7 @@ impl Community {
             appeals: count(CaseList::Appeals),
             since: reports::read_since(&read.book),
             doubts: read.doubts,
-            flooders: read.book.flooders().map(|key| now.person(key)).collect(),
+            flooders: flooders.into_iter().map(|key| now.person(key)).collect(),
         })
     }
 

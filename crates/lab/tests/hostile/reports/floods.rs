@@ -48,12 +48,12 @@ fn a_member_who_files_without_end_is_read_only_so_far_and_is_named() {
         let mut moot = with_one_report(feeds, |moot| flood_with_reports(moot, 1_000, &long));
         assert!(waiting(&mut moot, MEG)[..2].contains(&"spam".into()));
         let book = moot.members[MEG].client.casebook();
-        assert!(book.count() < 1_500 && book.flooders().eq([moot.key(XAN)]));
+        assert!(book.count() < 1_500 && book.flooders(&moot.fold(MEG)) == [moot.key(XAN)].into());
     }
 }
 
 #[test]
-fn junk_from_strangers_or_under_a_members_own_key_is_not_downloaded() {
+fn junk_from_strangers_or_under_a_members_own_key_is_left_on_the_relays() {
     for (feeds, is_own) in [(true, false), (true, true), (false, false)] {
         let mut moot = with_one_report(feeds, |moot| {
             let reader = moot.fold(OWNER).request_key().unwrap();
@@ -69,6 +69,10 @@ fn junk_from_strangers_or_under_a_members_own_key_is_not_downloaded() {
         let before = moot.members[MEG].received_bytes;
         assert_eq!(waiting(&mut moot, MEG), ["spam"]);
         let (bytes, on_a_relay) = (moot.members[MEG].received_bytes - before, 2 * 2_000 * 4_000);
-        assert!(bytes < on_a_relay / 2, "{bytes} bytes with {feeds} and {is_own}");
+        // Each relay without feeds sends its first page whole.
+        assert!(
+            bytes < on_a_relay / if feeds { 4 } else { 1 },
+            "{bytes} bytes with {feeds} and {is_own}"
+        );
     }
 }

@@ -137,7 +137,7 @@ fn note(moot: &mut Moot, member: usize, about: usize, text: &str) {
 }
 
 fn notes(moot: &mut Moot, member: usize, about: usize) -> Vec<String> {
-    let (me, about) = (moot.key(member), moot.key(about));
+    let (me, about) = (moot.members[member].client.me(), moot.key(about));
     let notes = read(moot, member, Folder::Notes(about)).notes(&moot.fold(member), me, about);
     notes.iter().map(|note| note.entry.text.clone()).collect()
 }
@@ -274,12 +274,15 @@ fn nobody_is_shown_as_the_author_of_what_they_did_not_sign() {
         let forged = entry(&mut moot, &yul, kind);
         force(&mut moot, &yul, &forged);
     }
-    // In another's name, by a stranger, and a decision by a member.
+    // In another's name, by a stranger, with false readers, and a decision by a member.
     let (stranger, kind) = (SecretKey::random(&mut moot.rng), made_up(&mut moot));
     let framed = Entry { author: moot.key(ANN), ..entry(&mut moot, &yul, kind.clone()) };
     force(&mut moot, &yul, &framed);
     let strangers = entry(&mut moot, &stranger, kind);
     force(&mut moot, &stranger, &strangers);
+    let kind = made_up(&mut moot);
+    let undismissable = Entry { readers: vec![moot.key(OWNER)], ..entry(&mut moot, &yul, kind) };
+    force(&mut moot, &yul, &undismissable);
     let dismissal =
         entry(&mut moot, &yul, Kind::Decision { ruling: Ruling::Dismissed, on: vec![real.id()] });
     force(&mut moot, &yul, &dismissal);
