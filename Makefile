@@ -19,7 +19,7 @@ QUICK_SUITES := wire pool fold keys home hostile replay
 export no_proxy := localhost,127.0.0.0/8,$(or $(no_proxy),$(NO_PROXY))
 
 .PHONY: bench plots bench-relay bench-relay-link build demo faults overload test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
-.PHONY: relay-stalls blackbox under-load test-blackbox web test-web bench-web bench-files bench-search bench-direct browser screenshots fuzz
+.PHONY: relay-stalls blackbox under-load test-blackbox web test-web bench-web bench-files bench-search bench-direct bench-reports browser screenshots fuzz
 .PHONY: demo-cluster test-cluster bench-cluster kafka-moot lint-kafka
 .PHONY: install dist check-install page test-site test-wasm lint-wasm
 .PHONY: test-programs test-simulated test-checker debug-moot check lint-rust lint-web lint-python
@@ -275,6 +275,9 @@ bench-search: browser build web
 
 bench-direct: browser build
 	cd web && MOOT=$(TARGET)/release/moot npx playwright test --project measure-direct
+
+bench-reports: browser build
+	cd web && MOOT=$(TARGET)/release/moot npx playwright test --project measure-reports
 
 # Retakes the pictures in docs/screenshots.
 screenshots: browser

@@ -164,7 +164,7 @@ export type Push = { "event": "account", account: Account, } | { "event": "commu
 /**
  * New posts that have a `mark`. If that is lifted, the post comes in `new`.
  */
-marked: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "direct", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "transfer", transfer: string, done: number, total: number, } | { "event": "stale", community: string, } | { "event": "gap", community: string, } | { "event": "gapsChanged", community: string, channel: string, };
+marked: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "direct", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "transfer", transfer: string, done: number, total: number, } | { "event": "stale", community: string, } | { "event": "gap", community: string, } | { "event": "reports", community: string, } | { "event": "gapsChanged", community: string, channel: string, };
 
 export type Account = { "state": "absent" } | { "state": "locked" } | { "state": "ready", name: string, npub: string, protected: boolean, 
 /**
@@ -721,6 +721,10 @@ record: string, file: Attached, };
 
 export type Download = { post: string, 
 /**
+ * For staff: the case in which the post is reported. Its files are then given though it is hidden, or this device lacks it.
+ */
+case?: string, 
+/**
  * Its place among the post's files, from 0.
  */
 index: number, part: FilePart, transfer: string | null, };
@@ -768,6 +772,144 @@ lockdownJoins: number,
 exemptRoles: Array<string>, };
 
 export type FiltersChange = { addWords?: Array<string>, removeWords?: Array<string>, addDomains?: Array<string>, removeDomains?: Array<string>, mentions?: number, repeats?: number, anyRepeats?: number, newcomerWaitSeconds?: number, floodTimeoutSeconds?: number, lockdownJoins?: number, exemptRoles?: Array<string>, unexemptRoles?: Array<string>, };
+
+export type ReportCall = { "method": "report", post: string, reason: string | null, } | { "method": "ownBan", fetch: boolean | null, } | { "method": "appeal", text: string, } | { "method": "reports", list: CaseList | null, 
+/**
+ * Only the cases about this member, those that one has reported, or those that one of the staff has decided last.
+ */
+about: string | null, from: string | null, by: string | null, 
+/**
+ * Goes back further than 30 days.
+ */
+since: number | null, offset: number | null, limit: number, fetch: boolean | null, } | { "method": "decide", ruling: Ruling, cases: Array<string> | null, 
+/**
+ * All the waiting cases that this member alone has reported.
+ */
+from: string | null, 
+/**
+ * All that this one of the staff has closed.
+ */
+by: string | null, 
+/**
+ * Whoever has appealed is shown it.
+ */
+text: string | null, } | { "method": "notes", member: string, fetch: boolean | null, } | { "method": "addNote", member: string, text: string, } | { "method": "removeNote", member: string, note: string, };
+
+export type CaseList = "waiting" | "appeals" | "closed";
+
+export type Ruling = "resolved" | "dismissed" | "reopened";
+
+export type Filed = { 
+/**
+ * False if it is still queued. It goes on by itself.
+ */
+saved: boolean, 
+/**
+ * The relays no longer had the reported post or one of its edits, so the staff have only the member's word of that.
+ */
+unproven: boolean, };
+
+export type Cases = { cases: Array<Case>, 
+/**
+ * In the list that was asked for.
+ */
+total: number, 
+/**
+ * In the whole of those two lists.
+ */
+waiting: number, appeals: number, 
+/**
+ * Cases from before this may be missing. Null until the relays have been read.
+ */
+since: number | null, 
+/**
+ * Why later ones may be, in words.
+ */
+doubts: Array<string>, 
+/**
+ * They have filed so much that the rest of theirs was not read.
+ */
+flooders: Array<Person>, };
+
+export type Case = { id: string, 
+/**
+ * The post's author, or whoever has appealed.
+ */
+about: Member, waiting: boolean, 
+/**
+ * One of the two.
+ */
+post: ReportedPost | null, ban: Ban | null, 
+/**
+ * The first 50 reports, or the appeal.
+ */
+claims: Array<Statement>, reporters: number, 
+/**
+ * The last 50, the oldest first.
+ */
+decisions: Array<Decision>, 
+/**
+ * Only those who rank above its subject can read it.
+ */
+seniorsOnly: boolean, };
+
+export type ReportedPost = { id: string, 
+/**
+ * Null for a direct message, and if nothing is proven.
+ */
+channel: string | null, 
+/**
+ * Where it was written, in words.
+ */
+place: string, direct: boolean, 
+/**
+ * What its author is proven to have written: the post, and then up to 8 edits.
+ */
+versions: Array<Version>, 
+/**
+ * A reporter says that there was a version which is not among those.
+ */
+unproven: boolean, 
+/**
+ * Staff have hidden it.
+ */
+removed: boolean, };
+
+export type Version = { 
+/**
+ * The date that its author gave it, and the name that they went by.
+ */
+at: number, name: string, text: string, edit: boolean, files: Array<Attached>, };
+
+export type Statement = { id: string, by: Person, at: number, text: string, };
+
+export type Decision = { ruling: Ruling, by: Person, at: number, text: string, };
+
+export type Ban = { by: Person, at: number, 
+/**
+ * Empty if none was given. Null if it is under a key that this device lacks.
+ */
+reason: string | null, };
+
+export type OwnBan = { ban: Ban, appeal: Statement | null, 
+/**
+ * It has yet to leave this device.
+ */
+queued: boolean, 
+/**
+ * Null while it waits.
+ */
+answer: Decision | null, 
+/**
+ * Why an appeal or an answer may be missing.
+ */
+doubts: Array<string>, };
+
+export type Notes = { 
+/**
+ * The oldest first.
+ */
+notes: Array<Statement>, doubts: Array<string>, };
 
 export type Progress = { "state": "queued", reason: string, } | { "state": "sending" } | { "state": "saved", acks: number, relays: number, } | { "state": "refused", reason: string, } | { "state": "unconfirmed", reason: string, } | { "state": "cancelled" };
 
@@ -1031,4 +1173,4 @@ text: string | null,
  */
 held: string | null, };
 
-export type WorkKind = "message" | "staff" | "join" | "leave" | "pick" | "block" | "handOver";
+export type WorkKind = "message" | "staff" | "join" | "leave" | "pick" | "block" | "report" | "handOver";

@@ -84,6 +84,7 @@ impl Uploaded {
 pub struct Download {
     pub post: Id<MessageId>,
     /// For staff: the case in which the post is reported. Its files are then given though it is hidden, or this device lacks it.
+    #[ts(optional)]
     pub case: Option<Id<folkmoot_protocol::report::CaseId>>,
     /// Its place among the post's files, from 0.
     pub index: usize,
