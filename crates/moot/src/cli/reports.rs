@@ -169,7 +169,7 @@ impl Args {
             }
             Command::Ban { sanction: Sanction { one, reason }, purge } => {
                 let ban = async |case: &Case| {
-                    if case.about.banned && (case.about.purged || !purge) {
+                    if case.about.person.banned && (case.about.purged || !purge) {
                         let json = json!({ "state": "saved", "events": [] });
                         session.options.show(json, "They are banned already.");
                         return Ok(());
@@ -293,8 +293,8 @@ fn in_words(case: &Case, most: usize, shown: usize) -> String {
     let (about, post) = (&case.about, case.post.as_ref());
     let state = remarks([
         (post.is_some_and(|post| post.removed), "removed".into()),
-        (about.banned, "banned".into()),
-        (!about.banned && !about.present, "not a member".into()),
+        (about.person.banned, "banned".into()),
+        (!about.person.banned && !about.present, "not a member".into()),
         (about.timed_out_until > Some(time::now_ms()), "timed out".into()),
         (case.seniors_only, "only for those who rank above them".into()),
     ]);

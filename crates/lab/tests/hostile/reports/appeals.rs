@@ -79,7 +79,7 @@ fn an_undo_of_the_ban_ends_the_appeal_and_a_new_ban_allows_another() {
     let undo = audit::undo(&view(&moot, OWNER), moot.key(MEG), 0, Late::Offered);
     undo.commands.into_iter().for_each(|command| _ = moot.order(OWNER, command));
     let all = cases(&mut moot, ANN);
-    assert!(all.iter().all(|it| !it.waiting && !it.about.banned));
+    assert!(all.iter().all(|it| !it.waiting && !it.about.person.banned));
     assert!(all.iter().flat_map(|it| &it.post).map(|post| post.removed).eq([false]));
     assert!(own_ban(&mut moot, XAN).is_none());
 
