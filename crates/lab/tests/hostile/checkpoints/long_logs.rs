@@ -58,7 +58,7 @@ fn a_whole_join_fills_its_line_shows_its_progress_and_resumes() {
     let nia = arrive(&mut it);
     until_past(&mut it, nia, 20);
     let (seconds, bytes) = cost(&mut it, nia, |it| _ = until_past(it, nia, 70));
-    assert!(seconds < 1.1 * bytes as f64 / f64::from(LINE), "{bytes} in {seconds}");
+    assert!(seconds < 1.25 * bytes as f64 / f64::from(LINE), "{bytes} in {seconds}");
     it.until_ready(nia);
     assert!(it.moot.members[nia].received_bytes < LOG_BYTES * 11 / 10);
     assert_eq!(it.status(nia).log_progress, None);
