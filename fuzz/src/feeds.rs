@@ -111,6 +111,7 @@ fn requests() -> Vec<Request> {
         open(2, Start::Continue, narrow),
         list(3, Range::Offsets { from: 0, to: 100 }),
         list(4, Range::Dates { after: None }),
+        list(40, Range::Latest),
         Request::Fetch { request: 5, priority, signatures: false, ids },
         Request::Close { feed: 1 },
     ]

@@ -425,14 +425,25 @@ impl Log {
                 });
                 page.sort_by_key(|entry| by_date(entry));
             }
+            Range::Latest => {
+                let latest = BTreeSet::from_iter(filter.addresses.iter().filter_map(|address| {
+                    let there = self.stored().filter(|it| it.envelope.addresses.contains(address));
+                    let (last, latest) = there.fold((None, 0), |(_, latest), entry| {
+                        (Some(entry), entry.envelope.created_at.max(latest))
+                    });
+                    last.filter(|last| last.envelope.created_at == latest).map(|last| last.offset)
+                }));
+                page.retain(|entry| latest.contains(&entry.offset));
+            }
         }
         let has_more = page.len() > limit;
         page.truncate(limit);
-        let rest = page.last().filter(|_| has_more).map(|last| match range {
-            Range::Offsets { .. } => Cursor::Offset(last.offset),
+        let rest = page.last().filter(|_| has_more).and_then(|last| match range {
+            Range::Offsets { .. } => Some(Cursor::Offset(last.offset)),
             Range::Dates { .. } => {
-                Cursor::Date(DateCursor { created_at: last.envelope.created_at, id: last.id })
+                Some(Cursor::Date(DateCursor { created_at: last.envelope.created_at, id: last.id }))
             }
+            Range::Latest => None,
         });
         (page, rest)
     }

@@ -88,6 +88,8 @@ pub enum Range {
     Offsets { from: u64, to: u64 },
     /// By `created_at`, and within a second from the lowest id.
     Dates { after: Option<DateCursor> },
+    /// The last to arrive at each address, unless one there is dated later. A relay may leave out any, and gives no cursor.
+    Latest,
 }
 
 /// Where the next page of a list starts.

@@ -1,10 +1,12 @@
 //! Opening one envelope of chat, for the parts that judge it without showing it.
 
+use std::sync::Arc;
+
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::direct::Pair;
 use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
 use folkmoot_protocol::message::{Decrypted, EpochRef, KeyRef, Message};
-use folkmoot_protocol::wire::{Received, Tag};
+use folkmoot_protocol::wire::{NostrId, Received, Tag};
 
 use crate::core::Core;
 use crate::keys::Keys;
@@ -13,7 +15,7 @@ use crate::log::fold::Fold;
 #[derive(Debug)]
 pub enum Opened {
     /// Its author wrote it, under a key of its channel.
-    Message(Box<Message>),
+    Message(Arc<Message>),
     /// We lack the secret of the community's epoch that it names, or of its own scope's. In a public channel those are one.
     Locked { community: EventId, own: EventId },
 }
@@ -24,9 +26,8 @@ pub fn open(core: &Core, fold: &Fold, keys: &Keys, event: &Received) -> Option<O
         (&fold.authority, KeyRef::of(&event.content, &core.address.control).ok()?);
     let decrypt = |secret: &Secret, scope: Scope| {
         let sealed = Sealed { content: &event.content, publisher: event.pubkey, key };
-        let conversation = conversation_at(fold, event.addresses.first());
-        let message = sealed.open(core, secret, scope, conversation)?;
-        Some(Opened::Message(Box::new(message)))
+        let address = event.addresses.first();
+        sealed.open(core, fold, (secret, scope), (event.id, address)).map(Opened::Message)
     };
     if let Some(ChatKey { secret, scope, .. }) = under_unplaced(fold, keys, key) {
         return decrypt(&secret, scope);
@@ -59,8 +60,20 @@ pub struct Sealed<'a> {
 }
 
 impl Sealed<'_> {
-    /// `secret` is the chat key that it names, which is one of `scope`.
+    /// `secret` is the chat key that it names, which is one of `scope`. `id` and `address` are its envelope's.
     pub fn open(
+        self,
+        core: &Core,
+        fold: &Fold,
+        (secret, scope): (&Secret, Scope),
+        (id, address): (NostrId, Option<&Tag>),
+    ) -> Option<Arc<Message>> {
+        let conversation = conversation_at(fold, address);
+        let open = || self.decrypt(core, secret, scope, conversation).map(Arc::new);
+        if conversation.is_some() { open() } else { fold.work.message(id, &open) }
+    }
+
+    fn decrypt(
         self,
         core: &Core,
         secret: &Secret,

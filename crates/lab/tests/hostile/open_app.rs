@@ -346,6 +346,30 @@ fn marks_that_were_put_off_cost_nothing_meanwhile_and_come_at_once() {
     println!("{} bytes for {} marks", app.bytes - before, spoken.len());
 }
 
+/// A list of the newest would be full of the busiest channel, and settle only a few of the others.
+#[test]
+fn marks_in_many_busy_channels_take_one_envelope_each_and_pass_over_what_is_no_post() {
+    let mut app = App::open(200, |_| {});
+    app.moot.command(YUL, Command::WatchUnread(Vec::new()));
+    let (spoken, others) = app.channels.split_at(190);
+    let (spoken, [deleted, reacted]) = (spoken.to_vec(), [others[0], others[1]]);
+    for channel in spoken.iter().rev().flat_map(|&channel| [channel; 5]) {
+        app.moot.command(OWNER, Command::Send { channel, body: Body::text("x".repeat(84)) });
+        app.tick();
+    }
+    let of = say(&mut app.moot, OWNER, deleted);
+    send(&mut app.moot, OWNER, deleted, Body::Delete { of });
+    let to = say(&mut app.moot, OWNER, reacted);
+    send(&mut app.moot, OWNER, reacted, Body::React { to, emoji: "👍".into(), on: true });
+    app.wait(5);
+    let before = app.bytes;
+    app.watch();
+    let spoken = BTreeMap::from_iter(spoken.into_iter().chain([reacted]).map(|it| (it, app.now())));
+    app.assert_marked(&spoken, 2);
+    let bytes = app.bytes - before;
+    assert!(bytes <= spoken.len() * MARK_BYTES + 40_000, "{bytes} bytes");
+}
+
 /// That is why a hidden page unfollows its channel, and does not say that it is idle.
 #[test]
 fn in_a_calm_community_an_idle_follower_sends_more_than_a_reader() {

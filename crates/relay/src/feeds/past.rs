@@ -72,6 +72,11 @@ impl Past {
         self.end.load(Ordering::Acquire) > from && self.latest_date.load(Ordering::Acquire) >= since
     }
 
+    /// Whether it is known that no envelope at an address is dated after this.
+    pub(super) fn ends_by(&self, date: u64) -> bool {
+        self.is_known() && self.latest_date.load(Ordering::Acquire) <= date
+    }
+
     pub(super) fn note_arrival(&self, arrival: Arrival, date: u64) {
         self.first_arrival.fetch_min(arrival.at, Ordering::AcqRel);
         self.latest_date.fetch_max(date, Ordering::AcqRel);

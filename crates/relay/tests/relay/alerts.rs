@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 
 use folkmoot_feeds::limits::{MAX_ALERTS, MAX_FILTER_VALUES};
-use folkmoot_feeds::{Address, AddressSet, Addresses, Priority, Reply, Request};
+use folkmoot_feeds::{
+    Address, AddressSet, Addresses, Filter, Form, Priority, Range, Reply, Request, WriteKey,
+};
 use folkmoot_relay::Limits;
 
 use crate::Fixture;
 use crate::client::now;
-use crate::feed_client::{Draft, Reader, address, publish};
+use crate::feed_client::{Draft, Reader, address, ids, publish, under};
 
 /// An address's seed is its place.
 fn set() -> BTreeSet<Address> {
@@ -102,6 +104,22 @@ fn dates_and_offsets_bound_it_alike_in_memory_and_on_disk() {
         assert_eq!(first_news(&fixture, named(), (0, 4)), Ok(vec![]));
         fixture = Fixture::open(fixture.stop(), Limits::UNTHROTTLED);
     }
+}
+
+#[test]
+fn a_list_of_the_latest_has_only_matches_that_nothing_at_their_address_follows() {
+    let (fixture, now) = (Fixture::new(), now());
+    let dated = |place, age| Draft { created_at: now - age, ..Draft::at(place).under(1) }.sign();
+    let [busy, typed_in, old] = [dated(1, 0), dated(2, 0), dated(5, 100)];
+    let typing = Draft { ephemeral: true, ..Draft::at(2) }.sign();
+    let (stranger, refilled) = (Draft::at(3).under(2).sign(), dated(4, 9));
+    publish(&fixture.url(), &[dated(1, 1), busy.clone(), typed_in.clone(), typing, old]);
+    publish(&fixture.url(), &[dated(3, 0), stranger, dated(4, 0), refilled, dated(200, 0)]);
+    first_news(&fixture, Addresses::Listed(set()), (0, 0)).unwrap();
+    let filter = Filter { since: now - 50, ..Filter::at((0..9).map(address)) };
+    let filter = under(1, WriteKey::Open, filter);
+    assert_eq!(fixture.reader().list(Form::IDS, Range::Latest, &filter), ids([&typed_in, &busy]));
+    assert_eq!(fixture.reader().pages(Form::IDS, 1, Range::Latest, &filter), [ids([&busy])]);
 }
 
 #[test]

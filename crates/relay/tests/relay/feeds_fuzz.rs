@@ -213,7 +213,7 @@ impl World {
             if rng.random() { Range::Offsets { from, to } } else { Range::Dates { after: None } };
         let mut expected: Vec<_> = match range {
             Range::Offsets { from, to } => self.matches(&filter, from, to).rev().collect(),
-            Range::Dates { .. } => self.matches(&filter, 0, u64::MAX).collect(),
+            _ => self.matches(&filter, 0, u64::MAX).collect(),
         };
         expected.retain(|envelope| !envelope.ephemeral);
         if let Range::Dates { .. } = range {

@@ -2,12 +2,12 @@
 //!
 //! A public set has all the public channels, read or not. So every member names the same one, and few have to upload it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_feeds::limits::MAX_FILTER_VALUES;
-use folkmoot_feeds::{Address, AddressSet};
+use folkmoot_feeds::{Address, AddressSet, SetName};
 use folkmoot_pool::Alert;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::wire::Tag;
@@ -18,7 +18,7 @@ use crate::limits::{ALERTED_SECRETS, UNREAD_REVIEW};
 use crate::log::fold::Fold;
 use crate::log::rules;
 
-/// What the sets are made from: the channels, and the newest address secrets of each scope.
+/// What the sets are made from: the channels in order, and the newest address secrets of each scope.
 type Basis = (Vec<ChannelId>, BTreeMap<Scope, Vec<[u8; 32]>>);
 
 #[derive(Debug, Default)]
@@ -29,12 +29,19 @@ pub struct Directory {
     basis: Basis,
     /// Counts the changes of the sets.
     pub version: u64,
-    /// Each channel's, newest first.
-    addresses: BTreeMap<ChannelId, Vec<Address>>,
+    /// Where each channel's addresses are, in the order of the basis, and newest first.
+    places: Vec<[Option<Place>; ALERTED_SECRETS]>,
     /// A public one has the number of secrets that are newer than its own.
     sets: Vec<(Option<usize>, Arc<AddressSet>)>,
     /// For each scope that has older secrets, the last Unix second in which one of those may have been used.
     uncovered_until: BTreeMap<Scope, u64>,
+}
+
+/// One of the sets, and a place in it.
+#[derive(Debug, Clone, Copy)]
+struct Place {
+    set: u16,
+    within: u16,
 }
 
 /// From where alerts are to tell of envelopes, and how soon. The fields are those of [`Alert`].
@@ -67,7 +74,8 @@ impl Directory {
         });
         let readable = rules::channels(&fold.authority);
         let readable = readable.filter(|channel| self.secrets.contains_key(&channel.scope()));
-        let basis = (readable.collect(), newest.collect());
+        let mut basis: Basis = (readable.collect(), newest.collect());
+        basis.0.sort_unstable();
         if basis != self.basis {
             (self.basis, self.version) = (basis, self.version + 1);
             self.make_sets();
@@ -75,23 +83,34 @@ impl Directory {
     }
 
     fn make_sets(&mut self) {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        self.addresses.clear();
-        for &channel in &self.basis.0 {
+        let mut groups = BTreeMap::<_, Vec<(Address, usize, usize)>>::new();
+        for (index, &channel) in self.basis.0.iter().enumerate() {
             let newest = self.secrets[&channel.scope()].iter().rev().take(ALERTED_SECRETS);
             for (age, used) in newest.enumerate() {
                 let address = Tag::channel(&used.span.secret, channel).into();
-                self.addresses.entry(channel).or_default().push(address);
                 let public_age = (channel.scope() == Scope::Community).then_some(age);
-                groups.entry(public_age).or_default().push(address);
+                groups.entry(public_age).or_default().push((address, index, age));
             }
         }
-        self.sets.clear();
-        for (age, addresses) in groups {
-            let sets = addresses.chunks(MAX_FILTER_VALUES);
-            let sets = sets.map(|some| AddressSet::new(some.iter().copied().collect()));
-            self.sets.extend(sets.map(|set| (age, Arc::new(set))));
+        (self.sets, self.places) = (Vec::new(), vec![[None; _]; self.basis.0.len()]);
+        for (public_age, mut addresses) in groups {
+            for some in addresses.chunks_mut(MAX_FILTER_VALUES) {
+                some.sort_unstable();
+                for (within, &(_, index, age)) in (0..).zip(&*some) {
+                    self.places[index][age] = Some(Place { set: self.sets.len() as u16, within });
+                }
+                let set = AddressSet::new(some.iter().map(|&(address, ..)| address).collect());
+                self.sets.push((public_age, Arc::new(set)));
+            }
         }
+    }
+
+    fn places_of(&self, channel: ChannelId) -> Option<impl Iterator<Item = Place>> {
+        Some(self.places[self.basis.0.binary_search(&channel).ok()?].into_iter().flatten())
+    }
+
+    fn name_at(&self, place: Place) -> SetName {
+        self.sets[usize::from(place.set)].1.name()
     }
 
     /// Those that may have been used since this Unix second.
@@ -108,11 +127,10 @@ impl Directory {
 
     pub fn alerts(&self, channels: impl Iterator<Item = ChannelId>, terms: Terms) -> Vec<Alert> {
         let Terms { since, from, interval } = terms;
-        let wanted = channels.filter_map(|channel| self.addresses.get(&channel)).flatten();
-        let wanted = BTreeSet::from_iter(wanted);
+        let wanted = Vec::from_iter(channels.filter_map(|it| self.places_of(it)).flatten());
         let alert = |set: &Arc<AddressSet>| {
-            let places = (0..).zip(set.addresses()).filter(|(_, it)| wanted.contains(it));
-            let armed = places.map(|(place, _)| place).collect();
+            let places = wanted.iter().filter(|&&place| self.name_at(place) == set.name());
+            let armed = places.map(|place| place.within.into()).collect();
             Alert { set: set.clone(), armed, since, from, interval }
         };
         self.sets_since(since).map(alert).collect()
@@ -120,10 +138,13 @@ impl Directory {
 
     /// Whether these alerts would have told of any envelope in a channel that is dated from this Unix second on.
     pub fn is_quiet(&self, alerts: &[Alert], channel: ChannelId, since: u64) -> bool {
-        let Some(addresses) = self.addresses.get(&channel) else { return false };
-        let is_armed = |address| alerts.iter().any(|it| it.since <= since && it.is_armed(address));
-        let mut newest = self.secrets[&channel.scope()].iter().rev().zip(addresses);
+        let Some(places) = self.places_of(channel) else { return false };
+        let is_armed = |place: Place| {
+            let mut own = alerts.iter().filter(|alert| alert.set.name() == self.name_at(place));
+            own.any(|alert| alert.since <= since && alert.armed.contains(place.within.into()))
+        };
+        let mut newest = self.secrets[&channel.scope()].iter().rev().zip(places);
         self.uncovered_until.get(&channel.scope()).is_none_or(|&until| until < since)
-            && newest.all(|(used, address)| used.until < since || is_armed(address))
+            && newest.all(|(used, place)| used.until < since || is_armed(place))
     }
 }

@@ -1,8 +1,9 @@
 //! Asking one relay whether any of the watched channels has an unread post.
 //!
-//! It is asked for the newest few envelopes of many channels together, at their newest addresses first. Each channel that shows
-//! a post is left out of the next question, so a busy channel costs one envelope and not its traffic. Only if an answer is mostly
-//! reactions, edits and the like does the look page back through them.
+//! It is asked about many channels together, at their newest addresses first. A relay with alerts gives the latest envelope of
+//! each, which is usually a post. For the rest it is asked for their newest few envelopes. Each channel that shows a post is left
+//! out of the next question, so a busy channel costs one envelope and not its traffic. Only if an answer is mostly reactions,
+//! edits and the like does the look page back through them.
 //!
 //! A post that a refill or a move has copied reached its relay after its write key was closed, as a removed member's junk does.
 //! So the first look at a relay takes those too, until it has met too much junk. Where copies are likely it goes on, and a
@@ -68,6 +69,8 @@ struct Question {
     /// The addresses that may still show news.
     open: BTreeMap<Tag, ChannelId>,
     keys: WriteKeys,
+    /// It is asking for the latest at each address, so the answer says nothing of what is not in it.
+    is_for_latest: bool,
     /// The Unix second down to which it has paged, and in how many pages.
     until: Option<u64>,
     pages: u32,
@@ -86,6 +89,7 @@ enum Stage {
 #[derive(Debug)]
 pub struct Look {
     relay: RelayId,
+    asks_for_latest: bool,
     tally: Tally,
     batches: VecDeque<Batch>,
     question: Question,
@@ -100,7 +104,7 @@ impl Look {
         core: &Core,
         fold: &Fold,
         keys: &Keys,
-        relay: RelayId,
+        (relay, asks_for_latest): (RelayId, bool),
         watches: BTreeMap<ChannelId, Watch>,
         secrets: &Secrets,
     ) -> Self {
@@ -109,6 +113,7 @@ impl Look {
         let (question, locked) = Default::default();
         Self {
             relay,
+            asks_for_latest,
             tally,
             batches,
             question,
@@ -223,11 +228,13 @@ impl Look {
             question.keys.extend(keys.into_iter().filter(|_| !channels.is_empty()));
             question.open.extend(channels.into_iter().map(|id| (Tag::channel(&secret, id), id)));
         }
+        question.is_for_latest = self.asks_for_latest && question.open.len() >= UNREAD_LATEST_FROM;
         question
     }
 
     fn ask(&mut self, core: &mut Core, is_page: bool) -> Stage {
-        let Question { depth, takes_late, open, keys, until, pages, .. } = &mut self.question;
+        let Question { depth, takes_late, open, keys, is_for_latest, until, pages, .. } =
+            &mut self.question;
         let since = open.values().filter_map(|&channel| self.tally.since(channel)).min();
         let Some(since) = since else { return Stage::BetweenQuestions };
         let search = Search::new(Purpose::Unread, open.keys().copied().collect());
@@ -238,6 +245,7 @@ impl Look {
         let search = search.under(keys.collect()).since(since).until(*until).on(self.relay.into());
         *pages += u32::from(is_page);
         let search = match is_page {
+            _ if *is_for_latest => search.latest(),
             true => search.page((UNREAD_SAMPLE * *pages) as usize),
             false => search.sample(UNREAD_SAMPLE),
         };
@@ -281,12 +289,14 @@ impl Look {
     /// `None` if the relay has not answered, or never comes to an end.
     fn go_on(&mut self, core: &mut Core, found: Found) -> Option<Stage> {
         found.is_from(self.relay).then_some(())?;
-        if !(found.continuing | found.former_continuing).contains(self.relay) {
-            return Some(Stage::BetweenQuestions);
-        }
-        let Question { open, until, pages, answer, .. } = &mut self.question;
+        let Question { open, is_for_latest, until, pages, answer, .. } = &mut self.question;
         let answer = std::mem::take(answer);
         open.retain(|_, &mut channel| self.tally.since(channel).is_some());
+        if std::mem::take(is_for_latest) {
+            return Some(self.ask(core, false));
+        } else if !(found.continuing | found.former_continuing).contains(self.relay) {
+            return Some(Stage::BetweenQuestions);
+        }
         for (address, date) in &answer {
             // The newest come first, so the rest at that address are too old as well.
             if open.get(address).is_some_and(|&channel| Some(*date) < self.tally.since(channel)) {

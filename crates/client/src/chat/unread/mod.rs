@@ -18,7 +18,8 @@ use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 
 use self::directory::{Directory, Terms};
-use self::kept::{KeptMark, KeptMarks};
+pub use self::kept::KeptMark;
+use self::kept::KeptMarks;
 use self::look::{Look, Progress};
 use self::tally::Watch;
 use self::turns::Turns;
@@ -88,14 +89,18 @@ impl Unread {
 
     pub fn watch(&mut self, channels: Vec<(ChannelId, u64)>) {
         let earlier = std::mem::replace(&mut self.watched, channels.into_iter().collect());
-        let has_moved_back = |channel: &ChannelId| {
-            self.watched.get(channel).is_some_and(|read| Some(read) < earlier.get(channel))
-        };
-        let asked = self.asking.values_mut().map(|asking| &mut asking.quiet);
-        for quiet in self.quiet.values_mut().chain(asked) {
-            quiet.channels.retain(|channel| !has_moved_back(channel));
+        let (mut has_grown, mut moved_back) = (false, BTreeSet::<ChannelId>::new());
+        for (channel, read_ms) in &self.watched {
+            match earlier.get(channel) {
+                None => has_grown = true,
+                Some(before) => moved_back.extend((read_ms < before).then_some(channel)),
+            }
         }
-        if self.watched.keys().any(|each| !earlier.contains_key(each) || has_moved_back(each)) {
+        let asked = self.asking.values_mut().map(|asking| &mut asking.quiet);
+        for quiet in self.quiet.values_mut().chain(asked).filter(|_| !moved_back.is_empty()) {
+            quiet.channels.retain(|channel| !moved_back.contains(channel));
+        }
+        if has_grown || !moved_back.is_empty() {
             self.turns.hurry();
         }
     }
@@ -183,6 +188,12 @@ impl Unread {
         // A channel that has just been read must be asked about once, which is not the relay's doing.
         let again = in_vain.iter().filter(|(_, is_again)| **is_again).count();
         quiet.channels.retain(|channel| !listed.contains_key(channel) || look.is_quiet(*channel));
+        if listed.len() >= UNREAD_LATEST_FROM {
+            self.turns.misleading = match 2 * in_vain.len() > listed.len() {
+                true => self.turns.misleading | relay.into(),
+                false => self.turns.misleading - relay.into(),
+            };
+        }
         match offset {
             None => self.turns.end_poll(core),
             Some(_) if !counts && !listed.is_empty() => self.turns.rest(core, relay, in_vain.len()),
@@ -259,7 +270,8 @@ impl Unread {
         let listed =
             watches.iter().map(|(&it, watch)| (it, watch.quiet_before.is_some())).collect();
         let holds_for = (core.net.connection(relay), self.directory.version);
-        let mut look = Look::new(core, fold, keys, relay, watches, secrets);
+        let asks_for_latest = offset.is_some() && !self.turns.misleading.contains(relay);
+        let mut look = Look::new(core, fold, keys, (relay, asks_for_latest), watches, secrets);
         let is_first = !self.turns.asked.contains(relay);
         if is_first {
             look.take_copies();
@@ -286,7 +298,8 @@ impl Unread {
         }))
     }
 
-    fn record(&mut self, core: &mut Core, url: String, quiet: Quiet) {
+    fn record(&mut self, core: &mut Core, url: String, mut quiet: Quiet) {
+        quiet.channels.shrink_to_fit();
         let next_record = self.next_record.entry(url.clone()).or_default();
         if *next_record <= core.io.now {
             *next_record = core.io.now + UNREAD_RECORD_EVERY;

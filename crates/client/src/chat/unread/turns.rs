@@ -16,6 +16,8 @@ use crate::net::{AlertFor, RelayId, RelaySet};
 pub struct Turns {
     /// The relays that have been looked at since the list of them last changed.
     pub asked: RelaySet,
+    /// Those whose last look at many channels was mostly in vain. To ask them for the latest first would only double its cost.
+    pub misleading: RelaySet,
     polls: usize,
     poll_due: Duration,
     /// The relays with alerts that may be due a look, and when that next goes for all of them.
