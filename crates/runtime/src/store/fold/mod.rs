@@ -9,7 +9,7 @@ mod order;
 mod reader;
 
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use folkmoot_client::{Saved, Write, keyring_record};
@@ -27,7 +27,7 @@ pub(crate) use self::reader::let_go;
 use super::state_database::StateLocation;
 use super::{StateDatabase, StateWriter};
 use crate::host::{self, sleep, timeout};
-use crate::limits::{FOLD_AFTER_START, FOLD_LOOK, FOLD_QUIET, FOLD_SLICE};
+use crate::limits::{FOLD_AFTER_START, FOLD_LOOK, FOLD_QUIET, FOLD_SLICE, FOLD_UNSAVED, FOLD_WAIT};
 use crate::{Error, Result, blocking, lock};
 
 /// What readers share with the cache. It holds no fold, since a fold holds its reader.
@@ -38,6 +38,8 @@ struct Shared {
     state: StateLocation,
     /// There may be something to save.
     is_due: Notify,
+    /// Whether a start would find pages. If not, saving does not wait.
+    has_root: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -58,7 +60,13 @@ impl FoldCache {
         #[cfg(feature = "lab")]
         let key = super::lab::FOLD_KEY.get().cloned().unwrap_or(key);
         let file = PageFile::new(folder, key);
-        let shared = Shared { community: state.community, file, state, is_due: Notify::new() };
+        let shared = Shared {
+            community: state.community,
+            file,
+            state,
+            is_due: Notify::new(),
+            has_root: AtomicBool::new(false),
+        };
         Arc::new(Self {
             shared: Arc::new(shared),
             written: AtomicUsize::new(0),
@@ -92,6 +100,7 @@ impl FoldCache {
             |error: &Error| tracing::warn!("the saved fold will be made again: {error}");
         let folded =
             root.and_then(|root| reader::open(&self.shared, root).inspect_err(unreadable).ok());
+        self.shared.has_root.store(folded.is_some(), Relaxed);
         (
             root.filter(|_| folded.is_some()),
             folded.unwrap_or_else(|| Folded::new(self.shared.community)),
@@ -154,8 +163,20 @@ impl FoldCache {
             _ = self.catch_up(state).await.inspect_err(warn_unsaved);
         }
         loop {
-            self.shared.is_due.notified().await;
-            while timeout(FOLD_QUIET, self.shared.is_due.notified()).await.is_ok() {}
+            let (saved, is_due) = (self.written.load(Relaxed), &self.shared.is_due);
+            is_due.notified().await;
+            // Members get the same events at the same time, and must not all stop to save them together.
+            let spread = rand::random_range(0.5..1.5);
+            let grown = async {
+                let most = (FOLD_UNSAVED as f64 * spread) as usize;
+                while self.written.load(Relaxed) - saved < most
+                    && self.shared.has_root.load(Relaxed)
+                {
+                    is_due.notified().await;
+                }
+                while timeout(FOLD_QUIET, is_due.notified()).await.is_ok() {}
+            };
+            _ = timeout(FOLD_WAIT.mul_f64(spread), grown).await;
             _ = self.catch_up(state).await.inspect_err(warn_unsaved);
         }
     }

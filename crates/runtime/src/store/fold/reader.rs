@@ -70,6 +70,7 @@ impl Reader {
         if let Err(error) = state.forget_root() {
             tracing::warn!("the next start will meet the same damage: {error}");
         }
+        self.cache.has_root.store(false, std::sync::atomic::Ordering::Relaxed);
         self.cache.is_due.notify_one();
         let mut rows = state.events_after(0, usize::MAX)?;
         rows.retain(|&(serial, _)| serial <= self.root.links);
