@@ -57,10 +57,16 @@ impl ChannelList {
 
     /// What [`View::channels`] gives, for the view of the last update.
     pub fn channels(&self, view: &View) -> Vec<Channel> {
-        let private = self.private.iter().filter_map(|&id| view.channel(id));
-        let mut all = Vec::from_iter(self.public.iter().cloned().chain(private));
+        let mut all = Vec::from_iter(self.public.iter().cloned().chain(self.private(view)));
         all.sort_by(Channel::order);
         all
+    }
+
+    /// The private ones among those.
+    pub fn private(&self, view: &View) -> Vec<Channel> {
+        let mut private = Vec::from_iter(self.private.iter().filter_map(|&id| view.channel(id)));
+        private.sort_by(Channel::order);
+        private
     }
 }
 
