@@ -21,6 +21,8 @@ pub struct Case<'a> {
     pub log: &'a Log,
     /// The fold of everything that was published, but for what died with its signer.
     pub whole: Fold<'a>,
+    /// Whether that is sendable. Each unsaved message asks, and the answer takes a pass over all accounts.
+    pub ends_sendable: bool,
     pub archive: &'a Archive,
     pub record: &'a Record,
     pub bases: BTreeMap<Short, Base>,
@@ -40,6 +42,7 @@ impl<'a> Case<'a> {
             stage,
             log,
             whole: Fold::new(log, log.closure(0..log.events.len())),
+            ends_sendable: false,
             archive,
             record,
             bases: bases(log, record.witnesses.iter()),
@@ -50,6 +53,7 @@ impl<'a> Case<'a> {
         };
         let surviving = (0..log.events.len()).filter(|&event| !case.died_with_signer(event));
         case.whole = Fold::new(log, log.closure(surviving));
+        case.ends_sendable = case.whole.is_sendable();
         case
     }
 

@@ -93,7 +93,7 @@ fn had_every_chance(case: &Case<'_>, number: u32) -> bool {
             // Exceptions 3 and 5.
             && !case.had_spoiled_checkpoint(sender, settled, end)
             && (scope == Scope::Community || sender.trust.between(settled, end).next().is_none())
-            && (case.whole.is_sendable() || case.had_steward(settled - GRACE..end))
+            && (case.ends_sendable || case.had_steward(settled - GRACE..end))
     })
 }
 
