@@ -2,6 +2,7 @@
 
 pub mod audit;
 mod homes;
+mod marks;
 mod shared;
 
 pub use homes::{keyring_writes, progress_writes};

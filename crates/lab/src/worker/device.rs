@@ -18,7 +18,7 @@ use super::app::App;
 use super::marks::Marks;
 use super::witness::Witness;
 use crate::heap::uncharged;
-use crate::plan::{MemberNo, member_name};
+use crate::plan::{MemberNo, channel_id, member_name};
 
 /// Messages on their way to the disk. It announces posts, and the recorder wants the messages behind them.
 type Unannounced = Arc<Mutex<HashMap<MessageId, Message>>>;
@@ -121,7 +121,11 @@ impl Device {
         if start.log.genesis().is_none() {
             return Ok(());
         }
-        self.marks = Marks::at_start(run.plan.members[self.member as usize].origin, &run.past);
+        self.marks = Marks::at_start(
+            run.plan.members[self.member as usize].origin,
+            &run.past,
+            &run.plan.scenario.reading,
+        );
         (self.is_empty, self.lacks_marks) = (false, true);
         witness.note(|recorder, _| start.records.iter().for_each(|write| recorder.stored(write)));
         let Some(home) = &self.home else {
@@ -171,7 +175,11 @@ impl Device {
         let home = self.home.clone().expect("an unshared member has a home");
         let (unannounced, (driving, ended)) = (Unannounced::default(), oneshot::channel());
         let overhear = self.overhearer(witness.clone(), unannounced.clone());
-        let drive = |client, sqlite, sink| {
+        let drive = |mut client: Client, sqlite, sink| {
+            if self.marks.are_all_passed {
+                let channels = (0..self.worker.run.plan.channels()).map(channel_id);
+                client.assume_unread(channels, self.marks.all + 1);
+            }
             (
                 async { _ = ended.await },
                 drive(client, Store::Sqlite(Box::new(sqlite), unannounced), sink),
