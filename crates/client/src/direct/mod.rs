@@ -448,7 +448,7 @@ impl Direct {
     /// Works out what changes and wipes of the relays may have left behind.
     fn assess(&mut self, core: &mut Core, fold: &mut Fold) {
         self.wipes.drive(core, fold);
-        if self.departures.is_none() || fold.news.in_fold() {
+        if self.departures.is_none() || fold.news.has(Departures::may_change) {
             let present = Departures::of(&fold.authority);
             let last = present.last();
             if self.departures.replace(present).is_some_and(|before| before.last() != last) {

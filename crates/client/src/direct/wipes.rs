@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use folkmoot_protocol::codec_struct;
+use folkmoot_protocol::control::Action;
 
 use crate::core::Core;
 use crate::limits::WIPES_APART;
@@ -38,9 +39,12 @@ pub struct Wipes {
 impl Wipes {
     pub fn drive(&mut self, core: &mut Core, fold: &Fold) {
         let dates = || core.net.all().iter().map(|relay| core.net.store_began(relay));
-        if fold.news.in_fold() || !dates().eq(self.seen.iter().copied()) {
+        let is_removal =
+            |action: &Action| matches!(action, Action::Ban { .. } | Action::Kick { .. });
+        if fold.news.has(|action| !is_removal(action)) || !dates().eq(self.seen.iter().copied()) {
             self.seen = dates().collect();
-            let began = |relay| custody::store_of(core, fold, relay).began.min(core.io.unix_s());
+            let store = custody::stores(core, fold);
+            let began = |relay| store(relay).began.min(core.io.unix_s());
             self.renewed = core.net.all().iter().map(|relay| (began(relay), relay)).collect();
             self.renewed.retain(|&(began, _)| began > 0);
             self.renewed.sort_unstable_by(|one, other| other.cmp(one));

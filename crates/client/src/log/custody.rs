@@ -146,9 +146,16 @@ pub fn answers_from(core: &Core, fold: &Fold, relay: RelayId) -> u64 {
 }
 
 pub fn store_of(core: &Core, fold: &Fold, relay: RelayId) -> Relay {
+    stores(core, fold)(relay)
+}
+
+/// The same for any number of relays. It reads the owner's lists once.
+pub fn stores(core: &Core, fold: &Fold) -> impl Fn(RelayId) -> Relay {
     let all = Vec::from_iter(RelayList::history(&fold.authority));
-    let url = core.net.urls_of(relay.into()).pop().unwrap_or_default();
-    store(core, &fold.authority, &all, &url, Some(relay))
+    move |relay| {
+        let url = core.net.urls_of(relay.into()).pop().unwrap_or_default();
+        store(core, &fold.authority, &all, &url, Some(relay))
+    }
 }
 
 /// What the log is to say of a relay's store.

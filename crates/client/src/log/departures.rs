@@ -7,7 +7,7 @@
 use std::ops::RangeInclusive;
 
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{ControlEvent, Field};
+use folkmoot_protocol::control::{Action, ControlEvent, Field};
 use folkmoot_protocol::direct::Voucher;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
@@ -53,6 +53,11 @@ impl Departures {
         let mut all = Vec::from_iter(edits.filter_map(departure));
         all.sort_by_key(|each| (authority.offset(each.change), each.change));
         Self(all)
+    }
+
+    /// Whether an event that revises no verdict can change them. Nearly all events of a large community cannot.
+    pub fn may_change(action: &Action) -> bool {
+        !matches!(action, Action::Admit { .. } | Action::Ban { .. } | Action::Kick { .. })
     }
 
     pub fn last(&self) -> Option<EventId> {

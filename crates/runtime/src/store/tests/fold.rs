@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use super::aged::Aged;
 use super::*;
-use crate::limits::{FOLD_FROM, FOLD_PAGE_BYTES, FOLD_RUN};
+use crate::limits::{FOLD_FROM, FOLD_PAGE_BYTES, FOLD_RUN, FOLD_WAIT};
 use crate::store::database::Database;
 use crate::store::fold::{FoldCache, READ};
 
@@ -185,6 +185,26 @@ async fn a_start_folds_once_and_does_not_wait_for_its_pages() {
     store.close().unwrap();
     device.check(&device.start(), 1_400);
     assert_eq!(device.covered(), 1_280, "no page had to be made again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_client_saves_a_few_hundred_events_only_after_minutes() {
+    let device = Device::new(1_280, 8);
+    device.receive(0..1_024);
+    device.start();
+    let (mut store, _) = device.open();
+    let (fold, state) = (store.fold.clone(), store.state_writer.clone());
+    let saving = tokio::spawn(async move { fold.keep_up(&state).await });
+    device.give(&mut store, 1_024..1_280);
+    let mut waited = Duration::ZERO;
+    while device.covered() < 1_280 {
+        tokio::time::sleep(FOLD_WAIT / 50).await;
+        store.state_writer.ask(|_| Ok(())).await.unwrap();
+        waited += FOLD_WAIT / 50;
+    }
+    assert!(waited >= FOLD_WAIT / 2, "{waited:?}");
+    saving.abort();
+    store.close().unwrap();
 }
 
 #[test]
