@@ -196,13 +196,12 @@ async fn a_running_client_saves_a_few_hundred_events_only_after_minutes() {
     let (fold, state) = (store.fold.clone(), store.state_writer.clone());
     let saving = tokio::spawn(async move { fold.keep_up(&state).await });
     device.give(&mut store, 1_024..1_280);
-    let mut waited = Duration::ZERO;
+    let began = tokio::time::Instant::now();
     while device.covered() < 1_280 {
         tokio::time::sleep(FOLD_WAIT / 50).await;
         store.state_writer.ask(|_| Ok(())).await.unwrap();
-        waited += FOLD_WAIT / 50;
     }
-    assert!(waited >= FOLD_WAIT / 2, "{waited:?}");
+    assert!(began.elapsed() >= FOLD_WAIT / 2, "{:?}", began.elapsed());
     saving.abort();
     store.close().unwrap();
 }
