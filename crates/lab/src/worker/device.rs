@@ -40,8 +40,10 @@ impl Storage for Store {
         match self {
             Self::Memory(memory) => memory.keep(arrival),
             Self::Sqlite(sqlite, unannounced) => {
-                let mut unannounced = unannounced.lock().unwrap_or_else(PoisonError::into_inner);
+                // The store announces under a lock that keeping may take, so this one must be free by then.
                 uncharged(|| {
+                    let mut unannounced =
+                        unannounced.lock().unwrap_or_else(PoisonError::into_inner);
                     unannounced.insert(arrival.message.id, Message::clone(&arrival.message))
                 });
                 sqlite.keep(arrival)
