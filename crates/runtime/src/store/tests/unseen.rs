@@ -86,7 +86,7 @@ async fn posts_from_before_joining_are_not_unread() {
     let folder = tempdir().unwrap();
     let mut process = Process::open(folder.path());
     process.keep([post(10, "long ago"), post(30, "since")]).await;
-    assert_eq!(process.reader.marks_from(&Default::default(), |_| 20).unwrap()[0].unread, 1);
+    assert_eq!(process.reader.marks_from(&Default::default(), |_| (20, 9)).unwrap()[0].unread, 1);
 }
 
 #[tokio::test]
