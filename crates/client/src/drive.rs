@@ -15,7 +15,7 @@ use crate::steward::Tools;
 use crate::sync::Readiness;
 use crate::sync::floods::Floods;
 use crate::wake::{Change, Part, Parts};
-use crate::{Client, Command, Hold, Setting, StaffCommand};
+use crate::{Client, Command, Filing, Folder, Hold, Setting, StaffCommand};
 
 /// What is worked out once in a pass.
 #[derive(Debug, Default)]
@@ -41,6 +41,13 @@ impl Command {
             Self::Staff(_) | Self::Vouch | Self::Succeed(_) | Self::Rescue(_) | Self::GoOn => true,
             Self::Refill(_) | Self::Fill(_) | Self::Tally => true,
             Self::CopyFromFormerRelays | Self::FileReceipts { .. } => true,
+            Self::File { filing: Filing::Report(_), .. } => false,
+            // An appeal names its ban, for which a checkpoint has only a stand-in.
+            Self::File { filing: Filing::Appeal, .. }
+            | Self::ReadReports { folder: Folder::OwnAppeal, .. } => {
+                authority.unlifted_bans(me).any(|ban| authority.is_vouched_for(ban.id()))
+            }
+            Self::File { .. } | Self::ReadReports { .. } => true,
             _ => false,
         }
     }

@@ -1,7 +1,7 @@
 // Keeping what is read of reports, notes and appeals up to date.
 
-import { use, useEffect, useState } from "react";
-import { onPush, type Params } from "../api/connection";
+import { use, useEffect, useRef, useState } from "react";
+import { onPush, type Params, type Result } from "../api/connection";
 import type { Cases, Filed } from "../api/types";
 import { CommunityId, useAsk, useCommunity, useQuery } from "../state/community";
 import { toast } from "../state/overlays";
@@ -15,16 +15,18 @@ export function useFiled<M extends "reports" | "notes" | "ownBan">(method: M, pa
   const ask = useAsk();
   const id = use(CommunityId);
   const query = useQuery(method, { ...params, fetch: false });
-  const [fetched, setFetched] = useState<string>();
+  const held = useRef(query.data);
+  held.current = query.data;
+  const [fetched, setFetched] = useState<{ request: string; data?: Result<M>; replaces?: Result<M> }>();
   const request = JSON.stringify(params);
   // biome-ignore lint/correctness/useExhaustiveDependencies: `retry` always does the same
   useEffect(() => {
-    // The query meets the same failure, and shows it.
-    const done = () => {
-      setFetched(request);
+    const done = (data?: Result<M>) => {
+      setFetched({ request, data, replaces: held.current });
       query.retry();
     };
-    const fetch = () => ask(method, JSON.parse(request)).then(done, done);
+    // The query meets the same failure, and shows it.
+    const fetch = () => ask(method, JSON.parse(request)).then(done, () => done());
     fetch();
     const timer = everyMs && setInterval(fetch, everyMs);
     const stop = onPush((push) => push.event === "reports" && push.community === id && query.retry());
@@ -33,7 +35,10 @@ export function useFiled<M extends "reports" | "notes" | "ownBan">(method: M, pa
       stop();
     };
   }, [ask, id, method, request, everyMs]);
-  return { ...query, isFetching: fetched !== request };
+  const isFetching = fetched?.request !== request;
+  // The query rests between two answers, and its last is from before the relays were asked.
+  const isStale = !isFetching && fetched.data !== undefined && fetched.replaces === query.data;
+  return { ...query, data: isStale ? fetched.data : query.data, isFetching };
 }
 
 /** How many reported posts and appeals wait. For staff, this is what has the client watch for more. */

@@ -1,7 +1,8 @@
 //! What a device can and cannot do before it has verified, and what it makes up for afterwards.
 
 use folkmoot_client::{
-    Cause, Command, Event, Gaps, Membership, Refusal, Setting, StaffCommand, Verification,
+    Cause, Command, Event, Filing, Folder, Gaps, Membership, Refusal, Setting, StaffCommand,
+    Verification,
 };
 use folkmoot_protocol::control::{Field, Permissions, Rank};
 use folkmoot_protocol::ids::Scope;
@@ -11,6 +12,7 @@ use super::Warranted;
 use crate::direct::{dm, got};
 use crate::moot::*;
 use crate::moves::VAULT;
+use crate::reports::{report, run, say, waiting};
 use crate::traffic::BOTH_KINDS;
 
 /// The owner's own steward has vouched, an hour after Yul said "long ago" under an earlier key.
@@ -175,4 +177,44 @@ fn her_device_refills_no_relay_from_a_checkpoint() {
             Err(Refusal::Unverified)
         );
     }
+}
+
+#[test]
+fn she_reports_posts_and_direct_messages_before_she_has_verified() {
+    for feeds in BOTH_KINDS {
+        let mut it = vouched(feeds, |_| ());
+        let nia = join(&mut it);
+        it.assert_talks(nia);
+        say(&mut it.moot, YUL, "by a member");
+        say(&mut it.moot, MEG, "by a moderator");
+        dm(&mut it.moot, YUL, nia, "to her alone");
+        for text in ["by a member", "by a moderator", "to her alone"] {
+            report(&mut it.moot, nia, text);
+        }
+        assert_eq!(it.voucher_of(nia), Some(OWNER));
+        let mut queues = [OWNER, MEG].map(|reader| waiting(&mut it.moot, reader));
+        queues.iter_mut().for_each(|queue| queue.sort());
+        assert_eq!(queues[0], ["by a member", "by a moderator", "to her alone"]);
+        assert_eq!(queues[1], ["by a member", "to her alone"]);
+    }
+}
+
+#[test]
+fn banned_she_appeals_before_she_has_verified() {
+    let mut it = vouched(true, |_| ());
+    let nia = join(&mut it);
+    it.moot.ban(OWNER, it.moot.key(nia));
+    it.moot.wait(5);
+    run(&mut it.moot, nia, Command::ReadReports { folder: Folder::OwnAppeal, since: None })
+        .unwrap();
+    run(&mut it.moot, nia, Command::File { filing: Filing::Appeal, text: "sorry".into() }).unwrap();
+    assert_eq!(waiting(&mut it.moot, OWNER), ["sorry"]);
+}
+
+#[test]
+fn the_queue_of_reports_is_never_read_from_a_checkpoint() {
+    let mut it = vouched(true, |_| ());
+    let nia = join(&mut it);
+    let read = Command::ReadReports { folder: Folder::Cases, since: None };
+    assert_eq!(run(&mut it.moot, nia, read), Err(Refusal::Unverified));
 }
