@@ -8,6 +8,7 @@ from .owners import OWNER_EXTRAS
 FIRST_SEED = 12100
 FIRST_SEED_WITH_LOOKUPS = 13000
 FIRST_SEED_WITH_NOTIFICATIONS = 14000
+FIRST_SEED_WITH_MODERATION = 15000
 # Their hand-made clients show no pass, so relays with a full common share would take nothing from them.
 NEED_OPEN_RELAYS = ("former-staff", "hostile-staff", "flooding-staff", "replays")
 
@@ -28,4 +29,5 @@ def choose(seed: int, drawn: list[str], has_brokers: bool) -> list[str]:
         case 7 if has_brokers:
             drawn = [*(name for name in drawn if name != "aged"), "cluster"]
     drawn = drawn + ["notifications"] * (seed >= FIRST_SEED_WITH_NOTIFICATIONS)
+    drawn = drawn + (["reports"] + ["filters"] * ("quotas" not in drawn)) * (seed >= FIRST_SEED_WITH_MODERATION)
     return drawn + lost_oks + ["lookups"] * (seed >= FIRST_SEED_WITH_LOOKUPS)

@@ -84,22 +84,23 @@ class Rogue(Insider):
         await self.offer([self.as_usual(event) for event in events])
         return events[-1]
 
-    def pattern(self):
-        """The address and the epoch of the newest real message in the channel of notes, for a forgery to copy."""
+    def pattern(self, channel=None):
+        """The address and the epoch of the newest real message in a channel, or that of notes, for a forgery to copy."""
+        channel = channel or self.w.channels[NOTES]
         self.read_log()
         epochs = {e.id[:ID]: e for e in self.events.values() if e.kind in ("genesis", "rotate")}
         secrets = decode.Secrets(epochs, self.w.identities())
         for envelope in reversed([e for e in self.w.hoard if not decode.conversation_of(self.w, e)]):
             if len(envelope["content"]) < 1000 and any(tag[0] == "w" for tag in envelope["tags"]):
                 message = decode.open_message(base64.b64decode(envelope["content"]), self.control_key, secrets)
-                if message and message["channel"] == self.w.channels[NOTES][:ID]:
+                if message and message["channel"] == channel[:ID]:
                     epoch = message["epoch"]
-                    return SimpleNamespace(envelope=envelope, epoch=epochs[epoch].id, secret=secrets[epoch])
+                    return SimpleNamespace(envelope=envelope, epoch=epochs[epoch].id, secret=secrets[epoch], channel=channel)
 
     async def say(self, body, pattern, dated=None):
         """Seals a message as the pattern was sealed. `dated` is the Unix time that it claims."""
         ms, epoch = wire.varint(int(1000 * (dated or time.time()))), bytes.fromhex(pattern.epoch)
-        content = self.key + blob(self.who.encode()) + bytes.fromhex(self.w.channels[NOTES]) + ms + os.urandom(8) + body
+        content = self.key + blob(self.who.encode()) + bytes.fromhex(pattern.channel) + ms + os.urandom(8) + body
         sealing, key = content + ms + epoch, epoch[:12] + bytes(12)
         signed = wire.derive(None, "message", self.community, key, bytes.fromhex(front.LIARS_KEY), sealing)
         signature = bytes.fromhex(schnorr.sign(self.secret, signed))

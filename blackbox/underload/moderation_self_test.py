@@ -1,0 +1,79 @@
+"""Spoils the record of a calm run with reports and filters, for the checks of reports.py and filters.py."""
+
+from typing import Any
+
+from .decode import FILTER_TEXT
+from .filters import FLOOD
+from .self_test import Doctor as Tools
+
+RECORD = "calm-with-moderation.jsonl.xz"
+
+
+class Doctor(Tools):
+    def cases(self, **facts: object) -> list[Any]:
+        return [case for case in self.last("cases", final=True)["cases"] if facts.items() <= case.items()]
+
+    def posts(self, sort: str) -> list[Any]:
+        return [post for line in self.all("market") for post in line["posts"] if post[0].startswith(FILTER_TEXT + sort)]
+
+    def report_in_queue(self) -> None:
+        self.last("cases", final=True)["cases"].remove(self.cases(is_appeal=False)[0])
+
+    def report_in_queue__excuses_an_incomplete_answer(self) -> None:
+        self.report_in_queue()
+        self.queue_is_whole()
+
+    def queue_is_whole(self) -> None:
+        self.last("cases", final=True).update(whole=False, doubts=["too few relays have answered"])
+
+    def report_as_filed(self) -> None:
+        self.cases(is_appeal=False)[0]["versions"] = ["never said"]
+
+    def report_as_filed__by_its_author(self) -> None:
+        self.cases(is_appeal=False)[0]["about"] = self.f.end.keys["olive"]
+
+    def report_as_filed__by_its_reporter(self) -> None:
+        self.cases(is_appeal=False)[0]["claims"][0][1] = self.f.end.keys["olive"]
+
+    def report_is_private(self) -> None:
+        self.last("cases")["who"] = "m0"
+
+    def report_is_private__from_its_subject(self) -> None:
+        self.cases()[0]["about"] = self.f.end.keys["ada"]
+
+    def decision_kept(self) -> None:
+        for case in self.cases():
+            case["decisions"] = []
+
+    def decision_kept__as_is_a_note(self) -> None:
+        for line in self.all("staff_notes"):
+            line["notes"] = []
+
+    def appeal_heard_once(self) -> None:
+        self.last("cases", final=True)["cases"] = self.cases(is_appeal=False)
+
+    def appeal_heard_once__and_not_twice(self) -> None:
+        first = self.last("filed", method="appeal")
+        self.add(first, asked=first["t"] + 1, t=first["t"] + 2)
+
+    def filter_folds(self) -> None:
+        self.posts("scam")[0][1] = None
+
+    def filter_spares_the_honest(self) -> None:
+        self.posts("clean")[0][1] = "repeated"
+
+    def filter_spares_the_honest__by_telling_them(self) -> None:
+        self.posts("clean")[0][0] = f"{FILTER_TEXT}told 0] free nitro"
+
+    def flood_is_folded(self) -> None:
+        posts = [[f"{FILTER_TEXT}flood 0]", None]] * FLOOD
+        self.add(self.last("market", dev="m0", live=True), posts=posts, t=self.last("flooded")["t"])
+
+    def flooder_timed_out(self) -> None:
+        self.drop(self.all("flooder_timed_out"))
+
+    def removed_stretch_hidden(self) -> None:
+        self.last("market", live=False)["posts"].append([self.all("market_saved")[0]["text"], None])
+
+    def removed_stretch_hidden__and_no_more(self) -> None:
+        self.last("market", live=False)["posts"] = []
