@@ -42,7 +42,10 @@ The owner never had to run `moot relays go-on`. Eleven of the 20 seeds may wipe 
 
 ## `refilled-relay-is-called-silent`
 
-Open. Reads exit with 4 and say that a relay did not answer, though all are up and refilled and every post is shown.
+Fixed. A running client asked for the owner's word on a refilled relay only while it lacked witnesses for a send. It now also asks while that relay's answer is missing from its reads.
+`hostile::bulk` plays the steps below, and failed without the fix. They were not played again on real processes.
+
+Reads exited with 4 and said that a relay did not answer, though all are up and refilled and every post is shown.
 
 1. With three relays and the owner's steward running, Ann and Bob exchange direct messages. Ann goes offline.
 2. Wipe two relays, 3 s apart.
