@@ -14,6 +14,7 @@ import wire
 
 STORED, EPHEMERAL = 4747, 24747
 ID_DIGITS = 24
+COPIES = b"\x20"
 LARGEST = 2**64 - 1
 LEFT_OUT = "00" * 32  # No write key has this value.
 
@@ -142,6 +143,7 @@ def write_envelope(event):
     return head + tags + BYTES.write(base64.b64decode(event["content"])) + sig
 
 
+ENVELOPE = Type(read_envelope, write_envelope)
 FORM = struct(whole_below=NUMBER, signatures=FLAG)
 FILTER = struct(
     addresses=many(ADDRESS),
@@ -172,7 +174,7 @@ FROM_CLIENT = choice(
     ),
 )
 FROM_RELAY = choice(
-    EVENT=struct(number=NUMBER, event=Type(read_envelope, write_envelope)),
+    EVENT=struct(number=NUMBER, event=ENVELOPE),
     IDS=struct(number=NUMBER, ids=many(ID)),
     OPENED=struct(number=NUMBER, incarnation=fixed(8), offset=NUMBER),
     REACHED=struct(number=NUMBER, offset=NUMBER),
@@ -199,6 +201,15 @@ def decode(direction, message):
     if r.at > len(message):
         raise Malformed(message[:200].hex())
     return records
+
+
+def copies(message):
+    """The events in a message of copies, or None if it is a message of records."""
+    return decode(ENVELOPE, message[1:]) if message[:1] == COPIES else None
+
+
+def message_of_copies(events):
+    return COPIES + encode(ENVELOPE, events)
 
 
 def encode(direction, records):

@@ -30,7 +30,10 @@ class LostOks:
         self.confirmed: dict[int, list[str]] = {}
 
     def to_relay(self, link: Any, message: str | bytes) -> None:
-        if isinstance(message, bytes):
+        if isinstance(message, bytes) and (copies := feeds.copies(message)) is not None:
+            for event in copies:
+                self.unanswered.setdefault(link, {}).setdefault(event["id"], self.stage.now())
+        elif isinstance(message, bytes):
             for record in feeds.decode(feeds.FROM_CLIENT, message):
                 if record.kind == "DEFER":
                     (self.deferring.add if record.interval_ms else self.deferring.discard)(link)

@@ -85,8 +85,11 @@ class Quotas:
         return [bytes.fromhex(write_key) in self.listings[link] for link in links if has_owner]
 
     def to_relay(self, link: Any, message: str | bytes) -> None:
-        if isinstance(message, str) and message.startswith('["EVENT"'):
-            event = json.loads(message)[1]
+        if isinstance(message, bytes):
+            events = feeds.copies(message) or []
+        else:
+            events = json.loads(message)[1:] if message.startswith('["EVENT"') else []
+        for event in events:
             key = event["kind"] == feeds.STORED and feeds.write_key(event)
             self.offers[link, event["id"]] = event, bool(key) and set(self.names(link.front, key)) == {True}
 

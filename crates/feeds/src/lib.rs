@@ -15,6 +15,7 @@
 mod alerts;
 mod authors;
 pub mod checks;
+mod copies;
 mod envelope;
 mod filter;
 mod ids;
@@ -30,6 +31,7 @@ mod verify;
 
 pub use alerts::{AddressSet, Addresses, Places};
 pub use authors::{AuthorSet, KnownSets, Namer, Resolver};
+pub use copies::{COPIES, copies_as_frames, decode_copies, encode_copy};
 pub use envelope::{EPHEMERAL_KIND, Envelope, KIND, WriteProof};
 pub use filter::{Filter, WriteKey};
 pub use ids::{
@@ -53,6 +55,9 @@ pub const DEFERRED_OKS_EXTENSION: &str = "feeds-deferred-oks";
 
 /// Listed beside it by a relay that takes [`Request::Alert`].
 pub const ALERTS_EXTENSION: &str = "feeds-alerts";
+
+/// Listed beside it by a relay that takes [messages of copies](COPIES), and larger requests at [`Priority::Refill`].
+pub const BULK_EXTENSION: &str = "feeds-bulk";
 
 /// The most `outages` that the document tells of.
 pub const KEPT_OUTAGES: usize = 32;

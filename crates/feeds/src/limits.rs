@@ -32,6 +32,13 @@ pub const MAX_FETCH: usize = 64;
 /// Envelopes in one page of a list.
 pub const MAX_PAGE: u32 = 512;
 
+/// The same two at [`Priority::Refill`] on a relay that offers `feeds-bulk`. Such a page may have only ids.
+pub const MAX_BULK_FETCH: usize = 2_048;
+pub const MAX_BULK_PAGE: u32 = 8_192;
+
+/// A connection may send another copy while less than this is unanswered. It fills 100 Mbit/s at a round trip of 60 ms.
+pub const MAX_COPY_BYTES: usize = 1 << 20;
+
 /// The longest that a feed may ask a relay to gather its envelopes.
 pub const MAX_INTERVAL: Duration = Duration::from_secs(10);
 

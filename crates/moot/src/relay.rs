@@ -125,6 +125,10 @@ struct LimitArgs {
     /// Events that one connection may send at once
     #[arg(long, value_name = "N", default_value_t = Limits::DEFAULT.burst_events)]
     burst_events: u32,
+    /// Old envelopes a second that all clients together may publish in bulk, as in a refill (0: no limit)
+    #[arg(long, value_name = "N")]
+    #[arg(default_value_t = Limits::DEFAULT.copies_per_s.unwrap_or_default())]
+    copies_per_s: f64,
     /// Connections from one address (0: no limit)
     #[arg(long, value_name = "N")]
     #[arg(default_value_t = Limits::DEFAULT.connections_per_client.unwrap_or_default())]
@@ -275,6 +279,7 @@ impl From<LimitArgs> for Limits {
             max_subscriptions: args.max_subscriptions,
             events_per_connection_s: unless_zero(args.events_per_connection_s),
             burst_events: args.burst_events,
+            copies_per_s: unless_zero(args.copies_per_s),
             idle_close: unless_zero(args.idle_close_s),
             ping_after: Self::DEFAULT.ping_after,
             egress_mbit: unless_zero(args.egress_mbit),

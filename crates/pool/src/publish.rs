@@ -3,17 +3,20 @@
 //! Relays limit events and do not say how. We do not estimate the rate. After a refusal we pause, and then offer whatever
 //! is most urgent by then.
 //!
+//! A relay that takes [`Copies`] in bulk is sent refills that way, and paces those itself.
+//!
 //! An `OK` in a write of its own costs both ends more than the message did. So all but the [`Quickest`] relays may defer those of chat.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use folkmoot_feeds::{NostrId, Priority};
+use folkmoot_feeds::{Envelope, NostrId, Priority};
 use tracing::debug;
 
 use crate::connection::Channel;
 use crate::context::{Context, Timer};
+use crate::copies::Copies;
 use crate::{Event, RelayId, RelaySet};
 
 /// Envelopes that may await a relay's `OK`. After a refusal it is one, and it grows by one with each that is accepted.
@@ -86,13 +89,15 @@ pub struct Publication {
     pub frame: Arc<str>,
     /// Some relays pass these on without an `OK`.
     pub ephemeral: bool,
+    /// Set if it may go as a copy.
+    pub copy: Option<Arc<Envelope>>,
 }
 
 #[derive(Debug)]
-struct Sent {
-    at: Duration,
+pub struct Sent {
+    pub at: Duration,
     priority: Priority,
-    bytes: usize,
+    pub bytes: usize,
 }
 
 #[derive(Debug)]
@@ -100,10 +105,11 @@ pub struct Publisher {
     relay: RelayId,
     /// Everything that the relay has yet to accept or reject.
     publications: BTreeMap<NostrId, Publication>,
-    /// Those of them that are not in `sent`.
+    /// Those of them that are not in `sent` or `copies`.
     queue: BTreeSet<(Turn, NostrId)>,
     /// Awaiting an `OK`, even if withdrawn since.
     sent: BTreeMap<NostrId, Sent>,
+    copies: Copies,
     /// The newest ephemeral envelope that has gone. Nothing waits for its `OK`, but a refusal puts it back in the queue.
     last_ephemeral: Option<(NostrId, Publication, Sent)>,
     window: usize,
@@ -118,6 +124,7 @@ impl Publisher {
             publications: BTreeMap::new(),
             queue: BTreeSet::new(),
             sent: BTreeMap::new(),
+            copies: Copies::default(),
             last_ephemeral: None,
             window: MAX_WINDOW,
             refusals: 0,
@@ -127,11 +134,15 @@ impl Publisher {
 
     /// Whether the relay has yet to answer for this envelope.
     pub fn owes(&self, id: &NostrId) -> bool {
-        self.publications.contains_key(id) || self.sent.contains_key(id)
+        self.publications.contains_key(id) || self.has_sent(id)
+    }
+
+    fn has_sent(&self, id: &NostrId) -> bool {
+        self.sent.contains_key(id) || self.copies.contains(id)
     }
 
     pub fn is_idle(&self) -> bool {
-        self.publications.is_empty() && self.sent.is_empty()
+        self.publications.is_empty() && self.sent.is_empty() && self.copies.len() == 0
     }
 
     /// An envelope that is offered twice keeps the earlier of its two turns.
@@ -139,7 +150,7 @@ impl Publisher {
         if let Some(earlier) = self.withdraw(&id) {
             publication.turn = publication.turn.min(earlier.turn);
         }
-        if !self.sent.contains_key(&id) {
+        if !self.has_sent(&id) {
             self.queue.insert((publication.turn, id));
         }
         self.publications.insert(id, publication);
@@ -160,19 +171,20 @@ impl Publisher {
     }
 
     pub fn disconnected(&mut self) {
-        self.sent.clear();
+        (self.sent, self.copies) = Default::default();
         self.publications.retain(|_, publication| !publication.ephemeral);
         self.queue = self.publications.iter().map(|(&id, each)| (each.turn, id)).collect();
     }
 
     /// When the oldest envelope that awaits an `OK` was sent.
     pub fn waiting_since(&self) -> Option<Duration> {
-        self.sent.values().map(|sent| sent.at).min()
+        self.sent.values().map(|sent| sent.at).chain(self.copies.waiting_since()).min()
     }
 
     pub fn flush(&mut self, channel: &mut Channel, context: &mut Context) {
         if !self.queue.is_empty() {
             self.send_queued(channel, context);
+            channel.flush_copies(context);
             channel.defer_oks(self.is_in_no_hurry(context), context);
         }
     }
@@ -181,6 +193,7 @@ impl Publisher {
         let bytes = || self.sent.values().map(|sent| sent.bytes).sum::<usize>();
         context.quickest.are_without(self.relay)
             && self.queue.is_empty()
+            && self.copies.len() == 0
             && self.sent.len() <= MOST_DEFERRED
             && self.sent.values().all(|sent| sent.priority == Priority::Chat)
             && bytes() < context.config.publish_bytes / 2
@@ -190,6 +203,19 @@ impl Publisher {
         while let Some(&(Turn { priority, .. }, id)) = self.queue.first() {
             if self.paused_until > context.now {
                 return context.timers.set(Timer::Throttled, self.paused_until);
+            }
+            let is_copy = priority == Priority::Refill && channel.is_bulk();
+            if let Some(copy) = self.publications[&id].copy.as_ref().filter(|_| is_copy) {
+                let is_refusing =
+                    self.window < MAX_WINDOW && self.sent.len() + self.copies.len() >= self.window;
+                if is_refusing || !self.copies.has_room(context) {
+                    return;
+                }
+                self.queue.pop_first();
+                self.copies
+                    .insert(id, Sent { at: context.now, priority, bytes: copy.copy_bytes() });
+                channel.send_copy(copy, context);
+                continue;
             }
             // Less urgent envelopes do not count, so a rotation never waits for a refill to be acknowledged.
             let ahead = self.sent.values().filter(|sent| sent.priority <= priority);
@@ -223,7 +249,8 @@ impl Publisher {
             self.publications.insert(id, publication);
             self.sent.insert(id, sent);
         }
-        let Some(sent) = self.sent.remove(&id) else { return false };
+        let sent = self.sent.remove(&id).or_else(|| self.copies.answered(&id, context));
+        let Some(sent) = sent else { return false };
         if accepted || reason.starts_with("duplicate:") {
             self.withdraw(&id);
             (self.window, self.refusals) = (MAX_WINDOW.min(self.window + 1), 0);

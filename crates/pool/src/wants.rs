@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use folkmoot_feeds::limits::MAX_FETCH;
+use folkmoot_feeds::limits::{MAX_BULK_FETCH, MAX_FETCH};
 use folkmoot_feeds::{Priority, ShortId};
 
 use crate::arrivals::Arrivals;
@@ -64,6 +64,8 @@ pub struct Wants {
     pub starts_small: bool,
     /// How often the size of a fetch has doubled.
     pub doublings: u32,
+    /// They are for a refill, and the relay serves those in bulk.
+    pub is_bulk: bool,
     /// Every fetch is of one.
     pub one_at_a_time: bool,
     /// [`Arrivals::releases`] when we last looked for ids that another relay failed to serve.
@@ -233,16 +235,17 @@ impl Wants {
             || priority == Priority::History
             || (priority <= Priority::Control && bytes <= context.config.small_fetch_bytes);
         let unserved = self.asked.drain(..).filter(|want| arrivals.release(&want.id)).count();
-        if unserved == 0 && !was_prompt && priority <= Priority::LateChat {
+        let (most, most_bytes) = match self.is_bulk {
+            true => (MAX_BULK_FETCH, context.config.bulk_fetch_bytes),
+            false => (MAX_FETCH, context.config.fetch_bytes),
+        };
+        if unserved == 0 && !was_prompt && (priority <= Priority::LateChat || self.is_bulk) {
             self.doublings = self.doublings.saturating_sub(1);
         } else if unserved > 0 || !was_prompt {
             self.doublings = 0;
-        } else if bytes > 2 * context.config.fetch_bytes || self.fetch_size(context) == 1 {
+        } else if bytes > 2 * most_bytes || self.fetch_size(context) == 1 {
             self.doublings = self.starts_small.into();
-        } else if was_full
-            && bytes <= context.config.fetch_bytes
-            && self.fetch_size(context) * 2 <= MAX_FETCH
-        {
+        } else if was_full && bytes <= most_bytes && self.fetch_size(context) * 2 <= most {
             self.doublings += 1;
         }
         unserved

@@ -387,6 +387,11 @@ impl Decrypted {
         Ok(sealing.into_message(key))
     }
 
+    /// What it claims. Nothing may be shown or done on its word alone.
+    pub fn unverified(&self) -> &Content {
+        &self.sealing.content
+    }
+
     pub fn into_proof(self, publisher: PublicKey) -> Proof {
         Proof { signed: self, publisher }
     }

@@ -1,4 +1,6 @@
 //! What one IP address may make the relay do, over all its connections and all shards.
+//!
+//! Old envelopes that come as copies have one rate between all addresses instead, so no crowd can make them cost more than that.
 
 use std::collections::hash_map::Entry;
 use std::hash::{BuildHasher, Hash};
@@ -13,7 +15,8 @@ use parking_lot::Mutex;
 use crate::error::Refusal;
 use crate::event::{Class, Verified};
 use crate::limits::{
-    BYTES_PER_EVENT, ENTRIES_PER_EVENT, FILTERS_PER_EVENT, Limits, VALUES_PER_FILTER,
+    BYTES_PER_COPY, BYTES_PER_EVENT, COPIES_BURST, ENTRIES_PER_EVENT, FILTERS_PER_EVENT, Limits,
+    VALUES_PER_FILTER,
 };
 use crate::listener::client_at;
 use crate::rate::Bucket;
@@ -23,12 +26,21 @@ const CROWD_CELLS: usize = 1 << 18;
 /// Full buckets are dropped when there are this many more buckets than after the last time.
 const SPARE_BUCKETS: usize = 1_024;
 
+/// What an event is counted against.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Rate {
+    /// Those of its connection and its address.
+    Events,
+    Copies,
+}
+
 #[derive(Debug)]
 pub struct Allowances {
     /// Events a second, and at once.
     rate: Option<(f64, f64)>,
     most_values: Option<usize>,
     buckets: Mutex<Buckets>,
+    copies: Option<Mutex<Bucket>>,
     values: Mutex<HashMap<IpAddr, usize>>,
     /// How many filters are indexed under the values that hash to each cell. It tells what an event will cost every shard before
     /// any of them has seen it.
@@ -61,14 +73,38 @@ impl Allowances {
             rate: rate.filter(|_| applies),
             most_values: limits.filter_values_per_client.filter(|_| applies),
             buckets: Mutex::default(),
+            copies: limits.copies_per_s.filter(|_| limits.events_per_connection_s.is_some()).map(
+                |rate| Bucket::full(rate, rate * COPIES_BURST.as_secs_f64(), Instant::now()).into(),
+            ),
             values: Mutex::default(),
             crowds: (0..CROWD_CELLS).map(|_| AtomicU32::new(0)).collect(),
             hasher: Default::default(),
         }
     }
 
-    /// Takes the price of one plain event, before any work is spent on it.
-    pub fn admit_event(&self, address: IpAddr, now: Instant) -> Result<(), Refusal> {
+    pub fn has_room_for_a_copy(&self, now: Instant) -> bool {
+        self.copies.as_ref().is_none_or(|copies| copies.lock().holds(1, now))
+    }
+
+    pub fn is_half_full(&self, address: IpAddr, now: Instant) -> bool {
+        self.with_bucket(address, now, |bucket| bucket.is_half_full(now)).unwrap_or(true)
+    }
+
+    fn charge_copies(&self, owed: usize) {
+        self.copies.iter().for_each(|copies| copies.lock().charge(owed));
+    }
+
+    /// Takes the price of one plain event of so many bytes, before any work is spent on it.
+    pub fn admit_event(
+        &self,
+        address: IpAddr,
+        (rate, bytes): (Rate, usize),
+        now: Instant,
+    ) -> Result<(), Refusal> {
+        if rate == Rate::Copies {
+            self.charge_copies(1 + bytes / BYTES_PER_COPY);
+            return Ok(());
+        }
         match self.with_bucket(address, now, |bucket| bucket.take(1, now)) {
             Some(0) => Err(Refusal::ClientTooFast),
             _ => Ok(()),
@@ -76,7 +112,7 @@ impl Allowances {
     }
 
     /// Takes the rest: for the event's index entries and size, the events that it would delete, and the filters that it is checked against.
-    pub fn charge_event(&self, address: IpAddr, event: &Verified, now: Instant) {
+    pub fn charge_event(&self, address: IpAddr, rate: Rate, event: &Verified, now: Instant) {
         if self.rate.is_none() {
             return;
         }
@@ -89,8 +125,10 @@ impl Allowances {
             + event.json.len() / BYTES_PER_EVENT
             + targets
             + filters / FILTERS_PER_EVENT;
-        if owed > 0 {
-            self.with_bucket(address, now, |bucket| bucket.charge(owed));
+        match rate {
+            _ if owed == 0 => {}
+            Rate::Events => _ = self.with_bucket(address, now, |bucket| bucket.charge(owed)),
+            Rate::Copies => self.charge_copies(owed),
         }
     }
 

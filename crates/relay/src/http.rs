@@ -155,6 +155,7 @@ fn information(shared: &Shared, is_checking: bool) -> String {
         folkmoot_feeds::AUTHOR_SETS_EXTENSION,
         folkmoot_feeds::DEFERRED_OKS_EXTENSION,
         folkmoot_feeds::ALERTS_EXTENSION,
+        folkmoot_feeds::BULK_EXTENSION,
         folkmoot_feeds::lane::EXTENSION,
     ]
     .into_iter()

@@ -189,6 +189,11 @@ impl Pending {
         pending.stored = stored.unwrap_or(pending.stored);
     }
 
+    /// Of all that is with the writer.
+    pub fn bytes(&self) -> usize {
+        self.0.read().bytes
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.0.read().stored
     }

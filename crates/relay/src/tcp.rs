@@ -22,9 +22,10 @@ impl Window {
         Self(needed.clamp(WINDOW_BYTES, LARGEST_WINDOW_BYTES))
     }
 
-    /// Two writes must fit, because a receiver may wait 40 ms before it acknowledges a single one.
+    /// Two writes must fit, because a receiver may wait 40 ms before it acknowledges a single one. Each is one message, which
+    /// a client checks in one go.
     pub fn write_bytes(self) -> usize {
-        self.0 * 3 / 8
+        self.0.min(LARGEST_WINDOW_BYTES) * 3 / 8
     }
 
     pub fn apply(self, stream: &TcpStream) -> io::Result<()> {
@@ -38,6 +39,14 @@ pub fn set_receive_buffer(stream: &impl AsFd, bytes: usize) {
     let resized = SockRef::from(stream).set_recv_buffer_size(bytes / 2);
     if let Err(error) = resized.and_then(|()| system::clamp_receive_window(stream, bytes)) {
         tracing::debug!(%error, "cannot resize a receive buffer");
+    }
+}
+
+/// A handshake fixes the largest window of a connection, and Linux makes that 64 KB if the listener's buffer was set to less. This
+/// keeps the buffer, but has the kernel forget that it was set. So set it again on each connection, or it will grow by itself.
+pub fn allow_large_windows(listener: &impl AsFd) {
+    if let Err(error) = system::unlock_buffers(listener) {
+        tracing::debug!(%error, "no client can send more than 64 KB in a round trip");
     }
 }
 
@@ -114,6 +123,13 @@ mod system {
     sockopt_impl!(MemInfo, GetOnly, libc::SOL_SOCKET, libc::SO_MEMINFO, MemInfoStart);
     sockopt_impl!(WindowClamp, SetOnly, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, usize);
 
+    sockopt_impl!(BufferLocks, SetOnly, libc::SOL_SOCKET, libc::SO_BUF_LOCK, usize);
+
+    /// Since Linux 5.15.
+    pub fn unlock_buffers(socket: &impl AsFd) -> io::Result<()> {
+        Ok(setsockopt(socket, BufferLocks, &0)?)
+    }
+
     /// Older kernels keep the limit on the window that they chose at the handshake, whatever becomes of the buffer.
     pub fn clamp_receive_window(stream: &impl AsFd, bytes: usize) -> io::Result<()> {
         Ok(setsockopt(stream, WindowClamp, &bytes)?)
@@ -143,6 +159,10 @@ mod system {
     use super::{AsFd, Buffered, Progress, TcpStream, io};
 
     pub const SEND_FLAGS: i32 = 0;
+
+    pub fn unlock_buffers(_: &impl AsFd) -> io::Result<()> {
+        Ok(())
+    }
 
     pub fn clamp_receive_window(_: &impl AsFd, _: usize) -> io::Result<()> {
         Ok(())

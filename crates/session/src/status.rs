@@ -1,6 +1,8 @@
 //! The client's status in a member's words.
 
-use folkmoot_client::{Hold, Membership, Owed, Setting, Status, Verification, View, Witnessing};
+use folkmoot_client::{
+    Copying, Hold, Membership, Owed, Setting, Status, Verification, View, Witnessing,
+};
 use folkmoot_protocol::checkpoint::Warrant;
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{ChannelId, Scope};
@@ -9,6 +11,9 @@ use crate::names;
 
 /// How many of a private channel's members are named as those who can copy it.
 const COPIERS_NAMED: usize = 5;
+
+/// Relays that lack less than one envelope in so many are only being checked.
+const SENT_WHEN_COPYING: u64 = 20;
 
 pub const FILES_GIVEN_UP: &str = "Some files could not be copied, and go with the old servers. While those run, \
     you can still copy the ones that you can read (`moot servers copy`).";
@@ -264,4 +269,46 @@ pub fn out_of_date(status: &Status) -> Option<String> {
         }
     })
     .map(|cause| format!("{cause}, so what is known here may be out of date"))
+}
+
+/// How far a long copy has come, as in "copying the history to wss://a.example: 40% of about 900,000 events, 2 minutes left".
+pub fn copying(Copying { relays, done, total, sent, seconds_left }: &Copying) -> String {
+    let doing = match sent * SENT_WHEN_COPYING >= *done {
+        true => "copying the history to",
+        false => "checking the history on",
+    };
+    let left = match *seconds_left {
+        None => String::new(),
+        Some(seconds @ ..100) => format!(", {} seconds left", seconds.max(1).next_multiple_of(5)),
+        Some(seconds @ ..6_000) => format!(", {} minutes left", seconds.div_ceil(60)),
+        Some(seconds) => format!(", {} hours left", seconds.div_ceil(3_600)),
+    };
+    // It is not over while it is shown.
+    let percent = (done * 100 / total.max(&1)).min(99);
+    let step = 10_u64.pow(total.max(&1).ilog10().saturating_sub(1));
+    let about = ((total + step / 2) / step * step).to_string();
+    let groups = about.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy);
+    let about = Vec::from_iter(groups).join(",");
+    format!("{doing} {}: {percent}% of about {about} events{left}", relays.join(", "))
+}
+
+#[cfg(test)]
+mod copying_tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_is_told_in_round_numbers() {
+        let told = |done, total, sent, seconds_left| {
+            copying(&Copying { relays: vec!["ws://a".into()], done, total, sent, seconds_left })
+        };
+        assert_eq!(
+            told(420_000, 1_048_576, 420_000, Some(101)),
+            "copying the history to ws://a: 40% of about 1,000,000 events, 2 minutes left"
+        );
+        assert_eq!(
+            told(987, 987, 2, Some(0)),
+            "checking the history on ws://a: 99% of about 990 events, 5 seconds left"
+        );
+        assert_eq!(told(0, 0, 0, None), "copying the history to ws://a: 0% of about 0 events");
+    }
 }

@@ -264,7 +264,11 @@ mentionsComing: boolean,
 /**
  * A flood of requests is still being read, so some applicants may not be listed yet.
  */
-applicantsComing: boolean, relays: Array<string>, relaysReached: number, members: number, applicants: number, 
+applicantsComing: boolean, relays: Array<string>, relaysReached: number, 
+/**
+ * Set while this device is copying much history to relays, for a refill or a move.
+ */
+copying: Copying | null, members: number, applicants: number, 
 /**
  * Accounts that have left or been removed, but can still read until the key changes.
  */
@@ -349,6 +353,16 @@ diskTrouble: string | null,
  * Changes whenever the roster or the audit log may have.
  */
 revision: number, };
+
+export type Copying = { relays: Array<string>, 
+/**
+ * The events that most of those hold by now, and about how many there are.
+ */
+done: number, total: number, secondsLeft: number | null, 
+/**
+ * All that in words.
+ */
+text: string, };
 
 export type Membership = "unknown" | "outside" | "joining" | "member" | "leaving" | "left" | "kicked" | "banned" | "unbanned";
 

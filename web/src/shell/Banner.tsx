@@ -18,6 +18,7 @@ import type { Community } from "../api/types";
 import { AtRiskNotice } from "../chat/AtRisk";
 import { GivenUpNotice } from "../chat/GivenUp";
 import { CheckpointNotice } from "../manage/Checkpoints";
+import { CopyingNotice } from "../manage/Copying";
 import { FormatNotice } from "../manage/Format";
 import { GoOnNotice } from "../manage/GoOn";
 import { RecoveryReminder } from "../manage/Ownership";
@@ -241,6 +242,7 @@ export function Banner() {
         </p>
       )}
       {held && <GoOnNotice />}
+      <CopyingNotice />
       <HeldNotice />
       <StillReadingNotice />
       <GivenUpNotice />

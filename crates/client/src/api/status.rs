@@ -86,6 +86,22 @@ pub struct Status {
     /// Those who say that they hold the key of an epoch which we cannot open, as far as we have asked.
     /// Empty unless a move lacks keys.
     pub attesters: Vec<MemberKey>,
+    /// Set while this device is some seconds into copying history to relays, for a refill or a move.
+    pub copying: Option<Box<Copying>>,
+}
+
+/// How far a long copy has come. The numbers are estimates, and rest on what the relays say.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Copying {
+    /// Those that are being filled.
+    pub relays: Vec<String>,
+    /// The envelopes that most of them hold by now, and about how many there are.
+    pub done: u64,
+    pub total: u64,
+    /// The copies made, for all of them together. With few, they are only being checked.
+    pub sent: u64,
+    /// Unknown at first, and while nothing moves.
+    pub seconds_left: Option<u64>,
 }
 
 /// Whether this device has checked the whole log for itself.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::direct::Pair;
-use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
+use folkmoot_protocol::ids::{EventId, MemberKey, PublicKey, Scope};
 use folkmoot_protocol::message::{Decrypted, EpochRef, KeyRef, Message};
 use folkmoot_protocol::wire::{NostrId, Received, Tag};
 
@@ -44,6 +44,26 @@ pub fn open(core: &Core, fold: &Fold, keys: &Keys, event: &Received) -> Option<O
         Some(secret) => decrypt(&secret, scope),
         None => Some(Opened::Locked { community, own }),
     }
+}
+
+/// The author that an envelope names, if it decrypts to a message of `scope`. That author's signature is not checked.
+pub fn claimed_author(
+    core: &Core,
+    fold: &Fold,
+    keys: &Keys,
+    event: &Received,
+    scope: Scope,
+) -> Option<MemberKey> {
+    let key = KeyRef::of(&event.content, &core.address.control).ok()?;
+    let community = find_epoch(fold, Scope::Community, key.community)?;
+    let own = match key.channel {
+        None if scope == Scope::Community => None,
+        named => Some(find_epoch(fold, scope, named?)?),
+    };
+    let decrypted =
+        Decrypted::open(&event.content, (key, &keys.keyring.chat_key(community, own)?)).ok()?;
+    let content = decrypted.unverified();
+    (content.channel.scope() == scope).then_some(content.author)
 }
 
 /// The conversation that an envelope with this first address is in, if it is in one of ours.

@@ -7,7 +7,6 @@ use folkmoot_feeds::{self as feeds, Priority};
 use folkmoot_pool::{Pool, RelayId, RelaySet};
 use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::wire::{Envelope, NostrId};
-use tracing::warn;
 
 use super::Net;
 use crate::io::Io;
@@ -98,9 +97,8 @@ pub struct Publications {
 
 impl Publication {
     fn offer(&self, pool: &mut Pool, relays: RelaySet) {
-        if let Err(error) = pool.publish(self.envelope.compact(), self.priority, relays) {
-            warn!(%error, "cannot publish an envelope");
-        }
+        let Envelope { id, frame, .. } = &self.envelope;
+        pool.publish_framed(((*id).into(), self.envelope.shared(), frame), self.priority, relays);
     }
 }
 
@@ -429,6 +427,11 @@ impl Net {
     pub fn throttling_since(&self, time: Duration) -> RelaySet {
         let recent = self.publications.throttled.iter().filter(|&(_, &at)| at >= time);
         recent.map(|(&relay, _)| relay).collect()
+    }
+
+    /// The relays in reach that take copies and serve refills in bulk.
+    pub fn with_bulk(&self) -> RelaySet {
+        self.pool.with_bulk()
     }
 
     /// How many copies a relay has yet to answer for.

@@ -135,6 +135,7 @@ impl Relay {
             feeds: self.feeds.is_some(),
             author_sets: self.feeds.is_some(),
             alerts: self.feeds.is_some(),
+            bulk: self.feeds.is_some(),
             negentropy: false,
             max_limit: Some(self.page),
             store: self.incarnation().map(|run| StoreDate {

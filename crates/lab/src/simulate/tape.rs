@@ -7,7 +7,7 @@ use folkmoot_check::{
     Archive, Evidence, Holdings, Reach, Record, Recorder, Report, Script, Stage, Start, Time, judge,
 };
 use folkmoot_client::{Accepted, Command, Event, Frame, Refusal, Status, Write};
-use folkmoot_feeds::{Reply, Request, decode};
+use folkmoot_feeds::{COPIES, Reply, Request, copies_as_frames, decode};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, Unverified};
 use folkmoot_protocol::crypto::SecretKey;
@@ -141,6 +141,15 @@ impl Tape {
                 Observation::Asked(Command::Send { .. }, Ok(id)) => format!("accepts {id:?}"),
                 Observation::Sent(relay, Frame::Text(text)) if frames => {
                     format!("-> {relay} {}", self.frame(text))
+                }
+                Observation::Sent(relay, Frame::Binary(message))
+                    if frames && message[0] == COPIES =>
+                {
+                    let copies = copies_as_frames(message).unwrap_or_default();
+                    format!(
+                        "-> {relay} {:?}",
+                        Vec::from_iter(copies.iter().map(|it| self.frame(it)))
+                    )
                 }
                 Observation::Sent(relay, Frame::Binary(message)) if frames => {
                     format!(

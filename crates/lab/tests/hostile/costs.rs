@@ -28,8 +28,8 @@ pub struct Cost {
     pub bytes_out: usize,
     frames_in: usize,
     opens: usize,
-    lists: usize,
-    fetches: usize,
+    pub lists: usize,
+    pub fetches: usize,
     syncs: usize,
     has_refill_list: bool,
     /// Of signatures. They are right only for a member with some lag, whose frames are all handled in its own turn.

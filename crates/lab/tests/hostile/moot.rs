@@ -628,6 +628,10 @@ impl Moot {
     }
 
     fn send_binary(&mut self, link: usize, message: &[u8]) {
+        if let Some(copies) = folkmoot_feeds::copies_as_frames(message) {
+            let relay = self.links[link].relay;
+            return copies.iter().for_each(|copy| self.send_text(relay, link, copy));
+        }
         for request in decode::<folkmoot_feeds::Request>(message).map(Result::unwrap) {
             let (now, Link { relay, requests, resolver, .. }) =
                 (self.unix(), &mut self.links[link]);

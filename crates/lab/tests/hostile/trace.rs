@@ -11,7 +11,8 @@ static TRACED: LazyLock<Option<usize>> =
 
 pub fn sent(now: Duration, member: usize, relay: usize, frame: &Frame) {
     print(now, member, ("to", relay), frame, |bytes| {
-        decode(bytes).flatten().map(describe_request).collect()
+        folkmoot_feeds::copies_as_frames(bytes)
+            .unwrap_or_else(|| decode(bytes).flatten().map(describe_request).collect())
     });
 }
 

@@ -1,12 +1,13 @@
 //! Listing the community's relays, and moving it to others.
 
 use std::pin::pin;
-use std::time::Duration;
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use folkmoot_client::{GraceRelay, Hold, Refusal};
+use folkmoot_client::{GraceRelay, Hold, Refusal, Status};
 use folkmoot_protocol::ids::Scope;
-use folkmoot_session::status::{COPY_UNFINISHED, RESCUE_RISK, still_owed};
+use folkmoot_session::status::{COPY_UNFINISHED, RESCUE_RISK, copying, obstacle, still_owed};
 use tokio::time::timeout;
 
 use super::begun_move::BegunMove;
@@ -17,6 +18,8 @@ use crate::owner::caller::{self, Input};
 
 /// How long a change may be between two of its steps before it is taken to be stuck.
 const RECONNECTING: Duration = Duration::from_secs(5);
+
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Change {
@@ -258,9 +261,10 @@ async fn fill<T>(
     change: impl Future<Output = folkmoot_runtime::Result<T>>,
 ) -> Result<T> {
     caller::begin().await;
-    let mut change = pin!(change);
+    let (mut change, progress) = (pin!(change), progress());
     loop {
-        if let Some(done) = session.wait(session.patience(), &mut change).await? {
+        let waited = session.wait_explained_by(&progress, session.patience(), &mut change);
+        if let Some(done) = waited.await? {
             return Ok(done?);
         }
         // Each step of a change begins on new connections.
@@ -291,6 +295,19 @@ async fn fill<T>(
                 Vec::from_iter(lost.map(|relay| relay.url.as_str())).join(", ")
             );
         }
-        note("still copying to the new relays…");
+        if status.copying.is_none() {
+            note("still copying to the new relays…");
+        }
+    }
+}
+
+/// What a change is waiting for. A copy's progress changes only now and then, since each change is a line.
+fn progress() -> impl Fn(&Status) -> String {
+    let last = Mutex::new(None::<(Instant, String)>);
+    move |status| {
+        let Some(now) = &status.copying else { return obstacle(status) };
+        let mut last = last.lock().unwrap_or_else(PoisonError::into_inner);
+        last.take_if(|(at, _)| at.elapsed() >= PROGRESS_EVERY);
+        last.get_or_insert_with(|| (Instant::now(), copying(now))).1.clone()
     }
 }

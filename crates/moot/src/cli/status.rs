@@ -135,6 +135,9 @@ async fn status(session: &Session<'_>) -> Result<()> {
             "refusal": relay.refusal, "retention_s": relay.retention_s,
         })
     };
+    let copying = status.copying.as_ref().map(|it| {
+        json!({ "relays": it.relays, "done": it.done, "total": it.total, "seconds_left": it.seconds_left })
+    });
     let json = json!({
         "community": community.id(), "name": view.name(), "address": community.address().await?.to_string(),
         "member": me.key, "role": role, "membership": keyword(status.membership),
@@ -144,7 +147,7 @@ async fn status(session: &Session<'_>) -> Result<()> {
         "verification": super::checkpoints::json(status.verification),
         "awaiting_lockout": status.awaiting_lockout, "held_up_by": status.held_up_by, "queued": queued,
         "newer_version_used_by": status.newer_version_used_by,
-        "mentions_coming": status.mentions_are_coming,
+        "mentions_coming": status.mentions_are_coming, "copying": copying,
         "held": status.held, "given_up": status.given_up, "at_risk": status.at_risk,
         "relays": Vec::from_iter(status.relays.iter().map(relay)),
         "former_relays": Vec::from_iter(status.former_relays.iter().map(|relay| &relay.url)),
@@ -175,6 +178,10 @@ async fn status(session: &Session<'_>) -> Result<()> {
         ("held", unless_zero(status.held)),
         ("given up", unless_zero(status.given_up)),
         ("at risk", unless_zero(status.at_risk)),
+        (
+            "history",
+            status.copying.as_deref().map(folkmoot_session::status::copying).unwrap_or_default(),
+        ),
     ];
     let facts = facts
         .into_iter()

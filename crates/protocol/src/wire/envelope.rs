@@ -134,6 +134,10 @@ impl Envelope {
     pub fn compact(&self) -> &feeds::Envelope {
         &self.compact
     }
+
+    pub fn shared(&self) -> &Arc<feeds::Envelope> {
+        &self.compact
+    }
 }
 
 /// An envelope from a relay, with its true id. Its Nostr signature is unchecked: what counts is signed inside.
@@ -200,6 +204,11 @@ impl Received {
     pub fn is_signed(&self) -> bool {
         let is_right = |signature: feeds::Signature| signature.is_by(self.rest.author, self.id.0);
         self.rest.signature.is_some_and(is_right)
+    }
+
+    /// Whether [`Self::authenticate`] is known to succeed, without a check.
+    pub fn is_known_to_be_authentic(&self) -> bool {
+        self.is_authentic.0.get() == Some(&true)
     }
 
     /// Checks the Nostr signature, which makes the event fit to pass on and shows that `pubkey` published it.

@@ -14,7 +14,9 @@ use foldhash::HashMap;
 
 use super::gate::Gate;
 use super::{ConnectionKey, Shard};
-use crate::limits::{MAX_UPLOADERS, RECEIVE_BUFFER_BYTES, UPLOAD_BUFFER_BYTES};
+use crate::limits::{
+    MAX_UPLOADERS, RECEIVE_BUFFER_BYTES, UPLOAD_BUFFER_BYTES, WIDE_RECEIVE_BUFFER_BYTES,
+};
 use crate::line::{Account, Class};
 use crate::tcp;
 
@@ -88,6 +90,7 @@ impl Shard<'_> {
     pub(super) fn watch_budget(&mut self) {
         let Budget { limit, counted, added, counted_at, .. } = self.budget;
         let unseen = self.connections.len() * RECEIVE_BUFFER_BYTES
+            + self.wide.len() * WIDE_RECEIVE_BUFFER_BYTES
             + MAX_UPLOADERS * UPLOAD_BUFFER_BYTES / self.shared.mailboxes.len();
         let patience = CENSUS_GAP_PER_CONNECTION * self.connections.len() as u32;
         let may_wait = counted + added + unseen < limit && self.now < counted_at + patience;

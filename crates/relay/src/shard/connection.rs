@@ -9,6 +9,7 @@ use slotmap::SlotMap;
 use socket2::SockRef;
 use tungstenite::protocol::frame::coding::CloseCode;
 
+use super::copies;
 use super::feeds::Agenda;
 use super::held::Held;
 use super::lanes::Lanes;
@@ -90,6 +91,7 @@ pub struct Connection {
     pub told_of_watches: u64,
     pub held: Option<Box<Held>>,
     pub has_requests_in_backlog: bool,
+    pub copies: Option<Box<copies::Waiting>>,
     /// Bytes of its events that are with the writer.
     pub unacknowledged: usize,
     pub subscriptions: Vec<SubscriptionKey>,
@@ -122,6 +124,7 @@ impl Connection {
             told_of_watches: 0,
             held: None,
             has_requests_in_backlog: false,
+            copies: None,
             unacknowledged: 0,
             subscriptions: vec![],
             syncs: None,
@@ -139,7 +142,8 @@ impl Connection {
         };
         let syncs = self.syncs.iter().flat_map(|syncs| syncs.values());
         let syncs = syncs.filter_map(|sync| sync.waiting.as_deref()).map(Reconciliation::memory);
-        let held = self.held.as_ref().map_or(0, |held| held.memory());
+        let held = self.held.as_ref().map_or(0, |held| held.memory())
+            + self.copies.as_ref().map_or(0, |copies| copies.memory());
         // Sockets are bounded by the limit on open files, and lanes only by the budget.
         let own = if self.is_lane() { size_of::<Self>() } else { 0 };
         own + input + held + syncs.chain(self.tasks.iter().map(Task::memory)).sum::<usize>()
@@ -168,7 +172,7 @@ impl Shard<'_> {
         connection.phase = Phase::Closing;
         connection.last_active = self.now;
         connection.tasks.clear();
-        connection.syncs = None;
+        (connection.syncs, connection.copies) = (None, None);
         // It takes no more pongs, and has no hang-up to wait for.
         if connection.is_lane() {
             self.schedule.unblock(key, &mut connection.output);

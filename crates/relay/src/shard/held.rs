@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use folkmoot_feeds::{Request, decode};
+use folkmoot_feeds::{Request, decode, decode_copies};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::connection::Connection;
@@ -56,6 +56,11 @@ fn may_wait_for_chat(message: &Received) -> bool {
 
 impl Shard<'_> {
     pub(super) fn take_message(&mut self, key: ConnectionKey, message: Received) {
+        if let Received::Binary(bytes) = &message
+            && let Some(copies) = decode_copies(bytes)
+        {
+            return self.take_copies(key, copies);
+        }
         let Connection { held, address, has_requests_in_backlog, .. } = &mut self.connections[key];
         let round = match &self.shared.cluster {
             Some(_) if may_go_ahead(&message) => return self.act_on(key, &message),

@@ -7,6 +7,7 @@ mod acks;
 mod backlog;
 mod budget;
 mod connection;
+mod copies;
 mod crowding;
 mod deliver;
 mod feeds;
@@ -20,6 +21,7 @@ mod serve;
 mod subscriptions;
 pub mod unsent;
 mod uploads;
+mod wide;
 mod write;
 
 use std::io::{self, Read};
@@ -38,6 +40,7 @@ use self::acks::Acks;
 use self::backlog::Backlog;
 use self::budget::Budget;
 use self::connection::{Connection, Phase, Wire};
+use self::copies::Copiers;
 pub use self::feeds::Errand;
 use self::feeds::Feeds;
 use self::gate::Gate;
@@ -45,6 +48,7 @@ use self::output::Schedule;
 use self::rota::Rota;
 use self::subscriptions::Subscriptions;
 use self::uploads::Uploaders;
+use self::wide::Wide;
 use crate::event::Verified;
 use crate::http::{self, Answer};
 use crate::limits::{HANDSHAKE_TIMEOUT, Limits, READ_BYTES, SHUTDOWN_GRACE};
@@ -97,6 +101,8 @@ pub struct Shard<'a> {
     acks: Acks,
     budget: Budget,
     uploaders: Uploaders,
+    wide: Wide,
+    copiers: Copiers,
     /// Apart, so that feeds do not wait behind every query of NIP-01.
     task_gate: Gate,
     /// One for each class, so that a rotation does not wait behind everyone's history.
@@ -137,6 +143,8 @@ impl<'a> Shard<'a> {
                 now,
             ),
             uploaders: Uploaders::default(),
+            wide: Wide::default(),
+            copiers: Copiers::default(),
             task_gate: Gate::new(Class::Urgent, &shared.config.limits),
             errand_gates: Class::ALL.map(|class| Gate::new(class, &shared.config.limits)),
             now,
@@ -154,7 +162,7 @@ impl<'a> Shard<'a> {
             .is_none_or(|deadline| self.now < deadline && !self.connections.is_empty())
         {
             paced = paced.max(self.now) + TURNS.1;
-            if self.readable.is_empty() && self.backlog.is_empty() {
+            if self.readable.is_empty() && self.backlog.is_empty() && !self.copiers.is_ready() {
                 let ahead = paced.saturating_duration_since(Instant::now());
                 std::thread::sleep(ahead.saturating_sub(TURNS.1 * TURNS.0));
             }
@@ -180,6 +188,7 @@ impl<'a> Shard<'a> {
             self.write_turn();
             writing = self.now.elapsed();
             self.work_off_backlog(began.elapsed());
+            self.work_off_copies();
             self.report_tally();
             if self.now - began > SLOW_TURN {
                 self.shared.metrics.slow_turns.add(1);
@@ -193,7 +202,8 @@ impl<'a> Shard<'a> {
                 .then_some(self.now);
         let deadlines =
             [busy, self.acks.deadline(), self.schedule.deadline(self.now), self.next_tick()];
-        deadlines.into_iter().flatten().fold(self.next_sweep, Instant::min)
+        let deadlines = deadlines.into_iter().chain([self.copiers.deadline(self.now)]);
+        deadlines.flatten().fold(self.next_sweep, Instant::min)
     }
 
     fn on_readiness(&mut self, event: &mio::event::Event) {
@@ -220,6 +230,10 @@ impl<'a> Shard<'a> {
             self.read(key, buffer);
             self.now = Instant::now();
         }
+        self.pass_on_published();
+    }
+
+    fn pass_on_published(&mut self) {
         for (shard, mailbox) in self.shared.mailboxes.iter().enumerate() {
             if shard != self.index && !self.published.is_empty() {
                 mailbox.post(self.published.iter().cloned().map(Letter::Event));
@@ -378,6 +392,7 @@ impl<'a> Shard<'a> {
         let stopping = self.stop_by.is_some();
         self.next_sweep = self.now + if stopping { SWEEP_EVERY / 50 } else { SWEEP_EVERY };
         self.take_back_buffers();
+        self.take_back_windows();
         self.forget_paid_searches();
         self.send_readers_away_if_cut_off();
         self.make_room();

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use super::unsent::Unsent;
-use crate::limits::PING_EVERY_BYTES;
+use crate::limits::{PING_EVERY_BYTES, WIDE_WINDOW_BYTES};
 use crate::socket::ping_frame;
 use crate::tcp::Window;
 
@@ -24,7 +24,13 @@ pub struct FarEnd {
 impl FarEnd {
     /// Whether more records may follow the `written` bytes and `queue`. If not, a pong is owed.
     /// The first ping goes ahead of all records, so that it times an empty line.
-    pub fn has_room(&mut self, written: u64, queue: &mut Unsent, now: Instant) -> bool {
+    pub fn has_room(
+        &mut self,
+        written: u64,
+        queue: &mut Unsent,
+        is_wide: bool,
+        now: Instant,
+    ) -> bool {
         let end = written + queue.len() as u64;
         if self.pinged.is_none_or(|pinged| pinged + PING_EVERY_BYTES <= end) {
             ping_frame(&mut queue.frames, &end.to_be_bytes());
@@ -32,7 +38,7 @@ impl FarEnd {
             self.timed.get_or_insert((end, now));
         }
         let Window(window) = Window::for_round_trip(self.round_trip.unwrap_or_default());
-        end < self.confirmed + window as u64
+        end < self.confirmed + if is_wide { WIDE_WINDOW_BYTES } else { window } as u64
     }
 
     /// A client may answer only the last of several pings, or none that we sent.

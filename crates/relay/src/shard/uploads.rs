@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 
 use super::{ConnectionKey, Shard};
-use crate::limits::{MAX_UPLOADERS, RECEIVE_BUFFER_BYTES, UPLOAD_BUFFER_BYTES};
+use crate::limits::{
+    MAX_UPLOADERS, RECEIVE_BUFFER_BYTES, UPLOAD_BUFFER_BYTES, WIDE_RECEIVE_BUFFER_BYTES,
+};
 use crate::tcp;
 
 /// A read of this size shows that the small buffer may be holding the client back.
@@ -29,20 +31,29 @@ impl Shard<'_> {
         if length >= LARGE_READ_BYTES
             && may_have_one(self)
             && self.uploaders.insert(key, self.now).is_none()
-            && let Some(socket) = self.connections[key].wire.socket()
         {
-            tcp::set_receive_buffer(socket, UPLOAD_BUFFER_BYTES);
+            self.fit_receive_buffer(key);
         }
     }
 
     pub(super) fn take_back_buffers(&mut self) {
-        self.uploaders.retain(|&key, last_large_read| {
-            let Some(connection) = self.connections.get(key) else { return false };
-            let is_uploading = self.now < *last_large_read + KEPT_FOR || connection.has_input;
-            if !is_uploading && let Some(socket) = connection.wire.socket() {
-                tcp::set_receive_buffer(socket, RECEIVE_BUFFER_BYTES);
-            }
-            is_uploading
+        let ended = self.uploaders.extract_if(|&key, last_large_read| {
+            let has_input = self.connections.get(key).is_some_and(|each| each.has_input);
+            *last_large_read + KEPT_FOR <= self.now && !has_input
         });
+        for (key, _) in Vec::from_iter(ended) {
+            self.fit_receive_buffer(key);
+        }
+    }
+
+    pub(super) fn fit_receive_buffer(&self, key: ConnectionKey) {
+        let bytes = match self.uploaders.contains_key(&key) {
+            true if self.is_wide(key) => WIDE_RECEIVE_BUFFER_BYTES,
+            true => UPLOAD_BUFFER_BYTES,
+            false => RECEIVE_BUFFER_BYTES,
+        };
+        if let Some(socket) = self.connections.get(key).and_then(|each| each.wire.socket()) {
+            tcp::set_receive_buffer(socket, bytes);
+        }
     }
 }

@@ -4,6 +4,7 @@ mod alerts;
 mod author_sets;
 mod client;
 mod cluster;
+mod copies;
 mod feed_client;
 mod feeds;
 mod feeds_fuzz;

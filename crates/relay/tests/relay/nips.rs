@@ -109,6 +109,8 @@ fn the_information_document_has_a_date_and_is_open_to_browsers() {
             "feeds-author-sets",
             "feeds-deferred-oks",
             "feeds-alerts",
+            "feeds-bulk",
+            "lanes",
             "blossom",
             "push"
         ])

@@ -10,7 +10,8 @@ use folkmoot_protocol::ids::{ChannelId, Scope};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Community;
-use crate::files::{FileError, INVENTORY_OVERLAP_S};
+use crate::files::{FileError, INVENTORY_GIVES_WAY, INVENTORY_OVERLAP_S};
+use crate::host::timeout;
 use crate::limits::{SEARCH_FETCH, SEARCH_FETCHES_AT_ONCE};
 use crate::store::{PostedBlob, Sightings};
 use crate::{Error, Result, lock};
@@ -48,12 +49,18 @@ pub(super) struct Inventory {
     read: BTreeMap<ChannelId, (u64, Extent)>,
     /// Former relays whose chat is on the listed ones by now, so that no post is missed if they do not answer.
     drained: Vec<String>,
+    gives_way: bool,
 }
 
 impl Inventory {
     pub fn new(community: &Community, drained: Vec<String>) -> Self {
         let sightings = community.0.dispatch.store.lookouts.begin();
-        Self { sightings, read: BTreeMap::new(), drained }
+        Self { sightings, read: BTreeMap::new(), drained, gives_way: false }
+    }
+
+    /// One that reads slowly while the client is copying history, since the two would share the line and the processor.
+    pub fn giving_way(self) -> Self {
+        Self { gives_way: true, ..self }
     }
 
     /// Goes through those of the member's scopes that are `wanted`. Conversations go with the community's.
@@ -112,6 +119,10 @@ impl Inventory {
         let (read_at, mut extent) = self.read.get(&channel).copied().unwrap_or((0, Extent::Whole));
         let (since, mut until) = (read_at.saturating_sub(INVENTORY_OVERLAP_S), None);
         loop {
+            if self.gives_way {
+                let is_free = community.until(|status| status.copying.is_none());
+                timeout(INVENTORY_GIVES_WAY, is_free).await.ok().transpose()?;
+            }
             let fetched = match community.fetch_history(channel, until, *SEARCH_FETCH.end()).await {
                 Err(Error::Refused(_)) => return Ok((channel, Extent::LacksKeys)),
                 fetched => fetched?,

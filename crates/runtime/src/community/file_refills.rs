@@ -202,7 +202,8 @@ impl Community {
             None => (Ok(()), self.read_stored(|reader| reader.blobs(true)).await?, None),
             // That brings the deletions too, so that no file is put back which its author is taking away.
             Some(_) => {
-                let inventory = inventory.get_or_insert_with(|| Inventory::new(self, Vec::new()));
+                let inventory =
+                    inventory.get_or_insert_with(|| Inventory::new(self, Vec::new()).giving_way());
                 let listing = inventory.take(self, |_| true).await?;
                 let read = listing.scopes.iter().filter(|(_, extent)| **extent == Extent::Whole);
                 let read = Vec::from_iter(read.map(|(&scope, _)| scope));

@@ -10,7 +10,7 @@ use futures_util::future::BoxFuture;
 use futures_util::task::AtomicWaker;
 
 use super::{Clock, Inbound, Transport};
-use crate::limits::TURN;
+use crate::limits::{TURN, TURN_BYTES};
 
 /// Wakes the driver, and remembers which links asked. It is one word, so that a wake-up touches no idle link's memory.
 #[derive(Default)]
@@ -103,8 +103,9 @@ impl<T: Transport> Link<T> {
                 Poll::Ready(Err(error)) => self.state = State::Failed(error),
                 Poll::Pending => break,
             }
-            if taken == TURN {
+            if taken == TURN || fed >= TURN_BYTES {
                 self.waker.wake_by_ref();
+                break;
             }
         }
         let State::Failed(error) = &self.state else { return Some(fed) };

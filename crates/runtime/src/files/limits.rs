@@ -111,6 +111,8 @@ pub const READ_BACK_NOTE_EVERY: Duration = Duration::from_millis(500);
 
 /// How far an inventory reads back into what it has listed already, for posts that were on their way or are by a slow clock.
 pub const INVENTORY_OVERLAP_S: u64 = 3_600;
+/// How long each page of a refill's inventory waits while chat is being copied. A relay can drag that out, so it does go on.
+pub const INVENTORY_GIVES_WAY: Duration = Duration::from_secs(15);
 
 /// How long after a change a member begins on the files of private channels. Former relays save posts for 8 s.
 pub const FILE_MOVE_DELAY: Duration = Duration::from_secs(8);

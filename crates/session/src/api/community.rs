@@ -29,6 +29,8 @@ pub struct Community {
     pub applicants_coming: bool,
     pub relays: Vec<String>,
     pub relays_reached: usize,
+    /// Set while this device is copying much history to relays, for a refill or a move.
+    pub copying: Option<Copying>,
     pub members: usize,
     pub applicants: usize,
     /// Accounts that have left or been removed, but can still read until the key changes.
@@ -86,6 +88,19 @@ pub struct Checkpoint {
     pub voucher: Person,
     /// The whole log has shown it to be false, and is what the device now goes by.
     pub refuted: bool,
+}
+
+/// Its numbers are estimates, and change about once a second.
+#[derive(Debug, Clone, PartialEq, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct Copying {
+    pub relays: Vec<String>,
+    /// The events that most of those hold by now, and about how many there are.
+    pub done: u64,
+    pub total: u64,
+    pub seconds_left: Option<u64>,
+    /// All that in words.
+    pub text: String,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, TS)]

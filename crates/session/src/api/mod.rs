@@ -72,7 +72,7 @@ mod tests {
         let types = declare!(
             AccountCall, DeviceCall, ChatCall, ReadCall, StaffCall, Failure, Push, Account, Backup, BackedUp,
             BackupSaved, Preview, Watch, Subject,
-            Community, Membership, Joining, Hold, HoldKind, Permission, KeyNotice, Layout, Channel, Role, Person,
+            Community, Copying, Membership, Joining, Hold, HoldKind, Permission, KeyNotice, Layout, Channel, Role, Person,
             MemberRole, MemberRoleChange, RolePick, Checkpoint,
             Member, Roster, Group, Trust, Relay, GraceRelay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery, Change,
             Gap, GapCause, PostMark, Replies, Thread, Pins, News<Post>, NewsCursor, Attached, Pixels, Upload, Uploaded, Download, FilePart, FileServers,

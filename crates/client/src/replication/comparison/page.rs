@@ -56,14 +56,30 @@ impl Page {
         slice.rests.insert(relay, rest);
     }
 
-    /// The slices in which all of `relays` have listed the same, each with the newest second that one of them has yet to list in
-    /// full. A liar can only make that later.
+    /// The slices that all of `relays` have listed, each with the newest second that one of them has yet to list in full.
+    /// A liar can only make that later.
+    pub fn listed_by(&self, relays: RelaySet) -> impl Iterator<Item = (usize, Option<u64>)> {
+        let listed = self
+            .slices
+            .iter()
+            .filter(move |(_, slice)| relays.iter().all(|relay| slice.rests.contains_key(&relay)));
+        listed.map(|(&number, slice)| (number, slice.rests.values().copied().max().flatten()))
+    }
+
+    /// Those in which they have listed the same.
     pub fn agreed(&self, relays: RelaySet) -> impl Iterator<Item = (usize, Option<u64>)> {
-        let agreed = self.slices.iter().filter(move |(_, slice)| {
-            relays.iter().all(|relay| slice.rests.contains_key(&relay))
-                && slice.holders.values().all(|&holders| (relays - holders).is_empty())
-        });
-        agreed.map(|(&number, slice)| (number, slice.rests.values().copied().max().flatten()))
+        self.listed_by(relays).filter(move |(number, _)| {
+            self.slices[number].holders.values().all(|&holders| (relays - holders).is_empty())
+        })
+    }
+
+    /// Whether each of `relays` would have listed an envelope with this date, if it had it.
+    pub fn have_passed(&self, relays: RelaySet, id: &ShortId, date: u64) -> bool {
+        self.slices.values().filter(|slice| slice.holders.contains_key(id)).any(|slice| {
+            relays
+                .iter()
+                .all(|relay| slice.rests.get(&relay).is_some_and(|&rest| rest < Some(date)))
+        })
     }
 
     /// How many ids each relay has listed, if any.

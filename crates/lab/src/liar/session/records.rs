@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use folkmoot_client::Frame;
-use folkmoot_feeds::{Envelope, Filter, Form, Reply, Request, ShortId, Start, decode};
+use folkmoot_feeds::{
+    Envelope, Filter, Form, Reply, Request, ShortId, Start, decode, decode_copies, encode_copy,
+};
 
 use super::answer::{Answer, Fate, Whole};
 use super::{Session, Sort, Subscription, To, active};
@@ -45,7 +47,9 @@ impl Subscription {
 impl Session {
     /// Says whether the message passes.
     pub fn handle_client_binary(&mut self, liar: &mut Liar, now: Duration, message: &[u8]) -> bool {
-        if !self.reads_answers {
+        if let Some(copies) = decode_copies(message) {
+            return liar.lies.is_empty() || self.copies(liar, now, copies.map_while(Result::ok));
+        } else if !self.reads_answers {
             return true;
         }
         let Ok(mut requests) = decode(message).collect::<Result<Vec<Request>, _>>() else {
@@ -60,6 +64,27 @@ impl Session {
             requests.iter().for_each(|request| self.hold(now, To::Relay, forge::message(request)));
         }
         !changed
+    }
+
+    /// Each is treated as if it had come in a frame of its own. Says whether all of them pass.
+    fn copies(
+        &mut self,
+        liar: &mut Liar,
+        now: Duration,
+        copies: impl Iterator<Item = Envelope>,
+    ) -> bool {
+        let (mut kept, mut passes) = (Vec::new(), true);
+        for envelope in copies {
+            let frame = format!("[\"EVENT\",{}]", envelope.to_json().unwrap_or_default());
+            match self.handle_client_text(liar, now, &frame) {
+                true => encode_copy(&envelope, &mut kept),
+                false => passes = false,
+            }
+        }
+        if !passes && !kept.is_empty() {
+            self.hold(now, To::Relay, Frame::Binary(kept));
+        }
+        passes
     }
 
     /// Remembers what a number stands for.

@@ -18,7 +18,9 @@ impl Pass {
         &mut self,
         Context { core, fold, keys, job, pace, .. }: &mut Context<'_>,
     ) -> Stage {
-        self.slices.go_on(self.share.until, &self.agreed);
+        // Unless something has been left for a later page, the relays now agree on all that they have listed.
+        let settled = self.listed_by_all.take().filter(|_| self.beyond.is_empty());
+        self.slices.go_on(self.share.until, settled.as_ref().unwrap_or(&self.agreed));
         self.tallied.end_page();
         let bytes = job.copied.cost() - std::mem::replace(&mut job.paced_bytes, job.copied.cost());
         if let Some(rate) = job.slowed_to().filter(|_| !self.has_copied) {

@@ -23,6 +23,7 @@ use super::evidence::{EvidenceCopy, TracedSpans};
 use super::pace::Pace;
 use super::page::Page;
 use super::slices::{Dates, Places, Slices};
+use super::stride::Stride;
 use super::subject::NOTHING_UNKNOWN;
 use super::{Followed, Job, LateFind, PassId, Reach, Subject, Ticket};
 use crate::core::Core;
@@ -106,9 +107,16 @@ pub struct Pass {
     /// How long that took, beyond its round trips.
     relays_took: Duration,
     /// The ids that are being fetched, each with its holders.
-    batch: Vec<(ShortId, RelaySet)>,
+    batch: BTreeMap<ShortId, RelaySet>,
+    /// Those of them that have come since the last turn.
+    arrived: Vec<ShortId>,
+    stride: Stride,
     /// Ids come without dates, and relays list some beyond the end of a page. These are the dates of those that we fetched.
     beyond: Map<ShortId, u64>,
+    /// Those that we copied all the same, since the targets had listed as far. The copies may still be on their way.
+    copied_early: Map<ShortId, u64>,
+    /// Set if the page may have those, to the slices that all the relays have listed.
+    listed_by_all: Option<BTreeMap<usize, Option<u64>>>,
     trim: Trim,
     /// The slices of the page in which all the relays listed the same.
     agreed: BTreeMap<usize, Option<u64>>,
@@ -159,7 +167,11 @@ impl Pass {
             has_skipped: false,
             found: Found::default(),
             relays_took: Duration::ZERO,
-            batch: Vec::new(),
+            batch: BTreeMap::new(),
+            arrived: Vec::new(),
+            stride: Stride::default(),
+            copied_early: Map::default(),
+            listed_by_all: None,
             beyond: Map::default(),
             trim: Trim::default(),
             agreed: BTreeMap::new(),
@@ -246,8 +258,9 @@ impl Pass {
                 self.page.envelopes.insert(id, event);
             }
             Stage::FetchingTallied(_) => self.tallied.receive(event),
-            Stage::Fetching(_) if self.batch.iter().any(|&(wanted, _)| wanted == id) => {
+            Stage::Fetching(_) if self.batch.contains_key(&id) => {
                 self.page.envelopes.insert(id, event);
+                self.arrived.push(id);
             }
             _ => {}
         }
@@ -338,6 +351,16 @@ impl Pass {
         Some(Stage::BetweenPages)
     }
 
+    /// Whether it may take long strides. An audit that has found nothing lacking is in no hurry.
+    fn is_bulk(&self, core: &Core, job: &Job) -> bool {
+        job.terms.reach == Reach::Whole
+            && !job.terms.is_thrifty
+            && job.draft.is_none()
+            && (job.terms.audit.is_none() || job.copied.copies() > 0)
+            && self.share.unattested != Unattested::Paced
+            && (self.relays() - core.net.with_bulk()).is_empty()
+    }
+
     fn purpose(&self) -> Purpose {
         Purpose::Comparison(self.id)
     }
@@ -348,12 +371,11 @@ impl Pass {
 
     /// Whether more may be downloaded. Targets that are behind with their copies are left to a pass of their own.
     fn has_room(&mut self, Context { core, fold, keys, job, junk, .. }: &mut Context<'_>) -> bool {
-        let is_behind =
-            |&relay: &RelayId| core.net.copies(job.terms.copier(), relay) >= REFILL_WINDOW;
-        let behind: RelaySet = self.share.targets.iter().filter(is_behind).collect();
-        if behind == self.share.targets {
+        let Some(behind) = self.stride.left_behind(core, job.terms.copier(), self.share.targets)
+        else {
             return false;
-        } else if !behind.is_empty() {
+        };
+        if !behind.is_empty() {
             self.chat.finish(core, fold);
             self.split_off.push(Share { targets: behind, ..self.share });
             self.share.targets = self.share.targets - behind;
@@ -399,7 +421,7 @@ impl Pass {
             Reach::Spots { bytes, .. } if self.has_skipped || bytes <= MEMBERS_SPOT_CHECK_BYTES => {
                 COMPARISON_SMALL_PAGE
             }
-            _ if all_list_ids => COMPARISON_PAGE,
+            _ if all_list_ids => self.stride.page,
             _ if rate.is_some() || job.terms.is_thrifty && job.copied.bytes == 0 => {
                 COMPARISON_SMALL_PAGE
             }
@@ -442,6 +464,10 @@ impl Pass {
         let listers = answered & core.net.with_feeds();
         let may_agree = (self.relays() - listers).is_empty() && self.page.overflowed.is_empty();
         self.agreed = self.page.agreed(self.relays()).filter(|_| may_agree).collect();
+        let is_bulk = may_agree && self.is_bulk(core, job);
+        self.listed_by_all = is_bulk.then(|| self.page.listed_by(self.relays()).collect());
+        let may_grow = is_bulk && next.is_some() && (self.barren_pages == 0 || job.is_count());
+        self.stride.note_page(self.relays_took, may_grow);
         let absent = self.relays() - answered - (failed & holders) - self.page.overflowed;
         if next.is_none() && !(continuing - absent).is_empty() {
             // The search was given up before it could say where the next page starts.
@@ -455,7 +481,10 @@ impl Pass {
         }
         self.found.next = next.max(self.slices.floor());
         self.beyond.retain(|_, date| Some(*date) <= self.found.next);
-        self.page.holders.retain(|id, _| !self.beyond.contains_key(id));
+        let is_new =
+            |id: &ShortId| !self.beyond.contains_key(id) && !self.copied_early.contains_key(id);
+        self.page.holders.retain(|id, _| is_new(id));
+        self.copied_early.retain(|_, date| Some(*date) <= self.found.next);
         let is_sampled = job.terms.is_thrifty && next.is_some();
         let holders = self.share.sources & core.net.with_feeds();
         self.sample = is_sampled.then(|| self.page.pick(holders, &mut core.io.rng)).flatten();
