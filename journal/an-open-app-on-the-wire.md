@@ -106,7 +106,7 @@ memory, so bans are listed and then fetched. A new key's pieces take two more ro
 - A sync does not wait for the stream of anyone's rotations, which is where a member passes one on. A start used to take long enough to
   hear it anyway. A resumed relay now counts only once it has shown that gap, or after 2 s.
 - A relay that resolves the position to another offset is read afresh, and no loss is reported. A crash can do that without losing anything.
-- Staff do not resume, since a steward's audit begins from what a start has listed. Moderators on phones still pay the old price.
+- Staff do not resume, since a steward's audit begins from what a start has listed. Moderators on phones still pay the old price. [They do now](a-start-at-full-age.md#former-staff).
 
 The hostile tests restart members without their positions, as before, since that start has more places to hide things in.
 With `RESUME=1` they keep them. An earlier build ran 290 of them so, and three failed. Each of those counts the requests or round trips of a fresh start.

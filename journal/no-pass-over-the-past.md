@@ -43,7 +43,9 @@ Each of those rotations was asked for, so it also moved every channel. The progr
 - **The app hears of each new name as a post.** A reaction carries a name too, and the old roster took that in only because it read everything again. The archive now numbers its changes.
 - **The keyring had the only passes in a rotation.** The count showed one more for every member, in the comparison of relays, and one in tallies. Counting allocations would have seen neither grow.
 
-## What still grows
+## What still grew
+
+[A later page](a-start-at-full-age.md) has what became of these.
 
 - A page names every address that its channel has had, in three searches: 48 bytes to each relay for every 64 epochs. At 40,000 epochs on eight relays that is 250 KB. The test allows exactly that.
   Asking at the newest addresses first was not built. The tallies' searches cannot go by dates, since a tally may be under any address whatever it covers. Nor can any search with a small quorum, where senders behind a partition stay at an old address.

@@ -86,8 +86,7 @@ fn key(core: &Core) -> SecretKey {
 /// Those who have never been staff do not show the relays their member key.
 fn authors(core: &Core, fold: &Fold) -> Vec<PublicKey> {
     let (authority, me) = (&fold.authority, core.key());
-    let has_served =
-        rules::is_staff(authority, me) || rules::former_staff(authority).any(|former| former == me);
+    let has_served = authority.has_served(me);
     let own = [key(core).public()].into_iter().chain(signer(core, me));
     Vec::from_iter(own.chain(has_served.then_some(me)))
 }

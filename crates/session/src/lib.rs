@@ -30,6 +30,7 @@ pub mod history;
 pub mod label;
 mod limits;
 pub mod link;
+pub mod name_tags;
 pub mod names;
 pub mod notices;
 pub mod order;

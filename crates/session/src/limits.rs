@@ -26,3 +26,5 @@ pub const CHECKPOINTS_OFFERED_FROM: u64 = 2 << 20;
 /// The reports and the decisions that are shown of one case, and the edits of its post. Anyone can file more.
 pub const CASE_ENTRIES: usize = 50;
 pub const CASE_VERSIONS: usize = 8;
+/// A roster that is not whole takes in the accounts of at most so many new events. Beyond that it begins again.
+pub const ROSTER_NEWS: usize = 512;

@@ -10,7 +10,7 @@ use rand::CryptoRng;
 use crate::api::{
     ChannelChange, Done, Id, MemberRoleChange, RoleChange, SettingsChange, StaffCall, bare,
 };
-use crate::present::{Roster, permission_bits};
+use crate::present::permission_bits;
 use crate::staff::{Invites, Removal, Sanction};
 use crate::{Error, Result, audit, label, names, staff};
 
@@ -19,15 +19,12 @@ type Edits = Vec<(Field, Setting)>;
 /// Whom a post mentions: those whom the caller picked, and the readers of the channel and the roles whose `@name` was only typed.
 pub fn mentions(
     view: &View,
-    roster: &Roster,
-    former: &[folkmoot_client::Member],
+    accounts: &[folkmoot_client::Member],
     channel: ChannelId,
     text: &str,
     picked: Vec<MemberKey>,
 ) -> Result<Vec<MemberKey>> {
-    // The roster may be a moment behind, and have a former member too.
-    let members = roster.members().map(|it| &it.member).chain(former);
-    let members = members.map(|member| (member.name.as_str(), member.key));
+    let members = accounts.iter().map(|member| (member.name.as_str(), member.key));
     let can_read = |key| view.authority().is_member(channel.scope(), key);
     let mut mentions = names::named_in(view, members, can_read, text).mentions;
     mentions.remove(&view.me());

@@ -117,9 +117,8 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
             }
             if text.contains('@') {
                 let view = seat.community.latest_view().await?;
-                let former = seat.community.former_members(view.clone()).await?;
-                mentions =
-                    plan::mentions(&view, &seat.roster(), &former, channel.0, &text, mentions)?;
+                let accounts = seat.community.mentionable(&view, &text).await?;
+                mentions = plan::mentions(&view, &accounts, channel.0, &text, mentions)?;
             }
             let (text, reply_to, mentions) = (&text, reply_to.map(|id| id.0), &mentions);
             (

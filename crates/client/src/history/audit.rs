@@ -387,7 +387,7 @@ impl Audit {
 }
 
 fn has_been_staff(authority: &Authority, key: MemberKey) -> bool {
-    rules::is_staff(authority, key) || rules::former_staff(authority).any(|former| former == key)
+    authority.has_served(key)
 }
 
 fn evidence(

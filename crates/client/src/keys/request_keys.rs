@@ -179,10 +179,9 @@ impl RequestKeys {
         self.current = authority.request_key();
         self.is_unfit = is_unfit(fold);
         // Beside the current key, someone may have asked under a rival that lost.
-        let renewals = authority.renewals().map(|(_, renewal)| renewal).enumerate();
-        let newest = renewals
-            .filter(|(place, renewal)| *place < RIVALS || Some(renewal.key) == self.current);
-        let lacking = newest.map(|(_, renewal)| renewal).filter(|renewal| {
+        let renewals = || authority.renewals().map(|(_, renewal)| renewal);
+        let current = renewals().find(|renewal| Some(renewal.key) == self.current);
+        let lacking = renewals().take(RIVALS).chain(current).filter(|renewal| {
             keys.keyring.request_key(renewal.key).is_none() && !self.refused.contains(&renewal.key)
         });
         self.wanted =

@@ -51,9 +51,7 @@ pub fn may_have_rotated(
     seconds: &RangeInclusive<u64>,
 ) -> bool {
     let margin = EPOCH_DATE_MARGIN.as_secs();
-    let is_theirs = |event: &&ControlEvent| event.appointee() == Some(signer);
-    let grants =
-        Vec::from_iter(authority.all_appointments().map(|event| &**event).filter(is_theirs));
+    let grants = Vec::from_iter(authority.appointments_of(signer));
     let appointed = grants.iter().map(|grant| grant.at()).min().unwrap_or(0);
     // A term whose grant is void has no ending of its own.
     let voided = grants.iter().filter_map(|grant| Some(ended_term(authority, grant)?.1.id()));

@@ -135,7 +135,7 @@ pub fn losses<'a>(
 pub fn is_wholly(authority: &Authority, scope: Scope) -> bool {
     authority.member_count(scope) == 0
         && losses(authority, scope, &|_, _| None).iter().any(|(until, _)| {
-            let former = super::rules::former_members(authority, scope);
+            let former = Vec::from_iter(authority.former_members(scope));
             let mut removals = former.iter().flat_map(|&member| authority.removals(scope, member));
             !former.is_empty() && removals.all(|it| authority.in_past(it.event.id(), until.id()))
         })

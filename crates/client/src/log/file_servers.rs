@@ -7,7 +7,7 @@ use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Edit, Extension, Field, Value};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 
-use super::rules::{ended_term, former_members, former_staff};
+use super::rules::ended_term;
 use super::{custody, urls};
 use crate::limits::CARRYING_AWAITED_S;
 use crate::{RelayList, Setting, StaffCommand, View};
@@ -82,8 +82,8 @@ impl View {
     /// Those who once had to copy others' files in `scope`, and no longer do.
     pub fn former_copiers(&self, scope: Scope) -> Vec<MemberKey> {
         match scope {
-            Scope::Community => former_staff(self.authority()).collect(),
-            _ => former_members(self.authority(), scope).into_iter().collect(),
+            Scope::Community => self.authority().former_staff().collect(),
+            _ => self.authority().former_members(scope).collect(),
         }
     }
 

@@ -17,8 +17,8 @@ use crate::core::Core;
 use crate::io::Map;
 use crate::keys::Keys;
 use crate::limits::*;
+use crate::log::custody;
 use crate::log::fold::Fold;
-use crate::log::{custody, rules};
 use crate::net::{Found, Incoming, Patience, Purpose, RelaySet, Search, SearchId};
 use crate::verdict;
 use crate::wake::{Change, Part};
@@ -234,10 +234,11 @@ impl Reading {
     fn accounts(&self, core: &Core, fold: &Fold) -> Vec<MemberKey> {
         let authority = &fold.authority;
         if self.folder == Folder::Cases {
-            let former = rules::former_members(authority, Scope::Community).into_iter();
+            let former = authority.former_members(Scope::Community);
             return former.chain(authority.members(Scope::Community)).collect();
         }
-        let staff = authority.all_appointments().filter_map(|event| event.appointee());
+        let former = authority.past_appointments(None).filter_map(|event| event.appointee());
+        let staff = authority.staff().into_iter().map(|(key, _)| key).chain(former);
         let all = BTreeSet::from_iter(staff.chain(authority.founder()).chain([core.key()]));
         all.into_iter().collect()
     }

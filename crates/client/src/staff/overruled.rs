@@ -81,7 +81,7 @@ struct Loss {
 fn remedies(core: &Core, fold: &Fold, keys: &Keys) -> Vec<StaffCommand> {
     let (authority, mut remedies) = (&*fold.authority, Vec::new());
     let oldest = core.io.unix_s().saturating_sub(DECISIONS_UPHELD.as_secs());
-    let recent = authority.events_by(&[core.key()]).filter(|event| event.at() >= oldest);
+    let recent = authority.events_by_within(&[core.key()], oldest..=u64::MAX);
     for ours in recent.filter(|event| authority.event_rank(event.id()).is_some()) {
         for Loss { action, to } in losses(authority, ours) {
             let voided = voided_removals(authority, ours).map(|event| (event, event.action()));

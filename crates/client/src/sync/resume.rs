@@ -2,8 +2,6 @@
 //!
 //! A position is stored only while everything below it is on the disk and nothing can lie buried there. It is used only while the
 //! disk still has all of that. Without one, a relay is read as by a device that has never seen it.
-//!
-//! Staff do not resume. They sign on what a start shows them, and stewards audit by it.
 
 use std::time::Duration;
 
@@ -14,8 +12,8 @@ use folkmoot_protocol::ids::EventId;
 use super::Dig;
 use crate::core::Core;
 use crate::limits::*;
+use crate::log::Log;
 use crate::log::fold::Fold;
-use crate::log::{Log, rules};
 use crate::net::RelaySet;
 use crate::record::Key;
 
@@ -70,6 +68,12 @@ struct Written {
 }
 
 impl Resume {
+    /// Whether [`Self::begin`] is about to resume most relays, unless the staff have changed.
+    pub fn is_likely(&self, core: &Core, fold: &Fold) -> bool {
+        let recent = self.stored.relays.iter().filter(|it| it.is_recent(core, fold));
+        !self.has_begun && recent.count() >= core.net.majority()
+    }
+
     /// For when the streams of control events have first been set. Returns whether any relay was resumed.
     pub fn begin(&mut self, core: &mut Core, fold: &Fold) -> bool {
         if std::mem::replace(&mut self.has_begun, true) {
@@ -78,7 +82,6 @@ impl Resume {
         let authority = &fold.authority;
         let is_valid = !self.stored.relays.is_empty()
             && core.net.reachable().is_empty()
-            && !rules::is_staff(authority, core.key())
             && authority.waiting().next().is_none()
             && self.stored.heads.iter().all(|&head| authority.is_placed(head))
             && self.stored.fingerprint == core.net.control_fingerprint();
@@ -118,7 +121,6 @@ impl Resume {
         if !fold.is_settled()
             || !self.last_write.is_none_or(has_answers)
             || self.last_write.is_some_and(|last| !core.io.due_lazily(last.at + POSITIONS_GAP))
-            || rules::is_staff(authority, core.key())
             || authority.heads().len() > POSITIONS_HEADS
             || !log.has_stored_all(fold)
         {

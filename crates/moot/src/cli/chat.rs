@@ -205,16 +205,16 @@ async fn post(session: &Session<'_>, text: &str, reply_to: Option<MessageId>) ->
     if !text.contains('@') {
         return Ok(Body::Post { text: text.into(), reply_to, mentions: Vec::new() });
     }
-    let (members, view) =
-        (session.community.members().await?, session.community.latest_view().await?);
+    let view = session.community.latest_view().await?;
     if view.is_provisional() {
         note(
             "warning: until `moot verify` has been run, @name reaches only staff, recent newcomers and those whose messages you have read",
         );
     }
-    let former = session.community.former_members(view.clone()).await?;
-    let accounts = members.iter().chain(&former).map(|member| (member.name.as_str(), member.key));
-    let is_present = |key| former.iter().all(|member| member.key != key);
+    let accounts = session.community.mentionable(&view, text).await?;
+    let accounts = accounts.iter().map(|member| (member.name.as_str(), member.key));
+    let is_present =
+        |key| view.authority().is_member(folkmoot_protocol::ids::Scope::Community, key);
     let names::Named { mentions, barred } = names::named_in(&view, accounts, is_present, text);
     for name in barred {
         note(format_args!(

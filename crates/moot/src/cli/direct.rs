@@ -105,24 +105,26 @@ pub async fn until_all_known(session: &Session<'_>) -> Result<Option<bool>> {
     Ok(Some(has_all && until_known(session).await?))
 }
 
-/// The members, and the former ones with whom there is a conversation. It first waits for what the member's other devices have decided.
-async fn accounts(session: &Session<'_>) -> Result<Vec<Member>> {
+/// The members whom `who` may mean, and the former ones with whom there is a conversation. It first waits for what the member's other devices have decided.
+async fn accounts(session: &Session<'_>, who: &str) -> Result<Vec<Member>> {
     super::checkpoints::require_whole_log(session).await?;
     until_known(session).await?;
     let view = session.community.latest_view().await?;
-    let mut accounts = view.members();
+    let mut accounts = session.community.candidates(&view, &[who.into()]).await?;
+    accounts
+        .retain(|it| view.authority().is_member(folkmoot_protocol::ids::Scope::Community, it.key));
     accounts.extend(view.accounts(view.conversations().iter().map(|each| each.peer)));
     Ok(accounts)
 }
 
 async fn account(session: &Session<'_>, who: &str) -> Result<MemberKey> {
-    let accounts = accounts(session).await?;
+    let accounts = accounts(session, who).await?;
     Ok(session.community.resolve_stored("member", &accounts, &[who.into()]).await?[0])
 }
 
 /// The conversation to write in. A name may have changed hands, so one that cannot be checked only continues a conversation.
 pub async fn addressed_to(session: &Session<'_>, who: &str) -> Result<ChannelId> {
-    let (community, accounts) = (&session.community, accounts(session).await?);
+    let (community, accounts) = (&session.community, accounts(session, who).await?);
     let peer = match community.resolve("member", &accounts, &[who.into()]).await {
         Err(unchecked @ Error::NameUnchecked { .. }) => {
             let peer = community.resolve_stored("member", &accounts, &[who.into()]).await?[0];

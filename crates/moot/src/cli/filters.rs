@@ -175,9 +175,9 @@ impl Removal {
             return session.act([StaffCommand::Edit(edits)], "Removed.").await;
         };
         let community = &session.community;
-        let (members, departed) = (community.members().await?, community.departed().await?);
-        let accounts = [members, departed, community.banned().await?].concat();
-        let keys = community.resolve("member", &accounts, &[who]).await?;
+        let who = [who];
+        let accounts = community.candidates(&community.latest_view().await?, &who).await?;
+        let keys = community.resolve("member", &accounts, &who).await?;
         session.refuse_strangers(&keys).await?;
         let (who, view) = (session.describe(&keys).await?, community.latest_view().await?);
         let Some(since) = self.since.map(Moment::unix_s) else {

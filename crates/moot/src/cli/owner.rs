@@ -55,7 +55,7 @@ pub async fn run(session: &Session<'_>, change: Option<Change>) -> Result<()> {
         Some(Change::Take { stolen_after: Some(entry), ban, dry_run, .. }) => {
             let view = community.latest_view().await?;
             let last_good = names::event(&view, &entry)?;
-            let accounts = [view.members(), view.departed(), view.banned()].concat();
+            let accounts = community.candidates(&view, &ban).await?;
             let bans = community.resolve("account", &accounts, &ban).await?;
             (community.me(), Some(Theft { last_good, bans }), dry_run)
         }

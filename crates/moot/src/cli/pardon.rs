@@ -7,7 +7,8 @@ use super::Session;
 
 pub async fn run(session: &Session<'_>, who: &[String], restore_posts: bool) -> Result<()> {
     let (community, view) = (&session.community, session.community.latest_view().await?);
-    let mut accounts = community.banned().await?;
+    let mut accounts = community.candidates(&view, who).await?;
+    accounts.retain(|account| view.authority().is_banned(account.key));
     if restore_posts {
         accounts.extend(view.accounts(view.pardoned_with_purge_kept()));
     }

@@ -1,6 +1,7 @@
 //! Channels, roles, invites and settings, field by field.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::mem::discriminant;
 use std::sync::Arc;
 
@@ -158,6 +159,15 @@ impl Authority {
         let candidates =
             self.editions.candidates.get(&field).into_iter().flat_map(|all| all.iter());
         candidates.map(|&slot| &*self.graph[slot].event)
+    }
+
+    /// The traced events that edit a field in this range, void ones too, in the order of placing.
+    pub fn all_edits_in(
+        &self,
+        fields: impl std::ops::RangeBounds<Field>,
+    ) -> impl Iterator<Item = &ControlEvent> {
+        let slots = self.editions.candidates.range(fields).flat_map(|(_, slots)| slots.iter());
+        BTreeSet::from_iter(slots).into_iter().map(|&slot| &*self.graph[slot].event)
     }
 
     fn outranks(&self, field: Field, member: MemberKey) -> impl Fn(Slot) -> bool {

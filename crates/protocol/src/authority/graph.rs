@@ -304,6 +304,17 @@ impl Graph {
         (newest, past)
     }
 
+    /// The same for a set. It costs nothing for the others.
+    pub fn newest_in(&self, events: &EventSet) -> Vec<Slot> {
+        let (mut newest, mut left) = (Vec::new(), events.clone());
+        while let Some(slot) = left.iter().next() {
+            left = left.minus(&self[slot].past);
+            left.set(slot, false);
+            newest.push(slot);
+        }
+        newest
+    }
+
     /// Works out what `event` would be in the graph, or nothing if a parent is not placed.
     pub fn link(&self, event: &Arc<ControlEvent>) -> Option<Node> {
         let parents = event.parents().iter().map(|&parent| self.parent(parent));
@@ -397,5 +408,12 @@ impl Graph {
                 self.staffing.insert(slot);
             }
         }
+    }
+}
+
+impl super::Authority {
+    /// The placed events that one saved page holds, if it is of that kind. It reads no other, so it does for a damaged fold too.
+    pub fn events_in_page(page: &[u8], disk: &crate::paged::Disk) -> Vec<Arc<ControlEvent>> {
+        List::<Node>::items_in(page, disk).into_iter().map(|node| node.event).collect()
     }
 }

@@ -1,6 +1,7 @@
 //! Finding a few placed events without going through them all. A large community has tens of thousands, and every start asks.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -11,11 +12,25 @@ use super::epochs::rotated_scope;
 use super::event_set::{EventSet, Slot};
 use super::graph::Graph;
 use crate::control::ControlEvent;
-use crate::ids::{MemberKey, Scope};
+use crate::ids::{EventId, MemberKey, Scope};
 use crate::paged::stored;
 
 /// Events whose dates are summed up together.
 const RUN: usize = 128;
+
+#[derive(Debug, Clone, Copy)]
+struct Dates {
+    earliest: u64,
+    latest: u64,
+}
+
+stored!(Dates { earliest, latest });
+
+impl Dates {
+    fn meet(self, seconds: &RangeInclusive<u64>) -> bool {
+        self.earliest <= *seconds.end() && *seconds.start() <= self.latest
+    }
+}
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct Lookups {
@@ -28,12 +43,12 @@ pub(super) struct Lookups {
     pub rotations: OrdMap<Scope, (EventSet, Checksum)>,
     /// The admissions to each scope. A grant admits to the community.
     admissions: OrdMap<Scope, EventSet>,
-    /// The latest date that any event claims, and what that was at the end of each whole run.
-    latest: u64,
-    latest_by_run: Arc<Vec<u64>>,
+    /// The earliest and the latest date that the events of each whole run claim, and those that follow.
+    dates_by_run: Arc<Vec<Dates>>,
+    last_dates: Option<Dates>,
 }
 
-stored!(Lookups { grants, void, order, rotations, admissions, latest, latest_by_run });
+stored!(Lookups { grants, void, order, rotations, admissions, dates_by_run, last_dates });
 
 impl Lookups {
     pub fn place(&mut self, graph: &Graph, slot: Slot) {
@@ -50,10 +65,18 @@ impl Lookups {
             slots.insert(slot);
             *sum = sum.with(event.id(), 0);
         }
-        self.latest = self.latest.max(event.at());
+        let at = event.at();
+        let dates = self.last_dates.get_or_insert(Dates { earliest: at, latest: at });
+        *dates = Dates { earliest: dates.earliest.min(at), latest: dates.latest.max(at) };
         if graph.nodes.len().is_multiple_of(RUN) {
-            Arc::make_mut(&mut self.latest_by_run).push(self.latest);
+            Arc::make_mut(&mut self.dates_by_run).extend(self.last_dates.take());
         }
+    }
+
+    /// Whether some event of a run may claim one of these Unix seconds.
+    fn may_have(&self, run: usize, seconds: &RangeInclusive<u64>) -> bool {
+        let dates = self.dates_by_run.get(run).copied().or(self.last_dates);
+        dates.is_some_and(|dates| dates.meet(seconds))
     }
 }
 
@@ -76,19 +99,43 @@ impl Authority {
         authorised.map(|slot| &self.graph[slot].event)
     }
 
-    /// The placed grants and successions, void ones too, the last placed first.
-    pub fn all_grants(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
-        self.events_in(&self.lookups.grants)
+    /// The placed admissions to the community, void ones too, that are neither `mark` nor in its past. They are in the order of
+    /// placing, and the first `skipped` are not read.
+    pub fn admissions_beyond(
+        &self,
+        mark: Option<EventId>,
+        skipped: usize,
+    ) -> impl DoubleEndedIterator<Item = &Arc<ControlEvent>> + ExactSizeIterator {
+        let mut all = self.lookups.admissions.get(&Scope::Community).cloned().unwrap_or_default();
+        if let Some(mark) = mark.and_then(|mark| self.graph.slot(mark)) {
+            all = all.minus(&self.graph[mark].past);
+            all.set(mark, false);
+        }
+        let mut slots = Vec::from_iter(all.iter());
+        slots.truncate(slots.len().saturating_sub(skipped));
+        slots.into_iter().rev().map(|slot| &self.graph[slot].event)
     }
 
-    /// The same, and then the genesis.
-    pub fn all_appointments(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
-        self.all_grants().chain(self.genesis())
+    /// The genesis, the successions and the grants that appoint `key` and can ever count, the first placed first.
+    pub fn appointments_of(&self, key: MemberKey) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        self.graph.grants(key).iter().map(|&grant| &self.graph[grant].event)
     }
 
-    /// Those of them that are not [in force](Self::is_in_force).
-    pub fn past_appointments(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
-        let all = self.lookups.grants.iter().chain(self.genesis().map(|_| 0));
+    /// The successions that the recovery key has signed, the last placed first.
+    pub fn successions(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        self.graph.reigns.iter().filter(|&slot| slot > 0).map(|slot| &self.graph[slot].event)
+    }
+
+    /// The appointments that are not [in force](Self::is_in_force), the last placed first. It may leave out those that had ended in the past of `seen_by`.
+    pub fn past_appointments(
+        &self,
+        seen_by: Option<EventId>,
+    ) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        let mut grants = self.lookups.grants.clone();
+        if let Some(node) = seen_by.and_then(|id| self.graph.node(id)) {
+            grants = grants.and(&self.graph.terms_named_outside(&node.past).or(&self.lookups.void));
+        }
+        let all = grants.iter().chain(self.genesis().map(|_| 0));
         all.filter(|&grant| !self.terms.is_sitting(grant)).map(|grant| &self.graph[grant].event)
     }
 
@@ -97,6 +144,16 @@ impl Authority {
         &'a self,
         signers: &[MemberKey],
     ) -> impl Iterator<Item = &'a Arc<ControlEvent>> + use<'a> {
+        self.events_by_within(signers, 0..=u64::MAX)
+    }
+
+    /// Those of them that claim one of these Unix seconds. Few others are read.
+    pub fn events_by_within<'a>(
+        &'a self,
+        signers: &[MemberKey],
+        seconds: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = &'a Arc<ControlEvent>> + use<'a> {
+        let first = RUN * self.runs_since(*seconds.start()).next().unwrap_or(usize::MAX / RUN);
         let terms = signers.iter().flat_map(|&signer| self.graph.grants(signer));
         // A caller may want only the first few, so the acts are merged one at a time.
         let mut acts = Vec::from_iter(terms.map(|&grant| self.graph.acts(grant).iter()));
@@ -109,9 +166,18 @@ impl Authority {
             Some(slot)
         });
         // A succession acts under itself, but is not its heir's.
-        slots
-            .filter(|&slot| slot == 0 || !self.graph.reigns.contains(slot))
-            .map(|slot| &self.graph[slot].event)
+        let slots = slots.take_while(move |&slot| slot as usize >= first);
+        slots.filter(|&slot| slot == 0 || !self.graph.reigns.contains(slot)).filter_map(
+            move |slot| {
+                self.lookups.may_have(slot as usize / RUN, &seconds).then_some(())?;
+                Some(&self.graph[slot].event).filter(|event| seconds.contains(&event.at()))
+            },
+        )
+    }
+
+    /// The ids of the placed events that begin so, in order.
+    pub fn events_starting_with(&self, start: &[u8]) -> impl Iterator<Item = EventId> {
+        self.graph.slots.starting_with(start).map(|(id, _)| EventId(*id))
     }
 
     /// The placed events that are not authorised, the last placed first.
@@ -128,8 +194,34 @@ impl Authority {
 
     /// The placed events that claim this Unix second or a later one, in the order of placing.
     pub fn events_since(&self, second: u64) -> impl Iterator<Item = &Arc<ControlEvent>> {
-        let older = RUN * self.lookups.latest_by_run.partition_point(|&latest| latest < second);
-        let rest = (older..self.graph.nodes.len()).map(|slot| &self.graph[slot as Slot].event);
-        rest.filter(move |event| event.at() >= second)
+        let placed = self.graph.nodes.len();
+        let slots =
+            self.runs_since(second).flat_map(move |run| RUN * run..placed.min(RUN * (run + 1)));
+        slots.map(|slot| &self.graph[slot as Slot].event).filter(move |event| event.at() >= second)
+    }
+
+    /// The signers of the events that were placed around this Unix second, which are a few hundred at most.
+    pub fn signers_around(&self, second: u64) -> impl Iterator<Item = MemberKey> {
+        let run = self.runs_since(second).next().unwrap_or(self.lookups.dates_by_run.len());
+        let slots = RUN * run.saturating_sub(1)..self.graph.nodes.len().min(RUN * (run + 1));
+        slots.map(|slot| self.graph[slot as Slot].event.signer())
+    }
+
+    fn runs_since(&self, second: u64) -> impl Iterator<Item = usize> {
+        let runs = 0..=self.lookups.dates_by_run.len();
+        runs.filter(move |&run| self.lookups.may_have(run, &(second..=u64::MAX)))
+    }
+
+    /// The placed events that are not in the past of `mark`, the last placed first.
+    pub fn events_outside(&self, mark: EventId) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        let past = self.graph.node(mark).map(|node| node.past.clone()).unwrap_or_default();
+        self.events_in(&self.heads.reached.or(&self.lookups.void).minus(&past))
+    }
+
+    /// A counting rotation of the community whose whole past claims to be from before this Unix second. It is one of the last that do.
+    pub fn rotation_before(&self, second: u64) -> Option<EventId> {
+        let first = self.runs_since(second).next().unwrap_or(self.lookups.dates_by_run.len()) * RUN;
+        let counting = self.graph.rotations.minus(&self.terms.void_rotations);
+        counting.iter().find(|&slot| (slot as usize) < first).map(|slot| self.graph.id(slot))
     }
 }

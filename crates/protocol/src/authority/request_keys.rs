@@ -1,7 +1,6 @@
 //! Which key requests to join are sealed to, and whether only the staff know it.
 
 use std::cell::LazyCell;
-use std::cmp::Reverse;
 use std::sync::OnceLock;
 
 use super::Authority;
@@ -38,9 +37,15 @@ impl Authority {
 
     /// The renewals of the rotations that count or that staff cite, in the order of rule 7.
     pub fn renewals(&self) -> impl Iterator<Item = (EventId, Renewal)> {
-        let mut slots = Vec::from_iter(self.graph.renewals.and(&self.heads.reached).iter());
-        slots.sort_by_cached_key(|&slot| Reverse(self.precedence(slot)));
-        let events = slots.into_iter().map(|slot| &self.graph[slot].event);
+        let mut left = self.graph.renewals.and(&self.heads.reached);
+        // A rotation is higher than all in its past, so a caller that wants only the first few reads no others.
+        let slots = std::iter::from_fn(move || {
+            let newest = self.graph.newest_in(&left);
+            let best = newest.into_iter().max_by_key(|&slot| self.precedence(slot))?;
+            left.set(best, false);
+            Some(best)
+        });
+        let events = slots.map(|slot| &self.graph[slot].event);
         events.filter_map(|event| Some((event.id(), event.action().renewal()?)))
     }
 
@@ -88,8 +93,7 @@ impl Authority {
         *self.request_keys.last_renewal.get_or_init(|| {
             let counting = self.graph.renewals.minus(&self.terms.void_rotations);
             // A rotation is higher than all in its past.
-            let (newest, _) = self.graph.newest(counting.iter());
-            newest.into_iter().max_by_key(|&slot| self.precedence(slot))
+            self.graph.newest_in(&counting).into_iter().max_by_key(|&slot| self.precedence(slot))
         })
     }
 }

@@ -83,12 +83,14 @@ impl View<'_> {
 #[derive(Debug, Clone, Default)]
 pub(super) struct Roster {
     pub members: Trie,
+    /// Those who were admitted, and are out.
+    former: Trie,
     /// The removals that stand against at least one target.
     pub standing: EventSet,
     against: Removals,
 }
 
-stored!(Roster { members, standing, against });
+stored!(Roster { members, former, standing, against });
 
 /// Removals, each with one of its targets.
 type Removals = Map<(Slot, MemberKey), ()>;
@@ -112,6 +114,7 @@ impl Roster {
         account: &Account,
     ) -> Vec<Slot> {
         self.members.set(key.0, account.member);
+        self.former.set(key.0, !account.member && !account.admissions.is_empty());
         let outer =
             if scope == Scope::Community { &[] } else { graph.mentions(Scope::Community, key) };
         let mut changed = Vec::new();
@@ -223,6 +226,28 @@ impl Authority {
         let members =
             self.realms.get(scope).into_iter().flat_map(|realm| realm.roster.members.iter());
         members.map(|(key, ())| PublicKey(*key)).inspect(|_| super::visits::count_one())
+    }
+
+    /// Those who were admitted to `scope`, and have left or been removed. In the order of their keys.
+    pub fn former_members(&self, scope: Scope) -> impl Iterator<Item = MemberKey> {
+        let former = self.realms.get(scope).into_iter().flat_map(|it| it.roster.former.iter());
+        former.map(|(key, ())| PublicKey(*key)).inspect(|_| super::visits::count_one())
+    }
+
+    pub fn is_former_member(&self, scope: Scope, key: MemberKey) -> bool {
+        self.realms.get(scope).is_some_and(|realm| realm.roster.former.contains(&key.0))
+    }
+
+    pub fn former_member_count(&self, scope: Scope) -> usize {
+        self.realms.get(scope).map_or(0, |realm| realm.roster.former.len())
+    }
+
+    /// The members, former members and banned accounts whose keys begin so. One may come twice.
+    pub fn accounts_starting_with(&self, start: &[u8]) -> impl Iterator<Item = MemberKey> {
+        let roster = self.realms.get(Scope::Community).map(|realm| &realm.roster);
+        let sets = roster.into_iter().flat_map(|it| [&it.members, &it.former]);
+        let found = sets.chain([&self.banned]).flat_map(|set| set.starting_with(start));
+        found.map(|(key, ())| PublicKey(*key))
     }
 
     /// The private channels and member roles that an account is in, in the order of their ids.

@@ -10,7 +10,7 @@ use super::verdict::{Forbidden, Power};
 use super::view::View;
 use crate::control::{Action, ControlEvent, Permissions, Rank};
 use crate::ids::{EventId, MemberKey, PublicKey, RoleId};
-use crate::paged::stored;
+use crate::paged::{Map, stored};
 
 /// A term with no ending.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -36,15 +36,23 @@ pub(super) struct Staff {
     /// The authorised resignations, answered or not.
     pub resignations: EventSet,
     ranks: Trie<Rank>,
+    /// The holders of the terms that have ended, by grant.
+    ended: Map<Slot, MemberKey>,
 }
 
-stored!(Staff { owner, grants, resignations, ranks });
+stored!(Staff { owner, grants, resignations, ranks, ended });
 
 impl Staff {
     pub fn update(&mut self, view: View<'_>, holder: MemberKey, changed: &BTreeSet<Slot>) {
         let View { graph, terms, .. } = view;
         for &grant in changed.iter().filter(|&&grant| grant > 0) {
             self.grants.set(graph.id(grant).0, terms.is_sitting(grant));
+        }
+        for &grant in changed {
+            _ = match terms.ended.contains(grant) {
+                true => self.ended.insert(grant, holder),
+                false => self.ended.remove(&grant),
+            };
         }
         let sitting = graph.grants(holder).iter().filter(|&&grant| terms.is_sitting(grant));
         match sitting.map(|&grant| graph.term(grant).1.rank).max() {
@@ -114,6 +122,22 @@ impl Authority {
         let mut staff = Vec::from_iter(holders);
         staff.sort_by_key(|(_, rank)| Reverse(*rank));
         staff
+    }
+
+    /// Those who once had a term and now have none, the most recently appointed first, and once for each term.
+    pub fn former_staff(&self) -> impl Iterator<Item = MemberKey> {
+        let ended = self.staff.ended.values().rev().inspect(|_| super::visits::count_one());
+        ended.copied().filter(|&key| self.rank(key) == Rank::MEMBER)
+    }
+
+    /// Whether `key` is in a term, or was.
+    pub fn has_served(&self, key: MemberKey) -> bool {
+        self.graph.grants(key).iter().any(|&grant| self.terms.get(grant).is_some())
+    }
+
+    /// Whether the genesis, a succession or a grant appoints `key`, though it may be void.
+    pub fn was_appointed(&self, key: MemberKey) -> bool {
+        !self.graph.grants(key).is_empty()
     }
 
     /// Differs whenever the owner or the sitting terms do. Compare it for equality only.

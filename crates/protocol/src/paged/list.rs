@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Input, Lazy, Output, Stored, edit};
+use super::{Disk, Input, Lazy, Output, Stored, decode, edit};
 use crate::codec::DecodeError;
 
 /// A leaf has 8 items. They are large, and most are read alone.
@@ -64,6 +64,13 @@ impl<T: Stored + Clone> List<T> {
         }
         node.items.push(item);
         self.len += 1;
+    }
+}
+
+impl<T: Stored> List<T> {
+    /// The items of a page that is taken for a leaf of such a list.
+    pub fn items_in(page: &[u8], disk: &Disk) -> Vec<T> {
+        decode::<Node<T>>(page, disk).map_or(Vec::new(), |leaf| leaf.items)
     }
 }
 

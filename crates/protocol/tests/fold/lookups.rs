@@ -1,7 +1,9 @@
 //! The indexes of placed events against going through them all.
 
+use std::collections::BTreeSet;
+
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{Action, Draft, Unverified};
+use folkmoot_protocol::control::{Action, Draft, Rank, Unverified};
 use folkmoot_protocol::ids::EventId;
 
 use crate::cast::*;
@@ -42,10 +44,35 @@ fn grants_and_a_signers_events_are_found_and_no_rotation_changes_under_one_versi
             exposed.dedup();
             assert_eq!(fold.awaiting_lockout(), exposed.len(), "seed {seed}");
         }
-        let is_grant = |event: &&Event| matches!(event.action(), Action::Grant { .. });
-        assert_eq!(ids(fold.all_grants()), ids(fold.events().rev().filter(is_grant)));
-        let past = fold.all_appointments().filter(|grant| !fold.is_in_force(grant.id()));
-        assert_eq!(ids(fold.past_appointments()), ids(past), "seed {seed}");
+        let appointments = || fold.events().rev().filter(|event| event.appointee().is_some());
+        let past = ids(appointments().filter(|grant| !fold.is_in_force(grant.id())));
+        assert_eq!(ids(fold.past_appointments(None)), past, "seed {seed}");
+        let counting = appointments().filter(|grant| fold.event_rank(grant.id()).is_some());
+        let served = Vec::from_iter(counting.filter_map(|grant| grant.appointee()));
+        let former = served.iter().copied().filter(|&key| fold.rank(key) == Rank::MEMBER);
+        assert!(fold.former_staff().eq(former), "seed {seed}");
+        assert!(KEYS.iter().all(|key| fold.has_served(*key) == served.contains(key)));
+        for scope in [ALL, VAULT] {
+            let is_former =
+                |&key: &_| !fold.is_member(scope, key) && !fold.admissions(scope, key).is_empty();
+            let former = BTreeSet::from_iter(KEYS.into_iter().filter(is_former));
+            assert!(fold.former_members(scope).eq(former), "seed {seed}");
+        }
+        for mark in ids(fold.events()) {
+            let outside = || fold.events().rev().filter(|event| !fold.in_past(event.id(), mark));
+            assert_eq!(ids(fold.events_outside(mark)), ids(outside()), "seed {seed}");
+            let admits = |event: &&Event| {
+                event.id() != mark && event.action().admitted().is_some_and(|it| it.0 == ALL)
+            };
+            let beyond = ids(outside().rev().filter(admits).skip(1));
+            assert_eq!(ids(fold.admissions_beyond(Some(mark), 1)), beyond, "seed {seed}");
+            let listed = ids(fold.past_appointments(Some(mark)));
+            for &grant in past.iter().filter(|grant| !listed.contains(grant)) {
+                let holder = fold.event(grant).unwrap().appointee().unwrap();
+                let (_, endings) = fold.grants(holder).find(|it| it.0.id() == grant).unwrap();
+                assert!(endings.iter().all(|&ending| fold.in_past(ending, mark)), "seed {seed}");
+            }
+        }
         for id in ids(fold.events()) {
             let counting = fold.rotations(ALL).filter(|each| each.verdict.counts());
             let first = counting.map(|each| each.event.id()).find(|&each| fold.in_past(id, each));
@@ -108,5 +135,8 @@ fn events_are_found_by_date_though_some_claim_wild_ones() {
     for second in 0..=1_000 {
         let expected = fold.events().filter(|event| event.at() >= second);
         assert_eq!(ids(fold.events_since(second)), ids(expected), "since {second}");
+        let dates = second..=second + 150;
+        let expected = fold.events().rev().filter(|event| dates.contains(&event.at()));
+        assert_eq!(ids(fold.events_by_within(&[OWNER], dates.clone())), ids(expected), "{dates:?}");
     }
 }

@@ -132,7 +132,11 @@ fn answers(fold: &Authority, some: &[EventId], keys: &[MemberKey]) -> Vec<String
         fold.is_outdated()
     );
     ask!(ids(fold.events()), ids(fold.waiting()), ids(&fold.unpacked()), fold.unpacked_bytes());
-    ask!(ids(fold.past_appointments()), ids(fold.events_by(&KEYS)), ids(fold.events_since(130)));
+    ask!(
+        ids(fold.past_appointments(None)),
+        ids(fold.events_by(&KEYS)),
+        ids(fold.events_since(130))
+    );
     list!(fold.heads(), fold.waiting_for(), fold.banned(), fold.editions(), fold.renewals());
     list!(ids(fold.void_events()), fold.private_channels(), fold.ahead_of_this_version());
     for scope in SCOPES {

@@ -150,7 +150,7 @@ impl Archive {
 
     /// Those whom the member's own edit names, by the rule that she followed.
     fn named_in(&self, text: &str, channel: ChannelId, view: &View) -> Result<Vec<MemberKey>> {
-        let all = self.names_ever(Some(view))?;
+        let all = self.names_in(text, Some(view))?;
         let all = all.iter().map(|(key, name)| (&**name, *key));
         let named = names::mentioned_among(all, |key| view.is_in(channel, key), text);
         Ok(Vec::from_iter(named.into_iter().filter(|key| *key != self.me)))

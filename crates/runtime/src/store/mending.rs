@@ -9,8 +9,9 @@ use super::{Archive, Reader};
 use crate::Result;
 use crate::driver::{Clock, SystemClock};
 
-/// A copy has no search index, and the next search builds one. A table with one row gets that back if it was lost.
+/// A copy has no search index, and the next search builds one. The directory is built again too. A table with one row gets that back if it was lost.
 const RESET: &str = "INSERT INTO search (search, rank) VALUES ('secure-delete', 1);
+    DELETE FROM directory;
     DELETE FROM indexed; INSERT INTO indexed VALUES (0);
     INSERT OR IGNORE INTO erasure (only) VALUES (0)";
 

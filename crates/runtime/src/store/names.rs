@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use folkmoot_client::{Arrival, View};
-use folkmoot_protocol::ids::{MemberKey, PublicKey};
+use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::message::Content;
+use folkmoot_session::name_tags::Tag;
 use rusqlite::{OptionalExtension, params};
 
 use super::Archive;
@@ -18,14 +19,21 @@ use crate::limits::CACHED_NAMES;
 const ROUGHLY_MS: i64 = 3_600_000;
 
 impl Archive {
-    /// The latest names of the present and former members, among which an author's `@` is read.
-    pub(super) fn names_ever(&self, view: Option<&View>) -> Result<HashMap<MemberKey, String>> {
-        let mut stored = self.database.prepare("SELECT member, name FROM names")?;
-        let stored = stored.query_map([], |row| Ok((PublicKey(row.get(0)?), row.get(1)?)))?;
-        let joined = view.into_iter().flat_map(|view| [view.members(), view.former_members()]);
-        let joined = joined.flatten().map(|member| Ok((member.key, member.name)));
-        let mut all: HashMap<_, _> = joined.chain(stored).collect::<Result<_, _>>()?;
-        all.retain(|&key, _| !view.is_some_and(|view| view.is_purged(key)));
+    /// The latest names of at least those present and former members whom an author's `@` in `text` may mean.
+    pub(super) fn names_in(
+        &self,
+        text: &str,
+        view: Option<&View>,
+    ) -> Result<HashMap<MemberKey, String>> {
+        let Some(view) = view else { return Ok(self.stored_names()?.into_iter().collect()) };
+        let mut stored = self.database.prepare_cached("SELECT name FROM names WHERE member = ?")?;
+        let mut all = HashMap::default();
+        for key in self.bearers(view, &Tag::mentioned_in(text))? {
+            let joined_as = || Some(view.member(key).filter(|_| view.can_be_named(key))?.name);
+            let name = stored.query_row([key.0], |row| row.get(0)).optional()?.or_else(joined_as);
+            all.extend(name.map(|name| (key, name)));
+        }
+        all.retain(|&key, _| !view.is_purged(key));
         Ok(all)
     }
 }
@@ -118,6 +126,9 @@ impl Names {
             self.unstored.insert(*author, at_ms);
         } else {
             archive.run("REPLACE INTO names VALUES (?, ?, ?)", params![author.0, name, at_ms])?;
+            if known != name {
+                archive.note_bearer(*author, name)?;
+            }
             (*known, *stored_ms) = (name.clone(), at_ms);
             self.unstored.remove(author);
             self.written.push(*author);

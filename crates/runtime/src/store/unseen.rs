@@ -214,7 +214,7 @@ impl Archive {
         if names::mentioned(own.clone(), text).is_empty() {
             return Ok(false);
         }
-        let mut others = self.names_ever(view)?;
+        let mut others = self.names_in(text, view)?;
         others.remove(&self.me);
         let all = others.iter().map(|(key, name)| (&**name, *key)).chain(own);
         let can_read = |key| key == self.me || view.is_none_or(|view| view.is_in(channel, key));

@@ -1,6 +1,6 @@
 //! The client's types in the API's words.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use foldhash::HashMap;
 use folkmoot_client::{Hold, Member, Progress, Refusal, Role, Setting, View};
@@ -9,7 +9,7 @@ use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, RoleId, Scope};
 use folkmoot_protocol::message::Content;
 use folkmoot_protocol::roles::Crowd;
 
-use super::Roster;
+use super::{Roster, Wanted};
 use crate::api::{self, Id, Permission, Person, to_ms};
 use crate::limits::QUOTE_CHARS;
 use crate::timeline::Post;
@@ -53,11 +53,26 @@ pub struct Describer {
     pub view: View,
     pub roster: Arc<Roster>,
     pub roles: Vec<Role>,
+    wanted: Mutex<Wanted>,
 }
 
 impl Describer {
     pub fn new(view: View, roster: Arc<Roster>) -> Self {
-        Self { roles: staff::roles(&view), view, roster }
+        Self { roles: staff::roles(&view), view, roster, wanted: Mutex::default() }
+    }
+
+    /// What the roster has lacked for the descriptions so far. With it, they may be different.
+    pub fn take_wanted(&self) -> Wanted {
+        std::mem::take(&mut self.wanted())
+    }
+
+    fn wanted(&self) -> MutexGuard<'_, Wanted> {
+        self.wanted.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn listed_name(&self, key: MemberKey) -> Option<&str> {
+        self.wanted().keys.extend(self.roster.lacks(key).then_some(key));
+        self.roster.name_of(key)
     }
 
     /// With the role that they hold now, which no message can claim for itself.
@@ -68,6 +83,7 @@ impl Describer {
             self.roles.iter().find(|known| Some(known.id) == role).and_then(|role| role.colour);
         let roles = self.view.roles_of(key).into_iter().map(Id).collect();
         let is_blank = label::is_blank(&name);
+        self.wanted().looks.extend(self.roster.lacks_look(&name).filter(|_| !is_blank));
         let namesake = self.roster.namesake(key, &name).filter(|_| !is_blank);
         Person {
             key: Id(key),
@@ -85,7 +101,7 @@ impl Describer {
     }
 
     pub fn person(&self, key: MemberKey) -> Person {
-        let listed = self.roster.name_of(key).map(str::to_owned);
+        let listed = self.listed_name(key).map(str::to_owned);
         self.named(key, listed.unwrap_or_else(|| names::account(&self.view, key).name))
     }
 
@@ -108,7 +124,7 @@ impl Describer {
         let last_removal = log.removals(Scope::Community, member.key).pop();
         api::Member {
             person: self
-                .named(member.key, self.roster.name_of(member.key).unwrap_or(&member.name).into()),
+                .named(member.key, self.listed_name(member.key).unwrap_or(&member.name).into()),
             present: log.is_member(Scope::Community, member.key),
             purged: self.view.is_purged(member.key),
             pardoned: !log.is_banned(member.key)

@@ -1,7 +1,7 @@
 //! Answers to the calls that list people, invites, the audit log and relays.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 
 use folkmoot_client::{Applicant, Member, Queued, QueuedWork, Status, WorkId};
@@ -67,7 +67,7 @@ pub fn select(now: &Describer, selection: Selection) -> Vec<api::Member> {
 pub fn arrivals(now: &Describer, since: u64, until: u64, steps: NonZeroUsize) -> Vec<usize> {
     let mut counts = vec![0; steps.get()];
     let step = until.saturating_sub(since).div_ceil(steps.get() as u64);
-    let departed = now.view.departed();
+    let departed = now.view.departed_since(since / 1000);
     let members = now.roster.members().map(|listed| &listed.member);
     let times = members.chain(&departed).map(|member| to_ms(member.joined_at));
     for at in times.filter(|at| (since..until).contains(at)) {
@@ -115,8 +115,14 @@ pub fn applicants(now: &Describer, applicants: Vec<Applicant>) -> Vec<api::Appli
 pub fn lockout(now: &Describer, status: &Status) -> api::Lockout {
     let log = now.view.authority();
     let audience = log.epoch(Scope::Community).and_then(|epoch| log.audience(epoch));
-    let silenced =
-        audience.map_or(0, |audience| log.banned().filter(|key| audience.contains(*key)).count());
+    // A key that is fit to send under has left out all whose removal it follows.
+    let doubted = match log.sendable(Scope::Community) {
+        Ok(()) => log.pending_removals(Scope::Community).iter().map(|it| it.target).collect(),
+        Err(_) => BTreeSet::from_iter(log.banned()),
+    };
+    let holds_key =
+        |key| log.is_banned(key) && audience.as_ref().is_some_and(|it| it.contains(key));
+    let silenced = doubted.into_iter().filter(|&key| holds_key(key)).count();
     let confirmed = status.epoch == log.epoch(Scope::Community)
         && status.rotation_reach.get(&Scope::Community).is_some_and(|reach| reach.locks_out());
     let left_out = log.banned_count() - silenced;
@@ -201,7 +207,7 @@ pub fn trust(now: &Describer, status: Status, address: String, now_s: u64) -> ap
         epoch_at: epoch.map(|event| to_ms(event.at())),
         fingerprint: (!log.is_provisional()).then(|| hex::encode(log.fingerprint())),
         vouchers: now.view.vouchers().into_iter().map(|key| now.person(key)).collect(),
-        actions: log.events().count(),
+        actions: log.events().len(),
         address,
         relays: status.relays.into_iter().map(relay).collect(),
         former_relays: status.former_relays.into_iter().map(relay).collect(),

@@ -12,4 +12,4 @@ pub use self::batch::{Batch, ChannelNews};
 pub use self::channel_list::ChannelList;
 pub(crate) use self::describe::permission_bits;
 pub use self::describe::{Describer, delivery};
-pub use self::roster::{Listed, Roster, sorted};
+pub use self::roster::{Listed, Roster, Wanted, sorted};

@@ -13,6 +13,8 @@ use imbl::{OrdMap, OrdSet};
 use super::describe;
 use super::namesakes::{Namesakes, claims_title};
 use crate::label::unaccented;
+use crate::limits::ROSTER_NEWS;
+use crate::name_tags::Tag;
 use crate::staff;
 
 /// They sort by rank, role and name.
@@ -53,7 +55,7 @@ pub fn sorted(members: Vec<Member>, roles: &[Role]) -> Vec<Listed> {
     listed
 }
 
-/// A clone shares its memory, and bringing it up to date costs as much as has changed. The default is empty.
+/// A clone shares its memory, and bringing it up to date costs as much as has changed. The default is empty, and its first update lists everyone.
 #[derive(Debug, Clone, Default)]
 pub struct Roster {
     pub revision: u64,
@@ -67,12 +69,36 @@ pub struct Roster {
     /// Those whose names are under a key that has not come.
     unnamed: OrdSet<MemberKey>,
     source: Option<Source>,
+    /// Present if it has only the staff, those who have lately changed, and whom it has been asked for.
+    part: Option<Part>,
+}
+
+#[derive(Debug, Clone, Default)]
+struct Part {
+    keys: OrdSet<MemberKey>,
+    looks: OrdSet<Tag>,
+    /// For the next update.
+    wanted: Wanted,
+}
+
+/// What a roster lacks: some accounts, and all members whose names have some looks.
+#[derive(Debug, Clone, Default)]
+pub struct Wanted {
+    pub keys: BTreeSet<MemberKey>,
+    pub looks: BTreeSet<Tag>,
+}
+
+impl Wanted {
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty() && self.looks.is_empty()
+    }
 }
 
 /// What the entries were read from.
 #[derive(Debug, Clone)]
 struct Source {
     moment: Moment,
+    events: usize,
     members: MemberSet,
     staff_version: [u8; 32],
     roles: Vec<Role>,
@@ -80,9 +106,71 @@ struct Source {
 }
 
 impl Roster {
+    /// One that costs the same in a community of any size, until it is [asked for more](Self::want).
+    pub fn on_demand() -> Self {
+        Self { part: Some(Part::default()), ..Self::default() }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.part.is_none()
+    }
+
+    /// Whether it cannot say if this account is a member.
+    pub fn lacks(&self, key: MemberKey) -> bool {
+        self.part
+            .as_ref()
+            .is_some_and(|it| !it.keys.contains(&key) && !self.by_key.contains_key(&key))
+    }
+
+    /// The look of `name`, if it may lack a member who has that.
+    pub fn lacks_look(&self, name: &str) -> Option<Tag> {
+        let part = self.part.as_ref()?;
+        Some(Tag::of_look(name)).filter(|look| !part.looks.contains(look))
+    }
+
+    pub fn want(&mut self, wanted: Wanted) {
+        if let Some(part) = &mut self.part {
+            part.wanted = wanted;
+        }
+    }
+
+    /// The next update must have these, and whoever has these looks.
+    pub fn take_wanted(&mut self) -> Wanted {
+        let Some(Part { keys, looks, wanted }) = &mut self.part else { return Wanted::default() };
+        keys.extend(wanted.keys.iter().copied());
+        looks.extend(wanted.looks.iter().copied());
+        std::mem::take(wanted)
+    }
+
+    /// Call it before an update. One that is not whole begins again if `view` is far ahead, and has to be asked again once keys have come.
+    pub fn prepare_for(&mut self, view: &View) {
+        let (Some(part), log) = (&mut self.part, view.authority()) else { return };
+        let is_near = |source: &&Source| {
+            log.events().len().abs_diff(source.events) <= ROSTER_NEWS
+                && log.changed_since(&source.moment).is_some()
+        };
+        match self.source.as_ref().filter(is_near) {
+            Some(source) if source.text_keys == view.keyring().text_keys_known() => {}
+            Some(_) => part.looks.clear(),
+            None => {
+                part.wanted.keys.extend(log.staff().into_iter().map(|(key, _)| key));
+                let part =
+                    Some(Part { wanted: std::mem::take(&mut part.wanted), ..Part::default() });
+                *self = Self {
+                    part,
+                    revision: self.revision,
+                    renamings: self.renamings,
+                    ..Self::default()
+                };
+            }
+        }
+    }
+
     /// The members whose entries are missing, or may differ in `view`. `None` if that may be any of them.
     pub fn outdated(&self, view: &View) -> Option<BTreeSet<MemberKey>> {
-        let (log, source) = (view.authority(), self.source.as_ref()?);
+        let (log, Some(source)) = (view.authority(), &self.source) else {
+            return self.part.as_ref().map(|_| BTreeSet::new());
+        };
         let mut keys =
             BTreeSet::from_iter(log.member_set(Scope::Community).differences(&source.members));
         for event in log.changed_since(&source.moment)? {
@@ -124,6 +212,7 @@ impl Roster {
         self.titles = titles.map(look_of).collect();
         self.source = Some(Source {
             moment: log.moment(),
+            events: log.events().len(),
             members: log.member_set(Scope::Community),
             staff_version: log.staff_version(),
             roles,
@@ -139,7 +228,7 @@ impl Roster {
         }
     }
 
-    /// By rank, role and name.
+    /// By rank, role and name. They are all the members only if it [is whole](Self::is_whole).
     pub fn members(&self) -> impl Iterator<Item = &Listed> {
         self.sorted.iter().map(Arc::as_ref)
     }

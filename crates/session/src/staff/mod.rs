@@ -146,6 +146,8 @@ impl Selection {
 
     /// Those whom it picks who have since left or been kicked. What they posted is still shown, and they can come back.
     pub fn departed(&self, view: &View) -> Vec<Member> {
-        view.departed().into_iter().filter(|member| self.contains(member)).collect()
+        let departed =
+            self.joined_after.map_or_else(|| view.departed(), |at| view.departed_since(at));
+        departed.into_iter().filter(|member| self.contains(member)).collect()
     }
 }

@@ -212,7 +212,7 @@ impl CatchUp {
     /// For whenever the streams of control events have been set. A start with stored positions is a reconnection.
     pub fn resume(&mut self, core: &mut Core, fold: &Fold) {
         if self.resume.begin(core, fold) {
-            self.dig.resume();
+            self.dig.resume(core, fold);
             self.resumes_until = core.io.now + RESUMING;
         }
     }

@@ -86,8 +86,19 @@ impl Backlog {
         while !self.stored.owed.is_empty() {
             self.list = self.list.take().or_else(|| self.next_list(core));
             let ended = self.list.take_if(|list| !list.drive(core, fold, keys, &mut self.left_out));
-            let Some(list) = ended else { return };
+            let Some(list) = ended else { return self.note_progress(core) };
             self.settle(core, list.unanswered);
+        }
+    }
+
+    /// Three years take longer than most runs last, so the next goes on from the page that all the relays have answered.
+    fn note_progress(&mut self, core: &mut Core) {
+        if let Some((list, first)) = self.list.as_ref().zip(self.stored.owed.first_mut())
+            && list.span.until != first.span.until
+            && (core.net.named(&first.relays) & list.unanswered).is_empty()
+        {
+            first.span.until = list.span.until;
+            self.store(core);
         }
     }
 

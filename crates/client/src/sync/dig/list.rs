@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
@@ -232,19 +233,23 @@ impl List {
         );
         let signers = Some(BTreeSet::from_iter(&staff)).filter(|signers| !signers.is_empty())?;
         let dates = since..=until.unwrap_or(u64::MAX);
-        // A span that ends in the past may reach back to the genesis, but few of the staff are in it.
-        let held = match until {
-            Some(_) if staff.len() <= FEW_SIGNERS => {
-                Vec::from_iter(fold.authority.events_by(&staff))
-            }
-            _ => Vec::from_iter(fold.authority.events_since(since)),
-        };
-        let held = held.into_iter().filter(|event| {
-            dates.contains(&event.at()) && belongs(event) && signers.contains(&event.signer())
-        });
-        let mut held = Vec::from_iter(held.map(|event| (event.at(), event.id())));
         let size = if has_stock_relays(core) { HELD_REMOVALS_ON_STOCK } else { HELD_REMOVALS };
-        let has_more_pages = *self.held_left.get_or_insert(held.len()) > size;
+        // Dates are roughly in the order of placing. Only a list that is waited for has to count its pages beforehand.
+        let most =
+            if self.is_at_leisure || self.held_left.is_some() { 2 * size } else { usize::MAX };
+        let is_ours =
+            |event: &&Arc<ControlEvent>| belongs(event) && signers.contains(&event.signer());
+        // A span that ends in the past may reach back to the genesis.
+        let held = match until {
+            Some(_) => Vec::from_iter(
+                fold.authority.events_by_within(&staff, dates).filter(is_ours).take(most),
+            ),
+            None => Vec::from_iter(fold.authority.events_since(since).filter(is_ours)),
+        };
+        let mut held = Vec::from_iter(held.into_iter().map(|event| (event.at(), event.id())));
+        let left =
+            if self.is_at_leisure { held.len() } else { *self.held_left.get_or_insert(held.len()) };
+        let has_more_pages = left > size;
         let cut = cut_to_page(&mut held, size, core.io.unix_s());
         let since = cut.filter(|_| has_more_pages).unwrap_or(since);
 

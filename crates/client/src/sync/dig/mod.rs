@@ -122,8 +122,8 @@ impl Dig {
     }
 
     /// This run goes on from positions that an earlier one took on such relays.
-    pub fn resume(&mut self) {
-        self.has_dug = true;
+    pub fn resume(&mut self, core: &Core, fold: &Fold) {
+        (self.has_dug, self.mark) = (true, self.marks(core, fold).last());
     }
 
     /// For a fold that has taken another's place. Nothing that was listed for that one counts.
@@ -193,9 +193,13 @@ impl Dig {
     /// For the first stewards. Once on a connection, it takes up what the marks would have everyone pass over.
     pub fn audit(&mut self, core: &mut Core, fold: &Fold) {
         if self.stage == Stage::Done {
-            let (authority, now) = (fold.authority.clone(), core.io.unix_s());
-            self.backlog.audit(core, |from| Marks::of(&authority, now).recent(from), self.mark);
+            let staff = || rules::rank_tiers(&fold.authority).concat();
+            self.backlog.audit(core, |from| Span::recent(staff(), from), self.mark);
         }
+    }
+
+    fn marks(&self, core: &Core, fold: &Fold) -> Marks {
+        Marks::of(&fold.authority, core.io.unix_s(), self.checked_until)
     }
 
     /// Whether every relay that has been read has shown all the control events since the last dig.
@@ -220,7 +224,7 @@ impl Dig {
         }
         if stage > self.stage && !self.is_unbroken(core) {
             self.stage = stage;
-            let marks = Marks::of(&fold.authority, core.io.unix_s());
+            let marks = self.marks(core, fold);
             let span = self.recent_span(fold, &marks, marks.last());
             let earlier = self.take_early_list(core, span.as_ref());
             let early = earlier.or_else(|| List::early(core, fold, keys, span?, &self.left_out));
@@ -257,7 +261,7 @@ impl Dig {
         while !(self.recent.drive(core, fold, keys, &mut self.left_out)
             | self.older.drive(core, fold, keys, &mut self.left_out))
         {
-            if !self.take_up(fold, &Marks::of(&fold.authority, core.io.unix_s())) {
+            if !self.take_up(fold, &self.marks(core, fold)) {
                 core.io.raise(Change::Progress(Part::Sync));
                 return self.finish(core, fold);
             }
@@ -266,7 +270,7 @@ impl Dig {
 
     /// Returns whether there is anything to list.
     fn begin(&mut self, core: &mut Core, fold: &Fold) -> bool {
-        let marks = Marks::of(&fold.authority, core.io.unix_s());
+        let marks = self.marks(core, fold);
         if std::mem::replace(&mut self.mark, marks.last()) != marks.last() {
             std::mem::take(&mut self.older).pause(core);
         }
@@ -285,7 +289,8 @@ impl Dig {
         self.recent.take_up(self.recent_span(fold, marks, self.mark));
         let doubted =
             Vec::from_iter(marks.doubted(self.checked_until, self.mark).map(|each| each.0));
-        let held = fold.authority.events_by(&doubted).filter(|event| list::belongs(event));
+        let dates = self.checked_until.saturating_sub(RACE_S)..=u64::MAX;
+        let held = fold.authority.events_by_within(&doubted, dates).filter(|it| list::belongs(it));
         let held = Vec::from_iter(held.map(|event| (event.signer(), event.at())));
         self.older.take_up(marks.older(self.checked_until, self.mark, || held.iter().copied()));
         !self.recent.lists.is_empty() || !self.older.lists.is_empty()

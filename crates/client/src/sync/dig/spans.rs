@@ -24,15 +24,28 @@ pub struct Span {
 
 codec_struct!(Span { staff, since, until });
 
+impl Span {
+    pub fn recent(staff: Vec<MemberKey>, mark: u64) -> Self {
+        Self { staff, since: mark.saturating_sub(RACE_S), until: None }
+    }
+}
+
 /// Each of the staff, with the Unix second up to which some mark speaks for them.
 #[derive(Debug)]
 pub struct Marks(Vec<(MemberKey, u64)>);
 
 impl Marks {
-    pub fn of(authority: &Authority, now: u64) -> Self {
-        let mut latest = BTreeMap::<MemberKey, u64>::new();
+    /// It leaves out most marks from before the Unix second `checked_until`, or from before one of the owner's. They add nothing.
+    pub fn of(authority: &Authority, now: u64, checked_until: u64) -> Self {
+        let (mut latest, mut needless) = (BTreeMap::<MemberKey, u64>::new(), 0);
         for merge in authority.merges_after(authority.community().genesis()) {
-            if let Some(date) = mark_date(authority, merge, now) {
+            if merge.at() < needless {
+                break;
+            } else if let Some(date) = mark_date(authority, merge, now) {
+                let is_owners = authority.owner() == Some(merge.signer());
+                if date.min(now) >= checked_until {
+                    needless = needless.max(if is_owners { date.min(now) } else { checked_until });
+                }
                 let latest = latest.entry(merge.signer()).or_default();
                 *latest = date.min(now).max(*latest);
             }
@@ -71,8 +84,7 @@ impl Marks {
 
     /// Everyone's, since `mark`.
     pub fn recent(&self, mark: u64) -> Span {
-        let staff = self.0.iter().map(|&(key, _)| key).collect();
-        Span { staff, since: mark.saturating_sub(RACE_S), until: None }
+        Span::recent(self.0.iter().map(|&(key, _)| key).collect(), mark)
     }
 
     /// Those for whom nothing speaks at some time between `checked_until` and `mark`.

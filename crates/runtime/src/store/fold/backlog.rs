@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use folkmoot_client::{Saved, keyring_record, unsaved_event};
+use folkmoot_client::{Saved, epoch_record, unsaved_event};
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::keys;
@@ -58,7 +58,7 @@ pub struct Slice {
 }
 
 pub fn epoch_in((key, value): &Record) -> Option<keys::Record> {
-    keyring_record(key, value).filter(keys::Record::is_epoch)
+    epoch_record(key, value)
 }
 
 impl Backlog {

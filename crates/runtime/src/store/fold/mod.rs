@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use folkmoot_client::{Saved, Write, keyring_record};
+use folkmoot_client::{Saved, Write, epoch_record};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::ids::{CommunityId, Scope};
 use folkmoot_protocol::paged::Folded;
@@ -147,7 +147,7 @@ impl FoldCache {
 
     pub(super) fn note(&self, write: &Write) {
         let counts = match write {
-            Write::Put { key, value } => keyring_record(key, value).is_some_and(|it| it.is_epoch()),
+            Write::Put { key, value } => epoch_record(key, value).is_some(),
             write => matches!(write, Write::Control(_)),
         };
         if counts && (self.written.fetch_add(1, Relaxed) + 1).is_multiple_of(FOLD_LOOK) {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex, Weak};
 
+use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::paged::{Disk, Folded, PageName, Pages};
 
 use super::backlog::{Root, epoch_in};
@@ -32,6 +33,16 @@ enum Source {
     Memory(BTreeMap<PageName, Vec<u8>>),
 }
 
+impl Source {
+    /// Every page that can still be read.
+    fn take_all(&mut self, cache: &Shared) -> BTreeMap<PageName, Vec<u8>> {
+        match self {
+            Self::File(database) => cache.file.read_all(database).into_iter().flatten().collect(),
+            Self::Memory(pages) => std::mem::take(pages),
+        }
+    }
+}
+
 pub fn open(cache: &Arc<Shared>, root: Root) -> Result<Folded> {
     let database = cache.file.open()?;
     let bytes = cache.file.read(&database, root.name)?;
@@ -56,22 +67,26 @@ pub fn roots_in_use() -> impl Iterator<Item = PageName> {
 pub fn let_go(folder: &Path) {
     for reader in readers().iter().filter(|reader| reader.cache.file.folder() == folder) {
         let mut source = lock(&reader.source);
-        if let Source::File(database) = &*source {
-            let pages = reader.cache.file.read_all(database).unwrap_or_default();
-            *source = Source::Memory(pages.into_iter().collect());
-        }
+        *source = Source::Memory(source.take_all(&reader.cache));
     }
 }
 
 impl Reader {
     /// Folds again all that the root covers, in the same runs, which gives the same pages. The file is not trusted again.
-    fn make_again(&self) -> Result<BTreeMap<PageName, Vec<u8>>> {
+    /// The pages that are `sound` stand in for rows that are damaged too.
+    fn make_again(&self, sound: &BTreeMap<PageName, Vec<u8>>) -> Result<Vec<(PageName, Vec<u8>)>> {
         let (state, mut folded) = (self.cache.state.open()?, Folded::new(self.cache.community));
         if let Err(error) = state.forget_root() {
             tracing::warn!("the next start will meet the same damage: {error}");
         }
         self.cache.has_root.store(false, std::sync::atomic::Ordering::Relaxed);
         self.cache.is_due.notify_one();
+        let unread: Disk = Arc::new(Unread);
+        let events =
+            || sound.values().flat_map(|it| Authority::events_in_page(it, &unread)).collect();
+        if let Err(error) = state.mend_events(events) {
+            tracing::warn!("cannot mend the stored log: {error}");
+        }
         let mut rows = state.events_after(0, usize::MAX)?;
         rows.retain(|&(serial, _)| serial <= self.root.links);
         let tail = rows.split_off(rows.partition_point(|&(serial, _)| serial <= self.root.events));
@@ -81,6 +96,16 @@ impl Reader {
         folded.keyring = folded.keyring.resume(epochs.iter().filter_map(epoch_in), &log);
         let (_, pages) = folded.save(&self.cache.file.key);
         Ok(pages.into_iter().map(|page| (page.name, page.bytes)).collect())
+    }
+}
+
+/// For decoding a page without any below it.
+#[derive(Debug)]
+struct Unread;
+
+impl Pages for Unread {
+    fn read(&self, _: PageName) -> Vec<u8> {
+        Vec::new()
     }
 }
 
@@ -97,8 +122,9 @@ impl Pages for Reader {
         };
         let bytes = found.unwrap_or_else(|| {
             const BOTH: &str =
-                "the saved fold and the stored log are both damaged. Start Folkmoot again";
-            let pages = self.make_again().expect(BOTH);
+                "the saved fold and the stored log have lost the same entry. Start Folkmoot again";
+            let mut pages = source.take_all(&self.cache);
+            pages.extend(self.make_again(&pages).expect(BOTH));
             let bytes = pages.get(&name).expect(BOTH).clone();
             *source = Source::Memory(pages);
             bytes

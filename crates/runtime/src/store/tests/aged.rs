@@ -15,6 +15,7 @@ use folkmoot_protocol::ids::{
 };
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::keys::{EpochSecret, Header, Keyring, PieceName, Renewal, Tail};
+use folkmoot_protocol::text;
 use folkmoot_protocol::wire::ControlKey;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -120,6 +121,11 @@ impl Aged {
                     Action::Edit { edits: vec![Edit { field, value: Value::Flag(true) }] },
                 );
             }
+            61 if !self.members.is_empty() => {
+                let again = *self.members.choose(&mut self.rng).unwrap();
+                self.admit(admin, vec![again]);
+                self.members.pop();
+            }
             _ => {
                 let keys = Vec::from_iter((0..count).map(|_| PublicKey(self.rng.random())));
                 self.admit(admin, keys);
@@ -131,16 +137,22 @@ impl Aged {
         keys.sort();
         let tied = |&key| Admission::new(key, Some(IdentityTag(self.rng.random())));
         let members = keys.iter().map(tied).collect();
-        let (invite, names) = (Some(InviteId([self.rng.random(); 16])), Some(self.text()));
+        let names = Vec::from_iter(keys.iter().map(|key| format!("Sam {key:.3}")));
+        let names = Some(self.sealed(text::NAMES, &names.to_bytes()));
+        let invite = Some(InviteId([self.rng.random(); 16]));
         self.act(by, Action::Admit { scope: ALL, invite, members, names });
         self.members.extend(keys);
     }
 
-    /// Under the current epoch.
     fn text(&mut self) -> Box<[u8]> {
+        self.sealed(&[], b"sixteen letters.")
+    }
+
+    /// Under the current epoch.
+    fn sealed(&mut self, context: &[u8], text: &[u8]) -> Box<[u8]> {
         let (epoch, secret) =
             self.epochs.last().cloned().unwrap_or((EventId([0; 32]), EpochSecret(Secret([0; 32]))));
-        let sealed = secret.text_key().sealing_key().seal(b"sixteen letters.", &[], &mut self.rng);
+        let sealed = secret.text_key().sealing_key().seal(text, context, &mut self.rng);
         [&epoch.0[..6], &sealed].concat().into()
     }
 

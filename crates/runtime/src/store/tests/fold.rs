@@ -127,7 +127,7 @@ fn start_cost(device: &Device) -> Cost {
         let channels =
             Field::ChannelName(ChannelId([0; 16]))..=Field::ChannelName(ChannelId([0xff; 16]));
         assert!(log.editions_in(channels).count() > 0);
-        assert!(device.aged.members[..8].iter().all(|&key| log.admissions(ALL, key).len() == 1));
+        assert!(device.aged.members[..8].iter().all(|&key| !log.admissions(ALL, key).is_empty()));
         assert!(view.keyring().spans(log, ALL).len() > 10);
         running = Some((store, client));
     });
@@ -303,6 +303,21 @@ fn damage_to_the_pages_changes_no_answer_and_is_gone_at_the_next_start() {
         device.check(&device.start(), 1_300);
         assert_eq!(device.covered(), 1_280);
     }
+}
+
+#[test]
+fn damaged_pages_over_damaged_rows_are_made_again() {
+    let device = settled(1_024, 0, 8);
+    let state = Connection::open(device.folder.path().join("state.db")).unwrap();
+    state.execute("UPDATE control SET event = x'00' WHERE serial = 101", []).unwrap();
+    state.execute("UPDATE control SET id = x'00' WHERE serial = 700", []).unwrap();
+    // Children are written first, so these are the last pages of the keyring and the branches above them.
+    let newest = "SELECT rowid FROM pages WHERE name NOT IN roots ORDER BY rowid DESC LIMIT 40";
+    device.pages().execute(&format!("DELETE FROM pages WHERE rowid IN ({newest})"), []).unwrap();
+    device.check(&device.start(), 1_024);
+    assert_eq!(number(&state, "SELECT count(*) FROM fold_root"), 0, "it has met the damage");
+    device.check(&device.start(), 1_024);
+    assert_eq!(device.covered(), 1_024);
 }
 
 #[tokio::test]

@@ -323,7 +323,7 @@ impl Pass {
         }
         let mut places = match &job.draft {
             Some(draft) => Places { channels: draft.channels.clone(), ..Places::default() },
-            None => subject.places(core, fold),
+            None => subject.places(core, fold, job.terms.sample_at()),
         };
         // We can leave out strangers only if we know all who may write there.
         places.names_keys =
