@@ -47,6 +47,7 @@ Ordering by the number of reporters would have handed the top of the queue to a 
 - **Reporting and then leaving lost the report.** It counted only if it was dated before a kick or a ban, and a leave is neither.
 - **An accepted loss was not noticed.** The fold's news has ended by the time the last parts take their turns.
 - A report that claimed to be for one reader, and was sealed to all, would have been dismissed for that reader alone. It is junk now.
+- A checkpoint has only stand-ins for admissions and bans, so a queue that is read from one could pass over entries and call itself whole. Reading it waits for the whole log. Reporting does not.
 
 ## What is left
 
@@ -54,3 +55,5 @@ Ordering by the number of reporters would have handed the top of the queue to a 
 - The address of the notes on a member never changes, or a lookup would name one for each demotion there has been. So former staff can tell when a note is written, and by whom.
 - A reported file is gone once its author deletes it from the servers.
 - An appeal rings nobody, since the banned have no write key that may ring.
+- Each answer sorts all the cases that the device holds. That takes about half a second [with 10,000 waiting](../docs/performance.md#reports).
+- No report has been timed over a slow link, or on relays that hold an old community.
