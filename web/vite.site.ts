@@ -4,7 +4,7 @@ import { hash } from "node:crypto";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join, relative } from "node:path";
 import { fileURLToPath } from "node:url";
-import { brotliCompressSync } from "node:zlib";
+import { brotliCompressSync, constants } from "node:zlib";
 import { build, defaultClientConditions, mergeConfig, type Plugin, type UserConfig } from "vite";
 import app from "./vite.config.ts";
 
@@ -30,6 +30,9 @@ const HEADERS = [
   "Cross-Origin-Opener-Policy: same-origin",
   "X-Content-Type-Options: nosniff",
 ];
+
+/** The largest window that browsers take. Like functions can be megabytes apart in the module. */
+const BROTLI = { params: { [constants.BROTLI_PARAM_LGWIN]: 24 } };
 
 const alias = { "folkmoot-browser": fileURLToPath(new URL("wasm/folkmoot_browser.js", import.meta.url)) };
 
@@ -76,7 +79,7 @@ const installable: Plugin = {
     });
     // A host that compresses as it serves makes the module over a third larger than this.
     for (const path of paths.filter((path) => /\.(wasm|js|css|json)$/.test(path)))
-      writeFileSync(join(dir, `${path}.br`), brotliCompressSync(readFileSync(join(dir, path))));
+      writeFileSync(join(dir, `${path}.br`), brotliCompressSync(readFileSync(join(dir, path)), BROTLI));
   },
 };
 
