@@ -270,8 +270,9 @@ bench-files: browser build web
 	cd web && MOOT=$(TARGET)/release/moot npx playwright test --project measure-files
 
 # A newcomer's first search of 200,000 messages, in the site.
-bench-search: browser build web
-	cd web && MOOT=$(TARGET)/release/moot npx playwright test --project measure-search
+bench-search: browser web
+	cargo build --release --locked -p moot -p moot-lab
+	cd web && MOOT_LAB=$(TARGET)/release/moot-lab npx playwright test --project measure-search
 
 bench-direct: browser build
 	cd web && MOOT=$(TARGET)/release/moot npx playwright test --project measure-direct

@@ -72,3 +72,4 @@ Each member's client is a `Client` of the tests: `moot app`, or a worker in a se
 With files and linked devices it had grown to 8.4 MB: 2.91 with gzip, and 2.09 with Brotli. By the names of its functions, with gzip: the client 0.53 MB, SQLite 0.36, B-tree maps 0.32,
 sorting 0.22 (1.4 MB before compression, most of it from collecting into those maps), and data 0.29. `opt-level = "z"` for all but the hashes and the curve gave 6.5, 2.53 and 1.92.
 With the scripts and fonts that still misses 2 MB, so it was not taken. The standard library's own `optimize_for_size` would remove most of the sorting, but needs an unstable build.
+[The site's download](the-sites-download.md) has the later figures, and takes `"z"` after all.

@@ -87,7 +87,7 @@ function Results({ text, channel, open }: { text: string; channel: string | null
       const chosen = isRecent ? lacking.slice(0, RECENT_CHANNELS) : lacking;
       const watch = (progress: Backfill) => {
         setFetching({ stop, progress });
-        latest.current.retry();
+        if (isRecent) latest.current.retry();
       };
       const left = await backfill(ask, chosen, stop.signal, watch, isRecent ? 1 : undefined);
       const gaps = [...left, ...before.filter((gap) => !chosen.includes(gap.channel))];
