@@ -154,7 +154,7 @@ FILTER = struct(
 )
 DATED = struct(created_at=NUMBER, id=ID)
 START = choice(beginning=struct(), position=struct(incarnation=fixed(8), offset=NUMBER), continuing=struct())
-RANGE = choice(offset=struct(first=NUMBER, end=NUMBER), date=struct(after=optional(DATED)))
+RANGE = choice(offset=struct(first=NUMBER, end=NUMBER), date=struct(after=optional(DATED)), latest=struct())
 FROM_CLIENT = choice(
     OPEN=struct(number=NUMBER, priority=BYTE, form=FORM, interval_ms=NUMBER, start=START, filter=FILTER),
     CLOSE=struct(number=NUMBER),

@@ -232,6 +232,8 @@ class FeedLiar:
     def false_rest(self, asked, rest):
         """Where a list is said to go on: nowhere, at a false place, or always a little further."""
         span, rng, now = asked.range, self.rng, int(time.time())
+        if span.kind == "latest":  # Such a list has no cursor, so any is false.
+            span = SimpleNamespace(kind="date", after=None)
         if rest and self.lying("truncate"):
             return None
         if self.lying("misdate"):
