@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use folkmoot_client::{Command, Event, Outcome};
+use folkmoot_client::{Command, Event, Outcome, StaffCommand};
 use folkmoot_protocol::authority::{Authority, visits};
 use folkmoot_protocol::control::{Action, Admission, Draft};
 use folkmoot_protocol::ids::Scope;
@@ -35,11 +35,17 @@ fn append(moot: &mut Moot, log: &mut Authority, action: Action) {
 
 /// Each epoch follows the admission and the ban of a stranger. The addresses move daily, and last did so 32 epochs ago.
 fn aged(days: usize) -> Moot {
+    aged_by(days, EPOCHS_A_DAY)
+}
+
+/// Ann has said "long ago" before all that.
+fn aged_by(days: usize, epochs_a_day: usize) -> Moot {
     let (mut moot, scope) = (Moot::on(3, true), Scope::Community);
+    moot.post(ANN, "long ago", moot.now().unix_ms);
     let (mut log, owner) = (Authority::clone(&moot.fold(OWNER)), moot.secret_key(OWNER));
     let mut keyring = view(&moot, OWNER).keyring().clone();
-    for number in (0..days * EPOCHS_A_DAY).rev() {
-        let moves = number % EPOCHS_A_DAY == EPOCHS_A_DAY / 2;
+    for number in (0..days * epochs_a_day).rev() {
+        let moves = number % epochs_a_day == epochs_a_day / 2;
         moot.pass_days(moves.into());
         let targets = strangers(&mut moot, 1);
         let members = vec![Admission::new(targets[0], None)];
@@ -105,7 +111,7 @@ fn a_rotation_a_rest_and_a_page_cost_no_more_in_an_old_community() {
         assert_eq!(visits::made(), before);
         [rotation, |moot: &mut Moot| moot.wait(60), page].map(|play| cost_of(&mut moot, play))
     });
-    // A page still names every address that the channel has had, in three searches on each of three relays.
+    // A page names the 32 newest addresses, and there are fewer, in three searches on each of three relays.
     let addresses = (AGES[1] - AGES[0]) * 3 * 3 * size_of::<Tag>();
     let allowed = [("a rotation", 0), ("a minute at rest", 0), ("a page", addresses)];
     for ((name, bytes), (young, old)) in allowed.into_iter().zip(young.into_iter().zip(old)) {
@@ -114,5 +120,39 @@ fn a_rotation_a_rest_and_a_page_cost_no_more_in_an_old_community() {
             assert!(old.0 <= young.0 + SLACK_VISITS, "{name}: {young:?}, and then {old:?}");
             assert!(old.1 <= young.1 + bytes + SLACK_BYTES, "{name}: {young:?}, and then {old:?}");
         }
+    }
+}
+
+#[test]
+fn a_full_page_names_few_addresses_and_one_that_reaches_further_back_misses_nothing() {
+    let [young, old] = [40, 400].map(|days| {
+        let mut moot = aged_by(days, 1);
+        let [.., (_, bytes)] = cost_of(&mut moot, page);
+        assert!(!moot.shown(YUL).contains(&"long ago"));
+        moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 100 });
+        moot.wait(5);
+        assert!(moot.shown(YUL).contains(&"long ago"));
+        bytes
+    });
+    println!("a page sends {young} bytes, and then {old}");
+    assert!(old <= young + SLACK_BYTES, "{young}, and then {old}");
+}
+
+#[test]
+#[ignore = "only prints figures, and takes minutes"]
+fn the_time_of_a_rotation() {
+    for days in [2, 200] {
+        let mut moot = aged(days);
+        let mut times = [const { Vec::new() }; 3];
+        for _ in 0..9 {
+            moot.members.iter_mut().for_each(|member| member.cost = Cost::default());
+            moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+            moot.wait(2);
+            (0..3).for_each(|it| times[it].push(moot.members[MEASURED[it]].cost.time));
+        }
+        times.iter_mut().for_each(|times| times.sort());
+        let (epochs, visits) =
+            (days * EPOCHS_A_DAY, MEASURED.map(|it| moot.members[it].cost.visits));
+        println!("{epochs} epochs: {:?}, {visits:?} visits", times.map(|times| times[4]));
     }
 }

@@ -38,11 +38,17 @@ pub struct Cost {
     pub visits: u64,
     /// Counted only once this is set, and like `checks`.
     pub allocations: Option<u64>,
+    /// The real time of that, and of its timeouts.
+    pub time: std::time::Duration,
 }
 
 impl Cost {
     pub fn count<T>(&mut self, work: impl FnOnce() -> T) -> T {
-        let Some(allocations) = &mut self.allocations else { return work() };
+        let Some(allocations) = &mut self.allocations else {
+            let (began, result) = (std::time::Instant::now(), work());
+            self.time += began.elapsed();
+            return result;
+        };
         let mut result = None;
         *allocations += allocation_counter::measure(|| result = Some(work())).count_total;
         result.unwrap()

@@ -885,7 +885,10 @@ impl Moot {
         // A client that was last told the time a tick ago may ask for a moment that has passed since, but only once.
         for _ in 0..2 {
             if self.members[member].client.poll_timeout() <= now.elapsed {
-                self.members[member].client.handle_timeout(now);
+                let Member { client, cost, .. } = &mut self.members[member];
+                let began = std::time::Instant::now();
+                client.handle_timeout(now);
+                cost.time += began.elapsed();
             }
             self.carry_out(member);
         }
