@@ -67,7 +67,7 @@ export function CheckpointNotice() {
       <p className="banner">
         <ShieldQuestion />
         <span>
-          <Reliance community={community} /> <Link onClick={verify}>Check it now</Link> {dismiss}
+          <Reliance community={community} /> <Link onClick={verify}>Check it now</Link> · {dismiss}
         </span>
       </p>
     );
@@ -77,7 +77,7 @@ export function CheckpointNotice() {
       <FastForward />
       <span>
         <strong>Joining is getting slow,</strong> since newcomers first read the whole history of roles and bans.{" "}
-        <Link onClick={() => openDialog(<TurnOnDialog />)}>Let them begin from a summary</Link> {dismiss}
+        <Link onClick={() => openDialog(<TurnOnDialog />)}>Let them begin from a summary</Link> · {dismiss}
       </span>
     </p>
   );

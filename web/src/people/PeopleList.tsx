@@ -105,7 +105,7 @@ export function PeopleList({ of, channel, holding, query, empty, whyNot, onChoos
   return (
     <>
       {roster.data?.partial && (
-        <p className="note">This list is partial until your app has checked the community’s history.</p>
+        <p className="note partial">This list is partial until your app has checked the community’s history.</p>
       )}
       {list}
     </>

@@ -17,6 +17,14 @@ pub fn predates_base(authority: &Authority, account: MemberKey) -> bool {
             .any(|admission| authority.is_vouched_for(admission.id()))
 }
 
+/// Whether only the checkpoint says that the account is no member.
+pub fn is_out_by_checkpoint(authority: &Authority, account: MemberKey) -> bool {
+    authority.is_provisional()
+        && !authority.is_member(Scope::Community, account)
+        && (authority.removals(Scope::Community, account).iter())
+            .all(|removal| authority.is_vouched_for(removal.event.id()))
+}
+
 /// Whether the account has a private channel, whose keys only the whole log can judge.
 pub fn has_unjudged_scope(authority: &Authority, account: MemberKey) -> bool {
     authority.is_provisional()

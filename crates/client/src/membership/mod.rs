@@ -28,6 +28,7 @@ use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
+use crate::log::unverified;
 use crate::log::{invites, rules};
 use crate::record::Key;
 use crate::replication::crossing;
@@ -256,6 +257,11 @@ impl Standing {
     pub fn assess(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
         let (authority, me) = (&fold.authority, core.key());
         let inside = fold.is_member();
+        let is_hearsay = unverified::is_out_by_checkpoint(authority, me)
+            && (authority.is_banned(me) || !self.has_wish());
+        if is_hearsay && fold.is_settled() {
+            core.io.notify(crate::io::Notice::WholeLogWanted);
+        }
         let answered = match self.wish {
             Some(Wish::Join { admissions: before, .. }) => {
                 inside || authority.is_banned(me) || admissions(core, fold) > before
@@ -266,7 +272,7 @@ impl Standing {
             Some(Wish::Retract(ref retraction)) => retraction.is_too_late(core, fold),
             None => false,
         };
-        if answered && fold.is_settled() {
+        if answered && fold.is_settled() && !is_hearsay {
             self.conclude(core, fold, keys);
         }
         // She is out, and nobody has removed her, so her admission has turned void.
@@ -292,7 +298,7 @@ impl Standing {
             (_, Some(Wish::Leave { .. })) if inside => Membership::Leaving,
             (_, Some(Wish::Retract(Retraction { saved_at: None, .. }))) => Membership::Leaving,
             _ if inside => Membership::Member,
-            _ if self.has_wish() && !fold.is_settled() => Membership::Unknown,
+            _ if is_hearsay || self.has_wish() && !fold.is_settled() => Membership::Unknown,
             _ if authority.is_banned(me) => Membership::Banned,
             (Some(Next::Join(next)), Some(Wish::Join { invite, at, .. }))
                 if next == InviteId::of(invite.public())

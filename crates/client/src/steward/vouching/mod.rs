@@ -10,7 +10,7 @@ use std::time::Duration;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::checkpoint::{Checkpoint, Manifest, Offer, Warrant};
 use folkmoot_protocol::control::{Action, ControlEvent};
-use folkmoot_protocol::ids::{EventId, MemberKey};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::wire::{Place, Received};
 use tracing::{debug, warn};
 
@@ -224,7 +224,8 @@ impl Vouching {
             return false;
         }
         let has_asked = self.asked_for_base.is_some_and(|at| core.io.now < at + CHECKPOINT_REST);
-        let is_coming = base_at(0).is_some();
+        let is_coming =
+            base_at(0).is_some() || !authority.pending_removals(Scope::Community).is_empty();
         if has_asked && !is_coming && self.asked_for_base < core.io.now.checked_sub(BASE_WAIT) {
             self.give_up(core, "the log has no change of key that it could begin from");
             return false;

@@ -15,14 +15,15 @@ use crate::moves::VAULT;
 use crate::reports::{report, run, say, waiting};
 use crate::traffic::BOTH_KINDS;
 
-/// The owner's own steward has vouched, an hour after Yul said "long ago" under an earlier key.
+/// The owner's own steward has vouched for a rotation of an hour ago. Yul said "long ago" before that.
 fn vouched(feeds: bool, before: impl FnOnce(&mut Moot)) -> Warranted {
     let mut it = Warranted::unwarranted(feeds);
     let moot = &mut it.moot;
     moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("long ago") });
     before(moot);
-    moot.wait(3_600);
+    moot.wait(900);
     moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moot.wait(3_600);
     moot.members[OWNER].client.set_steward(true);
     moot.order(OWNER, StaffCommand::checkpoints(true));
     moot.command(OWNER, Command::Vouch);
@@ -217,4 +218,18 @@ fn the_queue_of_reports_is_never_read_from_a_checkpoint() {
     let nia = join(&mut it);
     let read = Command::ReadReports { folder: Folder::Cases, since: None };
     assert_eq!(run(&mut it.moot, nia, read), Err(Refusal::Unverified));
+}
+
+#[test]
+fn nobody_is_told_on_a_checkpoints_word_that_she_is_out() {
+    let mut it = vouched(true, |_| ());
+    let device = it.moot.second_device(XAN);
+    it.moot.members[device].lag = TICK;
+    it.until(device, 5, |status| status.verification != Verification::Verified);
+    it.until(device, 10, |status| status.membership != Membership::Unknown);
+    let status = it.status(device);
+    assert_eq!(
+        (status.membership, status.verification),
+        (Membership::Banned, Verification::Verified)
+    );
 }
