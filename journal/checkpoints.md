@@ -1,6 +1,6 @@
 # Checkpoints
 
-**Status: a trial.** The part in `crates/protocol` is built. No client uses it yet, and nobody but its author has attacked it. It lands with [the rest](#the-plan), or not at all.
+**Status: built, and off until an owner turns it on.** [The reference](../docs/reference/checkpoints.md) has the formats and what clients do, and [the promises](../docs/security/promises.md#on-a-checkpoint) have the exceptions. This is how it came about.
 
 **The problem.** A newcomer folds the whole log before she can read or send. At old-harbour's age that is 200,000 events and 46 MB of packs, so 41 s on 9 Mbit/s. The scenario has 480 first starts in four minutes: 22 GB, where its
 eight relays can send 24 GB in all. The goal is 2 MB and 5 s. Every event is signed and any can matter, so no encoding gets there. Somebody has to say what the past comes to.
@@ -44,7 +44,7 @@ The hashes are salted with the base's id. To pass for one of 40,000 members take
 
 Times are of one run of a test build on a shared machine. The provisional fold gave the whole one's answer for every account that was ever admitted or banned.
 
-**No join has been measured.** Manifests, the warrant, her key and the newest control events come on top. The lab's past has no topics, roles or private channels, and names every channel under one key.
+These are not the figures of a join. Manifests, the warrant, her key and the newest control events come on top. The lab's past has no topics, roles or private channels, and names every channel under one key.
 By estimate, topics, categories and an edit for each channel add 0.4 MB, three roles a member 0.15 MB, and the longest tail 0.2 MB. That is 1.75 MB, which would miss 2 MB on relays without feeds.
 
 ## What the first proposal missed
@@ -66,45 +66,11 @@ It was written before the switch of format. Each row was found by reading today'
 | Nothing of extensions | Resets, acceptances, the switch and filters are editions, and later versions add more | Whatever is not known to be spent is carried |
 | Nothing of later versions' actions | One by the owner may change who is in | No checkpoint is made after one |
 | Nothing of stale request keys | A provisional fold has no ended terms to tell by | No base is chosen while the key is stale |
-| Nothing of a link's epoch, packs that straddle the base, searches for buried removals, or the saved fold | Each would wait for, fetch or store the past | They are in [the plan](#the-plan) |
+| Nothing of a link's epoch, packs that straddle the base, searches for buried removals, or the saved fold | Each would wait for, fetch or store the past | Each has a guard |
 
 The gates of notifications are numbered by all cited rotations, and tallies are signed after a comparison. Only verified clients do either.
 
 ## The design
-
-### Formats
-
-    warrant    = an edit of the extension (255, 3), as plain text: number, the id of the relays' edit, the vouchers' keys ascending      a line each, ids in hex
-    manifest   = 01, voucher[32], number: varint, offer?, objections: list of key[32], signature[64]
-    offer      = base[32], at: varint, offset: varint, digest[32], parts: list of name[16]
-    parts      = (checkpoint, text keys: bytes), cut every 46,000 bytes         name = hash_16("checkpoint-part", part)
-    checkpoint = genesis, successions: list of event, grants: list of event, ended grants: list of event, renewal: event?,
-                 base: event, offset: varint, postdated: list of id[32], list of edition, races, accounts
-    edition    = 00, offset: varint, id[32], signer[32], rank: byte, at: varint, list of (field, value)
-               | 01, offset: varint, event, list of place: varint              if it has a field that only the owner may set
-    races      = list of (later: varint, earlier: varint)                      the places of two editions of one field, if neither saw the other
-    accounts   = list of (entitled: flag, ban: rank?, list of tag[10]), list of (channel[16], list of skipped: varint)
-    tag        = hash_10("checkpoint-account", base, key)
-    text keys  = seal(derive(the base's text key, "older-texts"), list of (epoch id[..6], derive(its text key, "text-seal")))
-    digest     = hash_32("checkpoint", the checkpoint with zeros for its signatures)
-
-A manifest's signature is of `hash_32("manifest", community, 01, all between that byte and the signature)`. Groups, tags, channels and ids ascend. Grants and editions are in the order of offset and then id.
-A private scope lists its entitled accounts by their places among all the tags, each as how many it skips. There are at most 64 vouchers and 256 parts.
-
-| Not yet wired | Payload | Places | Envelope |
-| --- | --- | --- | --- |
-| Warrant | A control event | Also warrants (49, empty), and archive | By the owner |
-| Manifest | `1a`, bytes | manifests (50, empty) | By the voucher, expiring |
-| Part | `1b`, bytes | part (51, its name) | By the voucher, expiring |
-
-### What a checkpoint holds
-
-The **base** is a counting rotation of the community such that no cited event outside its past has a parent inside it. The checkpoint is a function of the base's past alone, so anyone can make it again at any later time.
-
-- An account is **entitled** in a scope if a counting admission follows all its removals there. It is listed if it is entitled anywhere or banned, with the highest rank of an unlifted ban. Those who only left or were kicked are not.
-- A field has its winner. A timeout or a list of removed posts has up to 16 edits that outranked their member then, since a promotion can make an earlier one win.
-- Left out are removed messages, calls, lifted pins, and timeouts, refusals and kept purges that ended before the base. So are the removed posts of those who are not entitled.
-- Of a private channel or role it has the roster and no epoch. Rosters are needed in public channels too: for posters, exemptions from filters and mentions of roles.
 
 ### The provisional fold
 
@@ -140,64 +106,32 @@ He cannot forge a message, read a direct or private one, or change the owner or 
 
 **Anyone with a term,** even a badge, can spoil each checkpoint with one event until he is demoted. Joins then cost what they do today.
 
-## Exceptions to the promises
+## Where the build left the plan
 
-These are to go into `promises.md`. They hold only for a device that began from a checkpoint, and only until it has verified. `saved_at_three`, `as_written`, `exactly_once`, `event_size` and `relay_privacy` have none.
-
-1. **With a hostile voucher,** `same_state`, `authority`, `no_rollback`, `secrecy`, `no_stale_key`, `adoption`, `silence`, `lockout`, `delivery` and `retrievable` are not promised of her, nor of what she sends. She must name him once she has verified.
-2. **With an honest one** she is judged against the whole fold of the base's past and the events that she has placed, account by account. Her fingerprint is not compared.
-3. **`convergence`** asks of her only the events that follow the base. If the checkpoint is spoiled she may be held up until a later one or the whole log has come, and so may miss `adoption`.
-4. **An event that races the base and is dated before it** sets no deadline for her until an event that cites it is saved.
-5. **History from before the base or buried in junk, and private channels,** are reported as incomplete or held. `retrievable`, `delivery` and `sends_complete` apply there from when she has verified.
-6. **She cannot tell a readmission from an admission** if the account left or was kicked before the base. So she does not wait for the rotation that follows, and `delivery` excuses her messages of that second or two for that reader.
-
-Marks may differ too: she takes everyone who joined before the base for past the newcomers' wait. And a removed post that its author seals again is shown to her until she has verified.
-
-## The plan
-
-Three people, about 90 minutes. Paths are in `crates/client/src` unless they name a crate. **A lands the interfaces in the first ten minutes,** so that B and C can compile.
-
-| Interface | In | |
+| The plan | What was built | Why |
 | --- | --- | --- |
-| `Place::{Warrants, Manifests, Part}`, `Payload::{Manifest, Part}` | `protocol/wire`, `publish.rs`, `log/payload.rs`, `check/archive.rs` | As above |
-| `Status::verification`: `Verified`, `Pending { voucher, base, at, folded, of }`, `Refuted { voucher }` | `api/` | Progress is the whole fold's frontier, of the base's offset |
-| `Command::Verify`, `StaffCommand::Checkpoints(bool)` | `api/` | The first asks for full speed |
-| `Hold::Unverified`, `Cause::Unverified` | `api/` | For a send or a staff command, and for a gap |
-| `Fold::vouched: Option<Vouched { manifest, warrant }>`, `Fold::wants_whole()` | `log/fold.rs` | Any part may ask, by a `Notice` |
-| `Log::begin_from(Contents)`, `Log::replace(Authority)` | `log/mod.rs` | Both report `News::everything()` |
+| A staff command for checkpoints | An ordinary edit, whose value is worked out as it is signed | It needs no new record in the queue, and is audited like any other |
+| Vouchers repeat an offer that they bear out | Only one offers at a time | The others check and object. A demoted voucher's checkpoint is replaced within a round |
+| The last checkpoint but one is deleted | Parts expire like chat | It is a megabyte every few days |
+| A base is a day old | A day, an hour, a minute or 3 s, and a rotation if there is none | After a raid a day's events are megabytes, and a quiet community may not have rotated since the voucher's grant |
+| The owner is told who spoiled one | A warning in the steward's log | Not built further |
+| Paging into the gap asks for the whole log | It does not, and the page offers to | Every newcomer's first page of a quiet channel reaches the gap. 480 of them would fill the relays' lines |
+| Types make each caller of `members()` ask whether the fold is whole | Gates: `Command::takes_whole_log` in the client, `ReadCall::takes_whole_log` in the API, and a list of the commands that may do without in `moot` | The fold is asked in 1,300 places. Only the gate in `moot` is safe by default: a new command or call of the other two must be added by hand |
+| Nothing of notifications | The checkpoint's text keys carry the belfry | It is derived from the first text key, which a newcomer lacks, so her mentions would have rung nobody |
 
-**A: joining and verifying.** `sync/`, `log/`, `start.rs`, `record.rs`.
+What the audit of callers found, beyond the plan's list:
 
-1. `sync/checkpoint.rs` runs in place of the first search for packs, on a device with none of the log. Flight 1: the genesis, and the link's owner's warrants. Flight 2: successions by the recovery key, and manifests by the vouchers. With a succession, warrants
-   and manifests are asked for again. Flight 3: the parts, spread over the relays, and the packs from the offer's offset. All but parts need a quorum. `Warrant::allows` must hold before she is settled. Flight 1 goes beside the first packs, so that a young community pays no round trip.
-2. A pack that straddles the base needs covered events: fold it once it holds or follows the base. `seems_covered` events are no junk, and satisfy a link's epoch. No search goes below the base's offset, and `dig/` not before its date.
-3. `readiness.rs` holds on `Spoiled`, and no count of denials ends that. Look for a later offer, and verify meanwhile. A voucher who drops out of the warrant, or meets an objection, starts verification too.
-4. Store the parts, the signed manifest and the later events as records. `Write::Control` takes only the whole fold's events, parents first, so the saved fold and resuming work unchanged. A start rebuilds the provisional fold.
-5. `sync/verify.rs` climbs the packs into a second `Authority`. It must not take events from the first, whose stand-ins have real ids. It starts a minute after admission at 32 KB/s, so 24 minutes, and 15 MB/s if all 480 did. It goes at full speed on request.
-   Then `bears_out`, `Log::replace`, and the records go. A base that a settled log lacks refutes the voucher too.
+- **A member's new device is no newcomer.** Her mentions and conversations lie before the base, and her request to leave names a count of removals that the checkpoint lacks. No mark is stored for her until she has verified.
+- **Someone who was kicked** asks to join with that count wrong, and stewards pass her over in silence. A request that stays unanswered for a minute starts verification.
+- **Stand-ins have real ids.** Three parts that pass events on to relays would have published them.
+- **A false checkpoint makes real members strangers,** whose posts were dropped from pages that called themselves whole. A refutation opens every gap again.
 
-**B: vouching, and the rest of the client.** `steward/`, `signing/`, `staff/`, `keys/`, `history/`, `chat/`, `replication/`, `membership/`, `bells/`.
+What the simulator found with `--checkpoints`:
 
-1. `signing/steps.rs` saves `Warrant::due` before the owner ends a voucher's term or appoints above him, and after a list of relays. Her steward checks it at each start.
-2. `steward/vouching.rs`: a new base, a day old, once the later events pack to 256 KB. At the next rotation if a provisional fold of all that he holds is spoiled, and at most hourly. He tells the owner who spoiled it. None during a change of relays. Parts are saved before the manifest, and the last but one's are deleted.
-   Vouchers check each other's offers, and repeat one that they bear out. Making one reads the whole fold, so it is for `moot`, on a snapshot and off the client's thread. A steward cites at once any authorised event that races an offered base.
-3. While provisional: no control event, steward's work, deal, refill, tally, receipt, loan, gate or request to leave. Staff, a pick of a role with a channel, a private channel, or a join that stays unanswered (her `round` may be wrong) ask for the whole log.
-   `ChannelKeys::need` must not take `Unsendable::Unverified` for a removal.
-4. `keys/` calls `take_older_text_keys` once it has the base's text key. It neither opens nor asks for an epoch that `is_vouched_for`, but for the base. `pass_on.rs` and `holding.rs` skip such events.
-5. Every page has an `Unverified` gap until 30 s after another signer first cited the base, or until her join, since the epoch before was in use that long. That comes before `first_second` or a channel's creation is consulted: a rename would pass for its beginning. Paging into it asks for the whole log. After `replace` the gaps are filled, and stored posts are judged again.
-   Nothing is erased on a provisional fold's word.
-6. **Whoever lists `members()` would silently get too few.** `keys/member_keys.rs` and `keys/attestations.rs` would call a page whole or an epoch unused, and `moving/` would miss receipts. They count the relays as unanswered, and ask for the whole log.
-   `custody.rs` must not date the community's first use by a stand-in.
+- A liar left a member out, and her new device refused her messages as an outsider's (seeds 12 and 138). No device now says that its member is out or banned on a checkpoint's word. It verifies first, and keeps her messages.
+- A voucher asked for a base while a ban waited for its batch, which made two rotations in 18 s (seed 56). He now waits for that one.
 
-**C: the lab, the checker and the screens.** `lab`, `check`, `session`, `app`, `moot`, `runtime`, `web/`, `docs/`.
-
-1. `lab/history` adds a warrant, a manifest and parts to a past. Members who share a fold must not share a provisional one with a whole one. Insiders: a lying, a removed and an absent voucher, and a spoiler.
-2. `check` records the base and the moment of verifying, and applies the six exceptions. `doctored.rs` breaks each on purpose. Somebody else reviews that.
-3. `moot checkpoints on|off`, `moot verify`, and a line in `status`. The app offers checkpoints to the owner from 2 MB of log, and shows a newcomer that she has yet to verify. The member list, bans, audit log and export say that they are partial, or wait.
-   Names come from messages meanwhile, also for `@name` in `session/plan.rs`. The runtime's cursors into `events()` must survive `replace`.
-4. `protocol.md`, `client-policy.md`, the promises, the threat model, and the glossary, in which *voucher* would be a third meaning. The black box's decoders must pass over the two payloads.
-
-**The risks.** Verifying needs a join in 100 MB, and the fold does not yet let go of pages. A hidden dependence on old events is likely among the client's 1,300 questions to the fold, so run the simulator's seeds with every newcomer on a checkpoint first.
+Still open: a voucher does not check that another's parts are there, so an offer without them sends newcomers to an older offer or the whole log until it is outgrown.
 
 ## How it was tested
 
@@ -218,4 +152,4 @@ What the random histories found in the first version:
 - **An owner who is replaced after the base** gets back a timeout from before she owned the community. The first guess was that edits had raced. That was a second fault, hence `races`, but fixing it changed none of those seeds.
 - **Former staff who are appointed again** make their postdated events look new. That only holds sends until the next checkpoint, and stays.
 
-Not tested: dealt rotations, a voucher whose fold is in pages, more than 16 edits of one timeout, a browser, and anything on a network.
+Those histories have no dealt rotations, and at most 16 edits of one timeout. The clients are tested in `hostile::{vouching, checkpoints}`, `e2e::checkpoints` and `web/tests/checkpoints.spec.ts`.
