@@ -130,6 +130,7 @@ What the simulator found with `--checkpoints`:
 
 - A liar left a member out, and her new device refused her messages as an outsider's (seeds 12 and 138). No device now says that its member is out or banned on a checkpoint's word. It verifies first, and keeps her messages.
 - A voucher asked for a base while a ban waited for its batch, which made two rotations in 18 s (seed 56). He now waits for that one.
+- A follower who came back within ten minutes of the base began from the present, to stay clear of the time that she cannot vouch for, and so missed messages (compound seed 96). She now begins at the base, and stores that time as a gap.
 
 Still open: a voucher does not check that another's parts are there, so an offer without them sends newcomers to an older offer or the whole log until it is outgrown.
 

@@ -63,6 +63,8 @@ pub struct Standing {
     pub recheck: Recheck,
     /// Since when a request to join has waited for a steward, while our fold is provisional.
     unanswered_since: Option<Duration>,
+    /// The fold was provisional when we last looked.
+    was_provisional: bool,
     stuck: Option<(Duration, u32)>,
 }
 
@@ -86,6 +88,7 @@ impl Standing {
             offer: Offer::default(),
             recheck: Recheck::Needed,
             unanswered_since: None,
+            was_provisional: false,
             stuck: None,
         }
     }
@@ -254,7 +257,21 @@ impl Standing {
         }
     }
 
+    /// The whole log may show admissions from before a checkpoint's base. Those do not answer a request that was made on it.
+    fn recount(&mut self, core: &mut Core, fold: &Fold) {
+        let is_provisional = fold.authority.is_provisional();
+        if std::mem::replace(&mut self.was_provisional, is_provisional)
+            && !is_provisional
+            && let Some(wish) = &mut self.wish
+            && let Wish::Join { round, admissions: before, .. } = wish
+        {
+            (*round, *before) = (rules::round(&fold.authority, core.key()), admissions(core, fold));
+            core.io.put(Key::Request, wish);
+        }
+    }
+
     pub fn assess(&mut self, core: &mut Core, fold: &Fold, keys: &Keys) {
+        self.recount(core, fold);
         let (authority, me) = (&fold.authority, core.key());
         let inside = fold.is_member();
         let is_hearsay = unverified::is_out_by_checkpoint(authority, me)

@@ -1,7 +1,7 @@
 //! What a device can and cannot do before it has verified, and what it makes up for afterwards.
 
 use folkmoot_client::{
-    Cause, Command, Event, Filing, Folder, Gaps, Membership, Refusal, Setting, StaffCommand,
+    Cause, Command, Event, Filing, Folder, Gaps, Joining, Membership, Refusal, Setting, StaffCommand,
     Verification,
 };
 use folkmoot_protocol::control::{Field, Permissions, Rank};
@@ -164,7 +164,10 @@ fn one_who_was_kicked_before_the_base_comes_back() {
     it.moot.members[device].lag = TICK;
     it.moot.command(device, Command::Join(Box::new(invite)));
     it.until(device, 5, |status| status.verification != Verification::Verified);
-    it.until(device, 120, |status| status.membership == Membership::Member);
+    it.until(device, 120, |it| it.membership == Membership::Joining(Joining::AwaitingApproval));
+    it.moot.wait(20);
+    it.moot.order(OWNER, StaffCommand::Approve(vec![it.moot.key(YUL)]));
+    it.until_ready(device);
 }
 
 #[test]
@@ -232,4 +235,20 @@ fn nobody_is_told_on_a_checkpoints_word_that_she_is_out() {
         (status.membership, status.verification),
         (Membership::Banned, Verification::Verified)
     );
+}
+
+/// Seed 96 of `simulate --compound --checkpoints`.
+#[test]
+fn back_soon_after_the_base_she_is_shown_what_she_missed() {
+    let mut it = Warranted::new(true);
+    it.vouch(OWNER);
+    let (nia, channel) = (join(&mut it), it.moot.general());
+    let since_ms = Some(it.moot.now().unix_ms);
+    it.moot.members[nia].running = false;
+    it.moot.command(YUL, Command::Send { channel, body: Body::text("meanwhile") });
+    it.moot.wait(40);
+    it.moot.restart_as_stored(nia);
+    it.moot.command(nia, Command::Follow { channel, since_ms });
+    it.moot.wait(5);
+    assert_eq!((it.voucher_of(nia), it.moot.shown(nia)), (Some(OWNER), vec!["meanwhile"]));
 }
