@@ -1,5 +1,6 @@
 // The owner turns checkpoints on, and a newcomer talks before her app has checked the history.
 
+import { randomBytes } from "node:crypto";
 import { expect, invite, test } from "./world.ts";
 
 const UNCHECKED = "Your app has not checked this community’s history yet";
@@ -8,11 +9,16 @@ test("a newcomer begins from a checkpoint, is told so, and checks it", async ({ 
   const [olive, ana] = await world.community("Olive", "Ana");
   await ana.say("Said long ago");
   await expect(olive.post("Said long ago")).toBeVisible();
-  await olive.menu("Trust");
-  await olive.button("Turn on").click();
+  // Over 2 MB of log. A short one may be there before the checkpoint, which is then of no use.
+  for (let batch = 0; batch < 34; batch++) {
+    const members = Array.from({ length: 2000 }, () => randomBytes(32).toString("hex"));
+    await olive.bot.call("ban", { members, purge: false, reason: "" });
+  }
+  await olive.button("Let them begin from a summary").click();
   await olive.inspect("checkpoints-offer");
   await olive.submit("Turn on");
   await expect(olive.text("Newcomers now begin from a checkpoint.")).toBeVisible();
+  await olive.menu("Trust");
   await expect(olive.button("Turn off")).toBeVisible();
 
   const nia = await world.newcomer();

@@ -10,6 +10,11 @@ fn a_newcomer_joins_from_a_checkpoint_sends_and_verifies() {
     let (olive, [ana, xan]) = (&world.owner, world.admit(["ana", "xan"]));
     ana.say("long ago");
     olive.ok(["ban", "xan"]);
+    // A log that fits the first search may be there before the checkpoint, which is then of no use.
+    let strangers = Vec::from_iter((1..=40_000).map(|number| format!("{number:064x}")));
+    for some in strangers.chunks(10_000) {
+        olive.ok(["ban", "--timeout", "2m"].into_iter().chain(some.iter().map(String::as_str)));
+    }
     assert_eq!(olive.json(["checkpoints"]), json!({ "on": false, "vouchers": [] }));
     ana.fails(["checkpoints", "on"], "does not allow");
     assert_eq!(olive.json(["checkpoints", "on"]), json!({ "on": true, "vouchers": [olive.key()] }));

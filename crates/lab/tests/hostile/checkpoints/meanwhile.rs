@@ -1,8 +1,8 @@
 //! What a device can and cannot do before it has verified, and what it makes up for afterwards.
 
 use folkmoot_client::{
-    Cause, Command, Event, Filing, Folder, Gaps, Joining, Membership, Refusal, Setting, StaffCommand,
-    Verification,
+    Cause, Command, Event, Filing, Folder, Gaps, Joining, Membership, Refusal, Setting,
+    StaffCommand, Verification,
 };
 use folkmoot_protocol::control::{Field, Permissions, Rank};
 use folkmoot_protocol::ids::Scope;
