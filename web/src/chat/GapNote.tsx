@@ -1,6 +1,6 @@
 // Says what the window over a channel may lack, for as long as it does.
 
-import { useEffect } from "react";
+import { useEffect, useRef } from "react";
 import { create } from "zustand";
 import type { Gap, GapCause } from "../api/types";
 import { isUnverified, useVerify } from "../manage/Checkpoints";
@@ -52,8 +52,11 @@ export function GapNote({ feed, state }: { feed: Feed; state: Omit<FeedState, "m
   const verify = useVerify();
   const isPending = useSeat(({ community }) => isUnverified(community));
   const awaitsLog = state.gaps.some(({ cause }) => cause === "unverified");
+  const wasPending = useRef(isPending);
   useEffect(() => {
-    if (awaitsLog && !isPending) feed.mend();
+    // The window may have been read again first, and its gap then has another cause.
+    if (!isPending && (awaitsLog || wasPending.current)) feed.mend();
+    wasPending.current = isPending;
   }, [feed, awaitsLog, isPending]);
   // The banner says so then, and trying again would not help.
   if (isOffline || !mayFetch) return null;
