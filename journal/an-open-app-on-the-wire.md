@@ -110,3 +110,9 @@ memory, so bans are listed and then fetched. A new key's pieces take two more ro
 
 The hostile tests restart members without their positions, as before, since that start has more places to hide things in.
 With `RESUME=1` they keep them. An earlier build ran 290 of them so, and three failed. Each of those counts the requests or round trips of a fresh start.
+
+## Junk behind a stored position
+
+Anyone can write among rotations, and every relay sends those whole. So a start from a stored position had each relay replay a stranger's junk until the client could pause it: 3.3 MB in `stranger_floods`, against a limit of 1 MB.
+That plot stops its returner so soon that she has a position only on a slow machine, and so it passed at first. With 45 s more before she stops, it failed.
+The feed now resumes by ids for its first five seconds, and the same run takes 0.58 MB. A rotation that the staff's stream also brings is not fetched again, and an opening has as many round trips as before.
