@@ -47,8 +47,8 @@ Each of those rotations was asked for, so it also moved every channel. The progr
 
 [A later page](a-start-at-full-age.md) has what became of these.
 
-- A page that is not full within the 32 newest addresses searches again at all: 48 bytes to each relay for every 64 epochs, or 250 KB at 40,000 epochs on eight relays. So a quiet channel costs a round trip more than it did.
-  A full one sent 5,711 bytes with 40 addresses and with 400. The design had 8, then 64, then the rest, which is two more round trips for a quiet channel. With a small quorum every page names all, since senders behind a partition stay at an old address.
+- A page names every address that its channel has had, in three searches: 48 bytes to each relay for every 64 epochs. At 40,000 epochs on eight relays that is 250 KB. The test allows exactly that.
+  Asking at the newest addresses first was not built. The tallies' searches cannot go by dates, since a tally may be under any address whatever it covers. Nor can any search with a small quorum, where senders behind a partition stay at an old address.
 - The start of the app lists all members, since the roster is not stored.
 - A comparison of all history names every span. In half an hour at rest a member sent 71 KB at 128 epochs, and 163 KB at 1,280. The test does not cover that.
 - While a counting epoch cannot be opened, a page goes through all rotations to date it. With a void rotation, so do `stranded_epochs` and `keepers::kept`.

@@ -53,8 +53,6 @@ pub struct Audit {
     proof: Proof,
     stage: Stage,
     keys: Option<TallyKeys>,
-    /// How many of the oldest address secrets the read leaves out.
-    unused: usize,
     /// The search that goes back through the tallies, and those for the ones that end after the read does.
     newest: Option<SearchId>,
     later: Vec<SearchId>,
@@ -88,7 +86,6 @@ impl Audit {
             proof,
             stage: Stage::Beside,
             keys: None,
-            unused: 0,
             newest: None,
             later: Vec::new(),
             asked: None,
@@ -110,9 +107,8 @@ impl Audit {
         keys: &Keys,
         until: Option<u64>,
         expects_junk: bool,
-        unused: usize,
     ) {
-        (self.is_narrow, self.unused) = (expects_junk, unused);
+        self.is_narrow = expects_junk;
         if self.proof == Proof::Envelope {
             self.ask(core, fold, keys, Asked { since: 0, until, relays: RelaySet::ALL });
         }
@@ -135,8 +131,7 @@ impl Audit {
             return;
         }
         let (channel, now) = (self.channel, core.io.unix_s());
-        self.keys = Some(TallyKeys::without_oldest(fold, keys, channel.scope(), self.unused));
-        self.asked = Some(asked);
+        (self.keys, self.asked) = (Some(TallyKeys::of(fold, keys, channel.scope())), Some(asked));
         self.newest = Some(self.page(core, fold, keys, asked, TALLIES_FIRST));
         let Some(until) = asked.until.filter(|&until| until < now) else { return };
         let mut by_end = BTreeMap::<_, Vec<_>>::new();

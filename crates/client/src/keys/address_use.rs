@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use folkmoot_protocol::control::{ControlEvent, Field};
+use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::Span;
 
@@ -10,7 +10,6 @@ use super::void_epochs;
 use crate::keys::Keys;
 use crate::limits::EPOCH_DATE_MARGIN;
 use crate::log::fold::Fold;
-use crate::log::rules;
 
 #[derive(Debug, Clone)]
 pub struct AddressUse {
@@ -36,27 +35,6 @@ pub fn of(fold: &Fold, keys: &Keys, scope: Scope) -> Vec<AddressUse> {
         AddressUse { span, until }
     };
     keys.keyring.spans(authority, scope).into_iter().map(dated).collect()
-}
-
-/// How many of a scope's oldest address secrets a read back to this Unix second can leave out, if it keeps `spare` more than it needs.
-///
-/// A rotation's signer chooses its date, so sitting staff must have moved the addresses on by then.
-pub fn unused_since(fold: &Fold, keys: &Keys, scope: Scope, since: u64, spare: usize) -> usize {
-    let authority = &*fold.authority;
-    // With a small quorum, senders behind a partition stay at an old address.
-    if authority.edition(Field::SendQuorum).is_some() {
-        return 0;
-    }
-    let uses = of(fold, keys, scope);
-    let ended = uses.iter().position(|used| used.until >= since).unwrap_or(0);
-    let is_believed = |first: &ControlEvent| {
-        began(fold, first).saturating_add(EPOCH_DATE_MARGIN.as_secs()) < since
-            && rules::is_staff(authority, first.signer())
-    };
-    let kept = uses.iter().take((ended + 1).saturating_sub(spare));
-    kept.map(|used| used.span.first())
-        .rposition(|first| authority.event(first).is_some_and(|it| is_believed(it)))
-        .unwrap_or(0)
 }
 
 /// The epochs that may have lasted longer than their spans say, and until when: the void ones, and those that a backdated rotation ended.

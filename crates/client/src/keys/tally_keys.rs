@@ -19,13 +19,7 @@ pub struct TallyKeys {
 impl TallyKeys {
     /// It goes through the scope's rotations, so make it once for a search and not for each envelope.
     pub fn of(fold: &Fold, keys: &Keys, scope: Scope) -> Self {
-        Self::without_oldest(fold, keys, scope, 0)
-    }
-
-    /// For dates at which so many secrets [were out of use](super::address_use::unused_since). Nobody tallies a date whose secret she lacks.
-    pub fn without_oldest(fold: &Fold, keys: &Keys, scope: Scope, unused: usize) -> Self {
-        let placed = keys.keyring.addresses(&fold.authority, scope).into_iter();
-        let placed = placed.skip(unused).map(|it| it.1);
+        let placed = keys.keyring.addresses(&fold.authority, scope).into_iter().map(|it| it.1);
         let others = keys.unplaced.addresses(scope).chain(keys.borrowed.addresses(scope));
         let all = placed.chain(others.cloned()).map(TallyKey);
         Self { scope, by_shared_address: all.map(|key| (key.shared_address(), key)).collect() }

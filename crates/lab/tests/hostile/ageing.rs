@@ -35,17 +35,11 @@ fn append(moot: &mut Moot, log: &mut Authority, action: Action) {
 
 /// Each epoch follows the admission and the ban of a stranger. The addresses move daily, and last did so 32 epochs ago.
 fn aged(days: usize) -> Moot {
-    aged_by(days, EPOCHS_A_DAY)
-}
-
-/// Ann has said "long ago" before all that.
-fn aged_by(days: usize, epochs_a_day: usize) -> Moot {
     let (mut moot, scope) = (Moot::on(3, true), Scope::Community);
-    moot.post(ANN, "long ago", moot.now().unix_ms);
     let (mut log, owner) = (Authority::clone(&moot.fold(OWNER)), moot.secret_key(OWNER));
     let mut keyring = view(&moot, OWNER).keyring().clone();
-    for number in (0..days * epochs_a_day).rev() {
-        let moves = number % epochs_a_day == epochs_a_day / 2;
+    for number in (0..days * EPOCHS_A_DAY).rev() {
+        let moves = number % EPOCHS_A_DAY == EPOCHS_A_DAY / 2;
         moot.pass_days(moves.into());
         let targets = strangers(&mut moot, 1);
         let members = vec![Admission::new(targets[0], None)];
@@ -111,7 +105,7 @@ fn a_rotation_a_rest_and_a_page_cost_no_more_in_an_old_community() {
         assert_eq!(visits::made(), before);
         [rotation, |moot: &mut Moot| moot.wait(60), page].map(|play| cost_of(&mut moot, play))
     });
-    // A page names the 32 newest addresses, and there are fewer, in three searches on each of three relays.
+    // A page still names every address that the channel has had, in three searches on each of three relays.
     let addresses = (AGES[1] - AGES[0]) * 3 * 3 * size_of::<Tag>();
     let allowed = [("a rotation", 0), ("a minute at rest", 0), ("a page", addresses)];
     for ((name, bytes), (young, old)) in allowed.into_iter().zip(young.into_iter().zip(old)) {
@@ -121,21 +115,6 @@ fn a_rotation_a_rest_and_a_page_cost_no_more_in_an_old_community() {
             assert!(old.1 <= young.1 + bytes + SLACK_BYTES, "{name}: {young:?}, and then {old:?}");
         }
     }
-}
-
-#[test]
-fn a_full_page_names_few_addresses_and_one_that_reaches_further_back_misses_nothing() {
-    let [young, old] = [40, 400].map(|days| {
-        let mut moot = aged_by(days, 1);
-        let [.., (_, bytes)] = cost_of(&mut moot, page);
-        assert!(!moot.shown(YUL).contains(&"long ago"));
-        moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 100 });
-        moot.wait(5);
-        assert!(moot.shown(YUL).contains(&"long ago"));
-        bytes
-    });
-    println!("a page sends {young} bytes, and then {old}");
-    assert!(old <= young + SLACK_BYTES, "{young}, and then {old}");
 }
 
 #[test]
