@@ -21,7 +21,7 @@ So three minutes need binary frames, and a client that spends under 180 µs on a
 | Limit | Change |
 | --- | --- |
 | A connection may publish 200 events a second | [Copies](../docs/reference/feeds.md) are a message of their own, in binary. Those over a minute old draw on one allowance for the whole relay, `--copies-per-s`, and wait instead of being refused. Quotas are charged as for any event |
-| Lists and fetches of 500, one after another | Both grow while they are quick, and copying begins before a slice has been listed to its end |
+| Lists and fetches of 512, one after another | Both grow while they are quick, and copying begins before a slice has been listed to its end |
 | The relay's socket buffers, which are small so that idle members cost little | 16 connections at a time get wide ones |
 | 128 KB of copies in flight | A window that follows the delay, up to 1 MB |
 | Two signatures for each message | An envelope's key that has proved to be an author's vouches for her other envelopes. The same event is also checked once, whichever relays serve it |
@@ -41,6 +41,13 @@ Chat in the last run, where every post was read:
 | Between two other members | 47, 64 ms | 53, 88 ms |
 | To the device that copies | 63, 98 ms | 97, 252 ms |
 | From it | 93, 119 ms | 189, 446 ms |
+
+The rows differ in load as well as in code, so they do not say what each change is worth.
+
+With the owner's process stopped and started again after 8 s, 100,000 messages took 43 s at a load of 79, and 47 were sent twice.
+
+**A move** of 100,000 messages to three new relays took 126 s at a load of 41, against a floor of 17. The copy was about 60 s of that, the changes of the list 10, and the search for files 55.
+Posts from the owner had a p99 of 828 ms, and between other members 278.
 
 ## Wrong guesses
 
@@ -64,6 +71,7 @@ Chat in the last run, where every post was read:
 
 - **A move reads everything once more, to find files.** That goes by pages of history, at about 2,000 messages a second, after the copy. The copy already decrypts every post, so it could hand over those that have files.
   It would have to say exactly which channels it has seen whole, since a file that is missed is lost for good.
+- **The copy to three relays used only a quarter of the line.** The machine was compiling meanwhile, and the cause is not traced.
 - **The client checks on one core,** and a browser will be slower. It was not timed there.
 - In a slice that is much denser than the last, tallies can have up to 262,000 events fetched twice.
 - The decisions on moves and files are still in the runtime, and not under the simulator.
