@@ -36,6 +36,8 @@ pub struct Status {
     pub verification: Verification,
     /// Set while the whole log is being read, for a first join or to verify a checkpoint.
     pub log_progress: Option<LogProgress>,
+    /// It falls while old removals are listed, which messages wait for once on each device. No event tells of a change in this alone.
+    pub unlisted_s: u64,
     /// The disk is full or has stalled, and the log is shown only as far as it has that. Whoever keeps the disk sets this.
     pub disk_behind: bool,
     /// What a message to a public channel would wait for. `None` when the member can send and read.

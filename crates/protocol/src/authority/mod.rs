@@ -143,6 +143,19 @@ impl Authority {
         (rest, gone)
     }
 
+    /// The same fold, in the memory or the pages of `other`. That must have all but the last few of its events, `most` at most, and
+    /// none else. Says too whether the events are still in the same order.
+    pub fn rebuilt_on(&self, other: &Self, most: usize) -> Option<(Self, bool)> {
+        let count =
+            self.events().len().checked_sub(other.events().len()).filter(|&it| it <= most)?;
+        let lacked = self.events().rev().filter(|event| !other.is_placed(event.id())).take(count);
+        let (lacked, mut rebuilt) = (Vec::from_iter(lacked.cloned()), other.clone());
+        rebuilt.restore_all(lacked.into_iter().rev());
+        rebuilt.insert_all(self.waiting().cloned());
+        let is_in_order = rebuilt.lookups.order == self.lookups.order;
+        (rebuilt.held() == self.held()).then_some((rebuilt, is_in_order))
+    }
+
     pub fn community(&self) -> CommunityId {
         self.community
     }

@@ -71,20 +71,25 @@ impl Folded {
 
     /// The name of the root, and the pages that have changed since it was opened, children first. Without `key`, names tell nothing.
     pub fn save(&self, key: &Secret) -> (PageName, Vec<Page>) {
+        let mut pages = Vec::new();
+        (self.save_to(key, &mut |page| pages.push(page)), pages)
+    }
+
+    /// The same, handing over each page as it is made.
+    pub fn save_to(&self, key: &Secret, put: &mut dyn FnMut(Page)) -> PageName {
         assert!(!self.log.is_provisional(), "pages would pass a checkpoint off as verified");
         // That settles whether each scope is sendable, which every start asks.
         self.log.fingerprint();
-        let mut out = Output { key, bytes: Vec::new(), children: Vec::new(), pages: Vec::new() };
-        (out.page(self), out.pages)
+        Output { key, bytes: Vec::new(), children: Vec::new(), put }.page(self)
     }
 }
 
-/// The page that is being written, and those that are done.
+/// The page that is being written, and where it goes when it is done.
 pub(crate) struct Output<'a> {
     key: &'a Secret,
     pub bytes: Vec<u8>,
     children: Vec<PageName>,
-    pages: Vec<Page>,
+    put: &'a mut dyn FnMut(Page),
 }
 
 impl Output<'_> {
@@ -95,7 +100,7 @@ impl Output<'_> {
         let bytes = std::mem::replace(&mut self.bytes, bytes);
         let children = std::mem::replace(&mut self.children, children);
         let name = self.key.tag("folkmoot/1/page", &[&bytes]);
-        self.pages.push(Page { name, bytes, children });
+        (self.put)(Page { name, bytes, children });
         name
     }
 }

@@ -263,3 +263,26 @@ fn a_fold_that_was_saved_answers_as_one_that_never_was() {
     let kinds = BTreeSet::from_iter((0..seeds).flat_map(check_history));
     assert_eq!(kinds, ["deal", "extension", "renewal", "succession", "unknown"].into());
 }
+
+#[test]
+fn a_fold_is_rebuilt_only_on_one_of_its_own_events() {
+    let mut log = Log::new();
+    let ann = log.appoint(ANN, Rank::ADMIN, Permissions::ADMIN);
+    let fork = log.last();
+    log.then(ann, edit(Field::Name, 1));
+    log.fork(BY_OWNER, &[fork], edit(Field::Description, 2));
+    let fold_of = |places: &[usize]| {
+        let mut fold = Authority::new(log.community());
+        fold.restore_all(places.iter().map(|&at| log.events[at].clone()));
+        fold
+    };
+    let whole = fold_of(&[0, 1, 2, 3]);
+    let rebuilt = |on: &[usize], most| {
+        let (rebuilt, is_in_order) = whole.rebuilt_on(&fold_of(on), most)?;
+        assert_eq!(rebuilt.fingerprint(), whole.fingerprint());
+        Some(is_in_order)
+    };
+    assert_eq!([rebuilt(&[0, 1], 2), rebuilt(&[0, 1], 1)], [Some(true), None]);
+    assert_eq!(rebuilt(&[0, 1, 3], 2), Some(false));
+    assert!(fold_of(&[0, 1, 2]).rebuilt_on(&fold_of(&[0, 1, 3]), 2).is_none());
+}

@@ -52,6 +52,8 @@ enum Stage {
         claim: Box<Claim>,
         is_named: bool,
     },
+    /// It has borne the checkpoint out, and removals that raced the base are being looked for. That can take a minute.
+    BorneOut(Box<Claim>),
     Refuted(MemberKey),
 }
 
@@ -72,6 +74,9 @@ enum Stored {
     Refuted {
         evidence: Evidence,
     },
+    BorneOut {
+        evidence: Evidence,
+    },
 }
 
 codec_enum!(Stored {
@@ -79,6 +84,7 @@ codec_enum!(Stored {
     1 => Provisional { evidence, began_s, checkpoint, text_keys },
     2 => Baseless { evidence, is_named },
     3 => Refuted { evidence },
+    4 => BorneOut { evidence },
 });
 
 /// The warrant that we went by, and the manifest as its voucher has signed it.
@@ -157,6 +163,9 @@ impl Checkpoint {
             None => seeking(false),
             Some(Stored::Seeking) => seeking(true),
             Some(Stored::Refuted { evidence }) => Stage::Refuted(evidence.read(community)?.voucher),
+            Some(Stored::BorneOut { evidence }) => {
+                Stage::BorneOut(Box::new(evidence.read(community)?))
+            }
             Some(Stored::Baseless { evidence, is_named }) => {
                 Stage::Baseless { claim: Box::new(evidence.read(community)?), is_named }
             }
@@ -191,10 +200,16 @@ impl Checkpoint {
         match &self.stage {
             Stage::Verified | Stage::Seeking { .. } => Verification::Verified,
             Stage::Provisional(provisional) => pending(&provisional.claim),
-            Stage::Baseless { claim, is_named: false } => pending(claim),
+            Stage::Baseless { claim, is_named: false } | Stage::BorneOut(claim) => pending(claim),
             Stage::Baseless { claim, .. } => Verification::Refuted { voucher: claim.voucher },
             &Stage::Refuted(voucher) => Verification::Refuted { voucher },
         }
+    }
+
+    /// What the stored control log is of, if that is not the fold in use.
+    pub fn whole_log(&mut self) -> Option<&mut WholeLog> {
+        let Stage::Provisional(it) = &mut self.stage else { return None };
+        Some(&mut it.verifier.whole)
     }
 
     pub fn progress(&self) -> Option<LogProgress> {
@@ -254,12 +269,12 @@ impl Checkpoint {
             Stage::Provisional(mut it) => {
                 self.is_hurried |= it.needs_whole_log(core, fold, catch_up);
                 match it.verify(core, fold, self.is_hurried) {
-                    true => it.replace(core, fold, log, catch_up),
+                    true => it.replace(core, fold, (log, catch_up), self.is_hurried),
                     false => Stage::Provisional(it),
                 }
             }
             Stage::Baseless { claim, .. } if fold.authority.is_placed(claim.offer.base) => {
-                judge(core, fold, *claim)
+                judge(core, fold, *claim, true)
             }
             Stage::Baseless { claim, is_named: false } => {
                 let readiness = catch_up.readiness(core, fold);
@@ -272,6 +287,13 @@ impl Checkpoint {
                     core.io.put(Key::Checkpoint, &Stored::Baseless { evidence, is_named });
                 }
                 Stage::Baseless { claim, is_named }
+            }
+            Stage::BorneOut(_)
+                if catch_up.readiness(core, fold).has_started()
+                    && catch_up.dig.backlog.has_majority(core) =>
+            {
+                core.io.delete(Key::Checkpoint);
+                Stage::Verified
             }
             stage => stage,
         };
@@ -290,15 +312,19 @@ fn begin_from(core: &mut Core, fold: &mut Fold, log: &mut Log, chosen: Chosen) -
     Provisional::stage(claim, began_s, log.begin_from(core, fold, (provisional, vouched)))
 }
 
-/// For a whole fold that has the base. One that this version cannot make a checkpoint of accuses nobody.
-fn judge(core: &mut Core, fold: &Fold, claim: Claim) -> Stage {
+/// For a whole fold that has the base. One that this version cannot make a checkpoint of accuses nobody. `sends_wait` for the
+/// search for buried removals, as after any first join.
+fn judge(core: &mut Core, fold: &Fold, claim: Claim, sends_wait: bool) -> Stage {
     if fold.authority.bears_out(&claim.offer) == Ok(false) {
         warn!(voucher = %claim.voucher, "the log does not bear our checkpoint out");
         core.io.put(Key::Checkpoint, &Stored::Refuted { evidence: claim.evidence });
         Stage::Refuted(claim.voucher)
-    } else {
+    } else if sends_wait {
         core.io.delete(Key::Checkpoint);
         Stage::Verified
+    } else {
+        core.io.put(Key::Checkpoint, &Stored::BorneOut { evidence: claim.evidence.clone() });
+        Stage::BorneOut(Box::new(claim))
     }
 }
 
@@ -369,21 +395,22 @@ impl Provisional {
         self,
         core: &mut Core,
         fold: &mut Fold,
-        log: &mut Log,
-        catch_up: &mut CatchUp,
+        (log, catch_up): (&mut Log, &mut CatchUp),
+        is_hurried: bool,
     ) -> Stage {
         let whole = self.verifier.end(core);
         log.replace(core, fold, whole);
         catch_up.begin_again(core);
         let stage = if fold.authority.is_placed(self.claim.offer.base) {
-            judge(core, fold, self.claim)
+            judge(core, fold, self.claim, is_hurried)
         } else {
             let (evidence, is_named) = (self.claim.evidence.clone(), false);
             core.io.put(Key::Checkpoint, &Stored::Baseless { evidence, is_named });
             Stage::Baseless { claim: Box::new(self.claim), is_named }
         };
+        catch_up.dig.puts_older_off = matches!(stage, Stage::BorneOut(_));
         // The relays have answered for the voucher's staff, who may not be the real ones.
-        if !matches!(stage, Stage::Verified) {
+        if !matches!(stage, Stage::Verified | Stage::BorneOut(_)) {
             LogState::Unread.enter(fold);
             core.net.restart_connections(&core.io);
             let rotations = Search::new(Purpose::Control, vec![core.at(Place::Rotations)]);

@@ -78,6 +78,12 @@ impl Backlog {
         }
     }
 
+    /// Whether a majority has listed each span, as a start would have waited for.
+    pub fn has_majority(&self, core: &Core) -> bool {
+        let has_listed = |owed: &Owed| core.net.all() - core.net.named(&owed.relays);
+        self.stored.owed.iter().all(|owed| has_listed(owed).len() >= core.net.majority())
+    }
+
     pub fn pause(&mut self, core: &mut Core) {
         self.list.take().into_iter().for_each(|mut list| list.pause(core));
     }
@@ -128,6 +134,7 @@ impl Backlog {
             self.rest_until = core.io.now + core.io.backoff(OWED_SPAN_AGAIN, self.rests);
         }
         self.rests = if silent.is_empty() { 0 } else { self.rests + 1 };
+        core.io.raise(Change::Progress(Part::Sync));
         self.store(core);
     }
 

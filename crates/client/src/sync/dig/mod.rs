@@ -46,6 +46,8 @@ pub struct Dig {
     recent: Job,
     /// The time before it, which is listed once. It can be long, so a new connection goes on from where the last one stopped.
     older: Job,
+    /// That is left to the backlog, since messages have been going out on a checkpoint's word.
+    pub puts_older_off: bool,
     crowding: Crowding,
     /// It outlasts connections, since junk that is on its way can cost us those.
     left_out: LeftOut,
@@ -132,6 +134,12 @@ impl Dig {
         std::mem::take(&mut self.older).pause(core);
         self.last_moment.cancel(core);
         (self.stage, self.has_dug, self.checked_until) = (Stage::Offline, false, 0);
+    }
+
+    /// The seconds of the spans before the last mark that have yet to be listed, all added up.
+    pub fn unlisted_s(&self) -> u64 {
+        let left = |list: &List| list.span.until.unwrap_or(0).saturating_sub(list.span.since);
+        self.older.lists.iter().map(left).fold(0, u64::saturating_add)
     }
 
     pub fn is_searching(&self) -> bool {
@@ -276,6 +284,11 @@ impl Dig {
         }
         let early = self.take_early_list(core, self.recent_span(fold, &marks, self.mark).as_ref());
         let has_lists = self.take_up(fold, &marks);
+        if std::mem::take(&mut self.puts_older_off) {
+            for list in std::mem::take(&mut self.older.lists) {
+                self.backlog.owe(core, list.whole, core.net.all());
+            }
+        }
         if let Some(early) = early {
             self.recent.lists = vec![early];
         }

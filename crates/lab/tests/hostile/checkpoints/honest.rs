@@ -4,6 +4,7 @@ use folkmoot_client::{Client, Command, Hold, Saved, Setup, Verification};
 use folkmoot_protocol::control::{Action, Draft, Value};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::invite::Address;
+use folkmoot_protocol::wire::Place;
 
 use super::{Warranted, describe};
 use crate::moot::*;
@@ -171,4 +172,31 @@ fn a_stranger_cannot_lead_her_down_the_past() {
     let nia = it.join();
     assert_eq!(it.voucher_of(nia), Some(ANN));
     assert!(it.moot.fold(nia).waiting().count() <= 1);
+}
+
+/// Ann has marked nothing as packed, so all her removals are listed once. In an old community that takes a minute.
+#[test]
+fn her_sends_do_not_wait_for_the_search_that_ends_an_unhurried_verification() {
+    let mut it = Warranted::new(true);
+    crate::costs::sign(&mut it.moot, MEG, Action::Merge { packed: true });
+    it.moot.wait(100);
+    it.vouch(OWNER);
+    crate::costs::sign(&mut it.moot, MEG, Action::Merge { packed: true });
+    let nia = it.join();
+    let removals = it.moot.address.control.address(Place::Removals);
+    it.moot.tamper = Box::new(move |p| {
+        let is_older = p.cause.reads(removals) && p.cause.filter().is_some_and(|it| it.since == 0);
+        if p.member == nia && is_older { Vec::new() } else { vec![p.frame] }
+    });
+    while it.moot.fold(nia).is_provisional() {
+        it.moot.tick();
+    }
+    it.assert_talks(nia);
+    it.moot.restart_as_stored(nia);
+    it.assert_talks(nia);
+    assert_eq!(it.voucher_of(nia), Some(OWNER));
+    it.moot.tamper = Box::new(|p| vec![p.frame]);
+    it.moot.restart_as_stored(nia);
+    it.assert_ends(nia, 10, Verification::Verified);
+    assert!(!has_records(&it.moot, nia));
 }

@@ -1,9 +1,11 @@
 //! What joining and verifying take of a line, when the log is several searches long.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_client::{Command, LogProgress, Membership, Verification};
-use folkmoot_protocol::control::Value;
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{ControlEvent, Value};
 
 use super::{Warranted, describe};
 use crate::costs::sign;
@@ -92,4 +94,35 @@ fn a_join_from_a_checkpoint_takes_little_and_verifying_spares_the_line_and_resum
     let (seconds, bytes) = cost(&mut it, nia, is_done);
     assert!(bytes < LOG_BYTES * 7 / 10 && seconds < bytes as f64 / f64::from(LINE) + 3.0);
     it.assert_ends(nia, 1, Verification::Verified);
+}
+
+/// Offers her a fold of all but the last of her stored events, made of other copies of them. Gives its genesis.
+fn hand_over_stored_fold(moot: &mut Moot, member: usize) -> Arc<ControlEvent> {
+    let (mut stored, log) = (Authority::new(moot.address.community), &moot.members[member].log);
+    stored.restore_all(log[..log.len() - 1].iter().map(|it| Arc::new(ControlEvent::clone(it))));
+    let now = moot.now();
+    moot.members[member].client.handle_stored_fold(now, &stored);
+    stored.genesis().unwrap().clone()
+}
+
+#[test]
+fn she_goes_on_from_the_storages_fold_while_joining_while_verifying_and_afterwards() {
+    let mut it = aged();
+    for is_vouched in [false, true] {
+        if is_vouched {
+            it.warrant(true);
+            it.vouch(OWNER);
+        }
+        let nia = arrive(&mut it);
+        until_past(&mut it, nia, 20);
+        assert_eq!(it.moot.fold(nia).is_provisional(), is_vouched);
+        let is_shared =
+            |moot: &Moot, genesis| Arc::ptr_eq(moot.fold(nia).genesis().unwrap(), &genesis);
+        let genesis = hand_over_stored_fold(&mut it.moot, nia);
+        it.moot.command(nia, Command::Verify);
+        it.assert_ends(nia, 60, Verification::Verified);
+        assert!(is_shared(&it.moot, genesis));
+        let genesis = hand_over_stored_fold(&mut it.moot, nia);
+        assert!(is_shared(&it.moot, genesis));
+    }
 }

@@ -62,24 +62,30 @@ pub fn epoch_in((key, value): &Record) -> Option<keys::Record> {
 }
 
 impl Backlog {
-    /// Nothing unless it is worth saving. It has whole runs, and ends before any event of ours that may yet be discarded.
+    /// Nothing unless it is worth saving.
     pub fn slice(&self) -> Option<Slice> {
+        let slice = self.any_slice();
+        let is_worth_it = match self.root {
+            Some(_) => slice.rows.len().max(slice.moving.len()) >= FOLD_RUN,
+            None => slice.rows.len() >= FOLD_FROM,
+        };
+        is_worth_it.then_some(slice)
+    }
+
+    /// It has whole runs, and ends before any event of ours that may yet be discarded.
+    pub fn any_slice(&self) -> Slice {
         let unsaved =
             BTreeSet::from_iter(self.records.iter().filter_map(|it| unsaved_event(&it.0)));
         let settled = self.rows.iter().take_while(|(_, it)| !unsaved.contains(&it.id())).count();
         let moving = self.records.iter().filter(|record| epoch_in(record).is_some());
-        let is_worth_it = match self.root {
-            Some(_) => settled.max(moving.clone().count()) >= FOLD_RUN,
-            None => settled >= FOLD_FROM,
-        };
-        is_worth_it.then(|| Slice {
+        Slice {
             root: self.root,
             rows: self.rows[..settled - settled % FOLD_RUN].to_vec(),
             tail: self.rows[settled - settled % FOLD_RUN..settled].to_vec(),
             epochs: self.paged.1.iter().chain(&self.records).filter_map(epoch_in).collect(),
             last_paged: self.paged.0,
             moving: moving.map(|(key, _)| key.clone()).collect(),
-        })
+        }
     }
 
     /// What is left of it beyond one of its slices.
@@ -105,8 +111,24 @@ impl Slice {
         self.rows.chunks(FOLD_RUN)
     }
 
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// What to read the backlog after, for the slice that follows this one.
+    pub fn end(&self) -> Root {
+        let root = self.root.unwrap_or_default();
+        Root { events: self.rows.last().map_or(root.events, |row| row.0), ..root }
+    }
+
+    /// This one and the one that follows it.
+    pub fn and(mut self, mut later: Self) -> Self {
+        self.rows.append(&mut later.rows);
+        Self { root: self.root, rows: self.rows, ..later }
+    }
+
     pub fn root_named(&self, name: PageName) -> Root {
-        let events = self.rows.last().map_or(self.root.unwrap_or_default().events, |row| row.0);
+        let events = self.end().events;
         let links = self.tail.last().map_or(events, |row| row.0);
         Root { name, events, epochs: self.last_paged + self.moving.len() as u64, links }
     }

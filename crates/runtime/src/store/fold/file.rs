@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use folkmoot_protocol::crypto::Secret;
-use folkmoot_protocol::paged::{Page, PageName};
+use folkmoot_protocol::paged::{Folded, Page, PageName};
 use folkmoot_sqlite::Pages;
 use rusqlite::{Connection, OptionalExtension, params};
 
@@ -78,12 +78,14 @@ impl PageFile {
         Ok(names.filter_map(|name| Some((name, self.read(database, name).ok()?))).collect())
     }
 
-    /// Adds a root with its new pages, and deletes what only other roots than those `in_use` lead to.
-    pub fn write(&self, root: PageName, pages: &[Page], in_use: &[PageName]) -> Result<()> {
+    /// Adds a fold's new pages and its root, and deletes what only other roots than those `in_use` lead to.
+    pub fn write(&self, folded: &Folded, in_use: &[PageName]) -> Result<PageName> {
+        // It may read pages, which in a browser takes the same connection.
+        folded.log.fingerprint();
         let database = self.create()?;
         let usual: i64 = database.pragma_query_value(None, "cache_size", |row| row.get(0))?;
         database.pragma_update(None, "cache_size", FOLD_WRITING_CACHE_BYTES / FOLD_PAGE_BYTES)?;
-        let written = self.commit(&database, root, pages, in_use);
+        let written = self.commit(&database, folded, in_use);
         // In a browser, those who read have the same connection.
         database.pragma_update(None, "cache_size", usual)?;
         // On a full disk too, the log gives its room back.
@@ -96,17 +98,16 @@ impl PageFile {
     fn commit(
         &self,
         database: &Database,
-        root: PageName,
-        pages: &[Page],
+        folded: &Folded,
         in_use: &[PageName],
-    ) -> Result<()> {
+    ) -> Result<PageName> {
         let transaction = database.unchecked_transaction()?;
         let run =
             |sql, values: &[&dyn rusqlite::ToSql]| transaction.prepare_cached(sql)?.execute(values);
         let hold = |name: &PageName| {
             run("UPDATE uses SET count = count + 1 WHERE name = ?", &[name]).map(drop)
         };
-        for Page { name, bytes, children } in pages {
+        let add = |Page { name, bytes, children }: &Page| -> Result<()> {
             if run(
                 "INSERT OR IGNORE INTO uses VALUES (?, 0, ?)",
                 params![name, children.as_flattened()],
@@ -116,7 +117,15 @@ impl PageFile {
                 run("REPLACE INTO pages VALUES (?, ?)", params![name, sealed])?;
                 children.iter().try_for_each(hold)?;
             }
-        }
+            Ok(())
+        };
+        let mut added = Ok(());
+        let root = folded.save_to(&self.key, &mut |page| {
+            if added.is_ok() {
+                added = add(&page);
+            }
+        });
+        added?;
         if run("INSERT OR IGNORE INTO roots VALUES (?)", &[&root])? > 0 {
             hold(&root)?;
         }
@@ -141,6 +150,6 @@ impl PageFile {
                 released.extend(children.as_chunks().0);
             }
         }
-        Ok(transaction.commit()?)
+        Ok(transaction.commit().map(|()| root)?)
     }
 }

@@ -5,6 +5,7 @@
 
 mod backlog;
 mod file;
+mod keeping_up;
 mod order;
 mod reader;
 
@@ -26,9 +27,8 @@ pub(super) use self::reader::READ;
 pub(crate) use self::reader::let_go;
 use super::state_database::StateLocation;
 use super::{StateDatabase, StateWriter};
-use crate::host::{self, sleep, timeout};
-use crate::limits::{FOLD_AFTER_START, FOLD_LOOK, FOLD_QUIET, FOLD_SLICE, FOLD_UNSAVED, FOLD_WAIT};
-use crate::{Error, Result, blocking, lock};
+use crate::limits::FOLD_LOOK;
+use crate::{Error, Result, lock};
 
 /// What readers share with the cache. It holds no fold, since a fold holds its reader.
 #[derive(Debug)]
@@ -107,10 +107,11 @@ impl FoldCache {
         )
     }
 
-    /// Saves what the start has folded, unless that is done.
-    fn save_start(&self, state: &StateWriter) {
+    /// Saves what the start has folded, unless that is done. Says how many events that was.
+    fn save_start(&self, state: &StateWriter) -> usize {
         let mut unsaved = lock(&self.unsaved);
-        let Some((folded, slice)) = unsaved.take() else { return };
+        let Some((folded, slice)) = unsaved.take() else { return 0 };
+        let events = slice.len();
         match self.write(&folded, &slice) {
             Ok(Some(root)) => {
                 state.run(move |state| _ = state.advance(&slice, root).inspect_err(warn_unsaved))
@@ -118,11 +119,11 @@ impl FoldCache {
             Ok(None) => {}
             Err(error) => warn_unsaved(&error),
         }
+        events
     }
 
     /// Takes a fold that has all of the slice, and writes its new pages. Nothing if the store has been closed.
     fn write(&self, folded: &Folded, slice: &Slice) -> Result<Option<Root>> {
-        let (name, pages) = folded.save(&self.shared.file.key);
         let is_closed = lock(&self.is_closed);
         if *is_closed {
             return Ok(None);
@@ -133,11 +134,11 @@ impl FoldCache {
         }
         // The state database names the old root until it is told of the new one.
         let in_use = Vec::from_iter(reader::roots_in_use().chain(slice.root.map(|root| root.name)));
-        let written = self.shared.file.write(name, &pages, &in_use);
+        let written = self.shared.file.write(folded, &in_use);
         if written.as_ref().is_err_and(Error::is_corruption) {
             self.shared.state.open()?.forget_root()?;
         }
-        written.map(|()| Some(slice.root_named(name)))
+        written.map(|name| Some(slice.root_named(name)))
     }
 
     #[cfg(test)]
@@ -152,57 +153,6 @@ impl FoldCache {
         };
         if counts && (self.written.fetch_add(1, Relaxed) + 1).is_multiple_of(FOLD_LOOK) {
             self.shared.is_due.notify_one();
-        }
-    }
-
-    /// Keeps the pages up to date while a client runs, so that its next start has little to fold.
-    pub async fn keep_up(self: &Arc<Self>, state: &StateWriter) {
-        if lock(&self.unsaved).is_some() {
-            // The first screen goes first.
-            sleep(FOLD_AFTER_START).await;
-            _ = self.catch_up(state).await.inspect_err(warn_unsaved);
-        }
-        loop {
-            let (saved, is_due) = (self.written.load(Relaxed), &self.shared.is_due);
-            is_due.notified().await;
-            // Members get the same events at the same time, and must not all stop to save them together.
-            let spread = rand::random_range(0.5..1.5);
-            let grown = async {
-                let most = (FOLD_UNSAVED as f64 * spread) as usize;
-                while self.written.load(Relaxed) - saved < most
-                    && self.shared.has_root.load(Relaxed)
-                {
-                    is_due.notified().await;
-                }
-                while timeout(FOLD_QUIET, is_due.notified()).await.is_ok() {}
-            };
-            _ = timeout(FOLD_WAIT.mul_f64(spread), grown).await;
-            _ = self.catch_up(state).await.inspect_err(warn_unsaved);
-        }
-    }
-
-    /// It works in short steps, since a browser has only one thread.
-    pub(super) async fn catch_up(self: &Arc<Self>, state: &StateWriter) -> Result<()> {
-        super::make_room().await?;
-        let (this, writer) = (self.clone(), state.clone());
-        host::blocking(move || this.save_start(&writer)).await?;
-        loop {
-            let (this, root) = (self.clone(), state.ask(StateDatabase::root).await?);
-            let (root, mut folded) = blocking(move || Ok(this.open(root))).await?;
-            let read = move |state: &StateDatabase| Ok(state.backlog(root, FOLD_SLICE)?.slice());
-            let Some(slice) = state.ask(read).await?.map(Arc::new) else { return Ok(()) };
-            for run in slice.runs().map(<[_]>::to_vec) {
-                let step = move || Ok(restore(&mut folded, &run).then_some(folded));
-                let Some(next) = blocking(step).await? else { return Ok(()) };
-                folded = next;
-            }
-            super::make_room().await?;
-            let (this, written) = (self.clone(), slice.clone());
-            let write = move || this.write(&with_epochs(folded, &written), &written);
-            let Some(root) = blocking(write).await? else { return Ok(()) };
-            if !state.ask(move |state| state.advance(&slice, root)).await? {
-                return Ok(());
-            }
         }
     }
 

@@ -242,6 +242,22 @@ fn epochs_that_are_opened_later_go_into_pages_too() {
 }
 
 #[tokio::test]
+async fn a_log_of_several_slices_is_saved_as_a_start_would_save_it() {
+    const EVENTS: usize = 2 * FOLD_SLICE + 3 * FOLD_RUN;
+    let [device, restarted] = [(); 2].map(|()| Device::new(EVENTS, 8));
+    let (mut store, _) = device.open();
+    device.give(&mut store, 0..EVENTS);
+    store.fold.catch_up(&store.state_writer).await.unwrap();
+    store.close().unwrap();
+    assert_eq!(device.covered(), EVENTS);
+    device.check(&device.start(), EVENTS);
+
+    (_, _) = (restarted.receive(0..EVENTS), restarted.start());
+    let pages = |device: &Device| number(&device.pages(), "SELECT count(*) FROM pages");
+    assert_eq!(pages(&device), pages(&restarted), "no index was written twice");
+}
+
+#[tokio::test]
 async fn a_running_client_saves_what_has_come_and_keeps_only_the_pages_in_use() {
     let pages = |device: &Device| number(&device.pages(), "SELECT count(*) FROM pages");
     let device = Device::new(4_096, 8);
