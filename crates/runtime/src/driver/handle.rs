@@ -45,3 +45,10 @@ impl Handle {
         _ = self.0.send(Call::Stop);
     }
 }
+
+#[cfg(test)]
+impl Handle {
+    pub(crate) fn stopped() -> Self {
+        Self(mpsc::unbounded_channel().0)
+    }
+}

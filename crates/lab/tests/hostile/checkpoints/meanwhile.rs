@@ -78,7 +78,8 @@ fn she_reads_names_at_once_and_is_told_of_the_history_that_she_lacks() {
             yuls.keyring().belfry(yuls.authority(), Scope::Community)
         );
         it.assert_talks(nia);
-        assert!(page(&mut it.moot, nia) && !it.moot.shown(nia).contains(&"long ago"));
+        assert!(page(&mut it.moot, nia), "{:?}", it.status(nia).verification);
+        assert!(!it.moot.shown(nia).contains(&"long ago"));
 
         verify(&mut it, nia);
         assert!(!page(&mut it.moot, nia) && it.moot.shown(nia).contains(&"long ago"));

@@ -66,6 +66,8 @@ impl Backlog {
     pub fn slice(&self) -> Option<Slice> {
         let slice = self.any_slice();
         let is_worth_it = match self.root {
+            // A newcomer's first key leads to all the others, which each start would otherwise find again.
+            Some(root) if root.epochs == 0 && !slice.moving.is_empty() => true,
             Some(_) => slice.rows.len().max(slice.moving.len()) >= FOLD_RUN,
             None => slice.rows.len() >= FOLD_FROM,
         };

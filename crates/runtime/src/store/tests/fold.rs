@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use super::aged::Aged;
 use super::*;
-use crate::limits::{FOLD_FROM, FOLD_PAGE_BYTES, FOLD_RUN, FOLD_WAIT};
+use crate::limits::{FOLD_FROM, FOLD_PAGE_BYTES, FOLD_RUN, FOLD_SLICE, FOLD_WAIT};
 use crate::store::database::Database;
 use crate::store::fold::{FoldCache, READ};
 
@@ -194,7 +194,8 @@ async fn a_running_client_saves_a_few_hundred_events_only_after_minutes() {
     device.start();
     let (mut store, _) = device.open();
     let (fold, state) = (store.fold.clone(), store.state_writer.clone());
-    let saving = tokio::spawn(async move { fold.keep_up(&state).await });
+    let saving =
+        tokio::spawn(async move { fold.keep_up(&state, &crate::driver::Handle::stopped()).await });
     device.give(&mut store, 1_024..1_280);
     let began = tokio::time::Instant::now();
     while device.covered() < 1_280 {
@@ -227,6 +228,16 @@ fn the_pages_have_all_that_a_newcomers_only_key_leads_to_though_they_lack_its_ro
         device.pages().execute_batch(damage).unwrap();
         assert_eq!(device.start().keyring.text_key(*first), Some(&secret.text_key()));
     }
+}
+
+#[test]
+fn so_they_do_if_that_key_comes_after_them() {
+    let device = Device::new(1_024, 8);
+    let (events, mut epochs): (Vec<_>, Vec<_>) =
+        device.writes.concat().into_iter().partition(|write| matches!(write, Write::Control(_)));
+    (_, _, _) = (device.store(events), device.store(epochs.pop()), device.start());
+    let (first, secret) = &device.aged.epochs[0];
+    assert_eq!(device.start().keyring.text_key(*first), Some(&secret.text_key()));
 }
 
 #[test]
