@@ -108,6 +108,8 @@ He cannot forge a message, read a direct or private one, or change the owner or 
 
 ## Where the build left the plan
 
+The newcomer's side, with its figures, is in [joining an old community](joining-an-old-community.md).
+
 | The plan | What was built | Why |
 | --- | --- | --- |
 | A staff command for checkpoints | An ordinary edit, whose value is worked out as it is signed | It needs no new record in the queue, and is audited like any other |

@@ -87,9 +87,8 @@ The random test checks it: a fold that was reopened many times must save to the 
 
 ## What is left
 
-- A page that has been read stays in memory until the community is closed. A client that goes through everything ends up with what it held before.
-- The start that makes the pages keeps its whole fold in memory until it ends, and a short command ends only once they are written.
-- If a newcomer's key comes after her pages were made, each start follows all links until 128 more events have been saved.
+- A page that has been read stays in memory until 8,192 more events have been [saved](joining-an-old-community.md), or the community is closed. A client that goes through everything ends up with what it held before.
+- The start that makes the pages keeps its whole fold in memory until they are saved, and a short command ends only once they are written.
 - What the last slice replaced is deleted only by the next save, which is probably most of that save's 1.1 s.
 - In a browser a save blocks the worker while it is written. After the first start of a release that is the whole fold.
 - The root has about one bit an event for each of some twenty sets, and an entry for each epoch whose text key is lacking.
