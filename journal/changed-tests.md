@@ -686,3 +686,48 @@ Nobody but their author has read these yet.
 
 Two promises changed with their tests. The relay's `notes::tests` no longer require that a copied or moved folder keeps its name without `relay moved`, and require that an old one never does.
 `false_losses` required a whole read after the only tallier's purge, and now requires a loss until the owner accepts it.
+
+## Changes after 8b068410
+
+These verdicts, up to afcb34e7, were found by a model that did not write the changes. It read them and ran nothing. They include the table above.
+
+### Weaker
+
+| Change | What gets past it | The smallest fix |
+| --- | --- | --- |
+| Restarts in `hostile` drop positions and marks unless `RESUME=1` | The tests play what they did, but users now start the other way. Only `stored_positions`, `open_app` and `checkpoints::meanwhile` resume. The one wide run with positions came before staff resumed | Run these with `RESUME=1` too: `buried_bans`, `junk`, `request_floods`, `eclipse`, `stale_keys`, `hidden_pasts`, `witnesses`, `going_on`, `restored_relays`, `lost_stores`, `emptied_pages`, `unattested`, `backdating`, `orphans`, `uncited`, `wrong_clocks`, `old_decisions`, `successions`, `whole_moves`, `wholeness`, `queue_at_random` and `unread` |
+| [Junk behind a stored position](an-open-app-on-the-wire.md#junk-behind-a-stored-position) was fixed with no test | `stranger_floods` reaches it only on a slow machine | Stop its returner once she has a position, or flood the rotations in `stored_positions` |
+| `is_behind_a_failed_removal`, added after a seed failed | The reason that it matches is that of every hold. A ban that was queued and then saved counts as failed, and for the rest of the run. So after one such ban, any held post of that device escapes `sends_complete` and `prompt_send`. It has no self-test | Delete it. Resume a post whose reason in the queue begins "a kick or ban that you gave", as the simulator does |
+| A returner's first send is timed apart | That is intended. But no scenario limits `first_send_p99_ms`, so 20 that limit latency, Tidewater among them, have lost those messages. They must still be delivered | Limit it in each scenario with `then_send` |
+| `start_unread` in Tidewater, `steady` and seven more | An easier workload, chosen after the run without it had run out of memory. The marks are made up, so no member who is online at the start pays for finding hers. It is a fair picture of a peak's second minute, and members used to keep no marks at all. `all-read` plays the other start with 3,000 connected, not 10,000 | Say so beside each figure in `docs/performance.md`, with the failure. Only the lab's own pages mention it |
+| The relay's `notes::tests` | A narrower promise, as stated above. The cases of a kill and of `chmod` went too, and are not mentioned | Put them back, or list them as renaming the store |
+| `long_logs::a_whole_join` went from 1.1 to 1.25 times the line's time after it failed | A new test of speed, on a virtual clock. It measured 1.145, or 87% of the line, and now allows 80% | 1.2 |
+
+### The checker, on a checkpoint
+
+**Nothing is excused for a device that never began from one,** but for messages of a misled sender, as the promises say. Every exception needs a reliance, and one without a warrant breaks `authority`.
+Exception 1 goes by the scenario's list of liars, never by the client's word. These gaps remain.
+
+| Gap | The smallest fix |
+| --- | --- |
+| With an honest voucher, a spoiled checkpoint excuses any hold, of any length, from `convergence`. It excuses `adoption` and `sends_complete` even if she was not held, and the promises do not name the last. An honest moderator who races the base is enough to spoil it | Excuse only a device that was held, and only for as long as the whole log takes. Name `sends_complete` in exception 3 |
+| With an honest voucher, timeouts, removed posts, pins, calls and refusals from before the base are not compared, even if in force. Nor are private epochs. Exception 2 says "the whole fold" | Say so there, or leave out only those that have lapsed |
+| Nothing requires that she ever verifies. One who never does is excused to the end, and names nobody | In `simulate`, whose logs are short, require that each running newcomer has verified by the end |
+| A voucher counts as warranted though he has long been demoted, so taking a removed liar's word is excused in full | In `was_warranted`, treat a firmly saved demotion like a later warrant |
+| At afcb34e7 no doctored tape tests any of this, and `checker.md` does not describe it | One tape for each exception, with and without a reliance |
+
+### The rest
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| The simulator's `send_in_spite_of_a_failed_removal` | Accepted | It lifts one named hold, and the post must still be saved. It would also lift that hold if no ban had failed, which only `waited_work` tests |
+| The lab's homes come with a saved fold and marks of progress. Those last online in one epoch share one choice of earlier keys, and those who share nothing copy one store | Accepted, at a cost | Real homes have all that, but no two have the same keys. `lab.md` still describes a chance for each member. Figures cannot be compared with earlier ones |
+| Unshared members run the app, and cover each step. The warm-up is longer | Stricter | The warm-up is not measured |
+| The checker's sets of events, heights, `ends_sendable`, folds read later, and every due event for the newest | As strict | The same answers. The sets are tested against plain ones |
+| The squatter in `untrue.spec` ignores the icon and fonts | As strict | Any page or script still fails it, and so does its text on screen |
+| One more sync in `a_quiet_feed_is_written_at_once` | As strict | A sync of that priority does not hurry the feed, so one that waits for its tick still fails, unless the tick falls in that round trip |
+| The tests of checkpoints on real processes first ban 40,000 and 68,000 strangers | As strict | A short log may rightly arrive before its checkpoint |
+| A purged member's tallies | Another promise, and a safer one | A loss is required until the owner accepts it, and a second test forbids a needless one |
+| The owner confirms only after a majority's loss. File notes are judged. `repeat-is-in-no-tally` must pass. A stored message may take 850 bytes, not 1,250. Three expected failures are added | Stricter | |
+| `holes.spec` has 600 posts. The pairing test expects an empty grant. `lookups` has more indexes | Stricter | Each asserts more |
+| New words in the browser tests and `undoing`. New records in the fronts, recorders and `nips` | As strict | Copies are judged and lied about as events are |
