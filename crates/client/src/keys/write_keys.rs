@@ -1,6 +1,7 @@
 //! The write keys of a scope's epochs, and what closes each.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use folkmoot_feeds::{Key, WriteKey};
 use folkmoot_protocol::control::ControlEvent;
@@ -44,10 +45,26 @@ pub fn down_to(
     scope: Scope,
     height: u32,
 ) -> impl Iterator<Item = EpochKey> {
-    let rotations = fold.authority.rotations_at(scope, height..=u32::MAX).rev();
+    within(core, fold, keys, scope, height..=u32::MAX)
+}
+
+/// The same for the counting epochs at these heights.
+pub fn within(
+    core: &Core,
+    fold: &Fold,
+    keys: &Keys,
+    scope: Scope,
+    heights: RangeInclusive<u32>,
+) -> impl Iterator<Item = EpochKey> {
+    let above = heights.end().checked_add(1).and_then(|next| {
+        fold.authority.rotations_at(scope, next..=u32::MAX).find(|it| it.verdict.counts())
+    });
+    let rotations = fold.authority.rotations_at(scope, heights).rev();
     let counting = rotations
         .filter(|rotation| rotation.verdict.counts())
-        .scan(None, |next, rotation| Some((&**rotation.event, next.replace(&**rotation.event))));
+        .scan(above.map(|it| &**it.event), |next, rotation| {
+            Some((&**rotation.event, next.replace(&**rotation.event)))
+        });
     let void = (fold.authority.void_rotations(scope).rev())
         .map(|void| &**void.event)
         .filter(|void| keys.keyring.text_key(void.id()).is_some())

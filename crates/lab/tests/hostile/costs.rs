@@ -26,6 +26,7 @@ use crate::moot::*;
 pub struct Cost {
     bytes_in: usize,
     pub bytes_out: usize,
+    pub largest_out: usize,
     frames_in: usize,
     opens: usize,
     pub lists: usize,
@@ -60,6 +61,7 @@ impl Cost {
 
     pub fn note_sent(&mut self, frame: &Frame) {
         self.bytes_out += frame.size();
+        self.largest_out = self.largest_out.max(frame.size());
         let Frame::Binary(message) = frame else { return };
         for request in decode::<Request>(message).flatten() {
             self.has_refill_list |=

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_client::epoch_record;
 use folkmoot_client::{
     Arrival, Client, Command, Connection, Event, Frame, InviteTerms, Membership, Now, Outcome,
     Output, RelayInfo, Saved, Setting, Setup, StaffCommand, Write,
@@ -121,6 +122,8 @@ pub struct Moot {
     /// Whether a restarted member still has her positions and unread marks. By default she reads the relays afresh, as after
     /// a day away, since more can be hidden from her then. `RESUME=1` changes that default.
     pub resumes: bool,
+    /// Whether her keyring is then linked and surveyed already, as that of a long log is on a disk.
+    pub has_pages: bool,
     /// The relays that acknowledge every event and store none.
     pub discarding: Vec<usize>,
     /// If set, they do that only to what this key publishes.
@@ -244,6 +247,7 @@ impl Moot {
             boast: Box::new(|_, _| {}),
             owner_confirms: true,
             resumes: std::env::var_os("RESUME").is_some(),
+            has_pages: false,
             discarding: Vec::new(),
             discarding_only: None,
             discarded: 0,
@@ -357,7 +361,13 @@ impl Moot {
             self.members[member].records.retain(|key, _| !RESUMED_FROM.contains(&key[0]));
         }
         let records = self.members[member].records.clone().into_iter().collect();
-        let saved = Saved::new(Arc::new(log), records);
+        let mut saved = Saved::new(Arc::new(log), records);
+        if self.has_pages {
+            let epochs = saved.records.iter().filter_map(|(key, value)| epoch_record(key, value));
+            saved.keyring = saved.keyring.resume(epochs, &saved.log);
+            saved.keyring.survey(&saved.log, &[]);
+            saved.records.retain(|(key, value)| epoch_record(key, value).is_none());
+        }
         let Member { is_steward: steward, identity: whose, .. } = self.members[member];
         let setup = Setup { steward, identity: identity(whose), ..setup(member) };
         let client = Client::open(self.now_for(member), setup, address, saved).unwrap();

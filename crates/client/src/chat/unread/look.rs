@@ -9,13 +9,14 @@
 //! So the first look at a relay takes those too, until it has met too much junk. Where copies are likely it goes on, and a
 //! channel with more junk counts as unread.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_feeds::WriteKey;
 use folkmoot_protocol::control::Field;
-use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{ChannelId, Scope};
+use folkmoot_protocol::keys::Span;
 use folkmoot_protocol::message::{Body, Message};
 use folkmoot_protocol::wire::{Received, Tag};
 
@@ -56,9 +57,23 @@ struct Batch {
     depth: Depth,
     /// How many newer secrets their scope has.
     age: usize,
-    secret: Secret,
-    keys: WriteKeys,
-    channels: Vec<ChannelId>,
+    scope: Scope,
+    span: Span,
+    /// The last Unix second at which the secret was in use, and the first that any of the channels is asked from.
+    until: u64,
+    earliest: u64,
+    /// Each channel, with the second that it is asked from.
+    group: Arc<[(ChannelId, u64)]>,
+}
+
+impl Batch {
+    /// They are worked out only as it is asked about, since a channel that was never read has a batch for every secret.
+    fn write_keys(&self, core: &Core, fold: &Fold, keys: &Keys) -> WriteKeys {
+        let epochs = BTreeSet::from_iter(keys.keyring.epochs_in(&fold.authority, &self.span));
+        let near = write_keys::within(core, fold, keys, self.scope, self.span.heights());
+        let used = near.filter(|it| epochs.contains(&it.epoch) && it.was_used_since(self.earliest));
+        used.map(|it| (it.key, it.closing)).collect()
+    }
 }
 
 #[derive(Debug, Default)]
@@ -103,13 +118,12 @@ impl Look {
     pub fn new(
         core: &Core,
         fold: &Fold,
-        keys: &Keys,
         (relay, asks_for_latest): (RelayId, bool),
         watches: BTreeMap<ChannelId, Watch>,
         secrets: &Secrets,
     ) -> Self {
         let (batches, tally) =
-            (batches(core, fold, keys, relay, &watches, secrets).into(), Tally::new(watches));
+            (batches(core, fold, relay, &watches, secrets).into(), Tally::new(watches));
         let (question, locked) = Default::default();
         Self {
             relay,
@@ -197,7 +211,7 @@ impl Look {
             self.stage = match self.stage {
                 Stage::BetweenQuestions if self.batches.is_empty() => return Progress::Whole,
                 Stage::BetweenQuestions => {
-                    self.question = self.next_question();
+                    self.question = self.next_question(core, fold, keys);
                     self.ask(core, false)
                 }
                 Stage::Searching(search) => match core.net.finished(search) {
@@ -216,17 +230,27 @@ impl Look {
         }
     }
 
-    fn next_question(&mut self) -> Question {
+    fn next_question(&mut self, core: &Core, fold: &Fold, keys: &Keys) -> Question {
         let depth = self.batches.front().map(|batch| batch.depth);
         let mut question = Question { depth: depth.unwrap_or_default(), ..Question::default() };
         while question.open.len() < FILTER_ADDRESSES
             && question.keys.len() < REPLACED_WRITE_KEYS
             && self.batches.front().map(|batch| batch.depth) == depth
-            && let Some(Batch { secret, keys, mut channels, .. }) = self.batches.pop_front()
+            && let Some(batch) = self.batches.pop_front()
         {
-            channels.retain(|&channel| self.is_quiet(channel));
-            question.keys.extend(keys.into_iter().filter(|_| !channels.is_empty()));
-            question.open.extend(channels.into_iter().map(|id| (Tag::channel(&secret, id), id)));
+            let owed = batch.group.iter().filter(|&&(_, since)| since <= batch.until);
+            let channels = Vec::from_iter(owed.map(|it| it.0).filter(|&id| self.is_quiet(id)));
+            if channels.is_empty() {
+                continue;
+            }
+            let mut write_keys = batch.write_keys(core, fold, keys);
+            if !write_keys.is_empty() {
+                // A key that a newer epoch has too is closed only with that one.
+                write_keys.append(&mut question.keys);
+                question.keys = write_keys;
+                let at = |id| (Tag::channel(&batch.span.secret, id), id);
+                question.open.extend(channels.into_iter().map(at));
+            }
         }
         question.is_for_latest = self.asks_for_latest && question.open.len() >= UNREAD_LATEST_FROM;
         question
@@ -332,7 +356,6 @@ fn is_news(core: &Core, fold: &Fold, keys: &Keys, message: &Message) -> bool {
 fn batches(
     core: &Core,
     fold: &Fold,
-    keys: &Keys,
     relay: RelayId,
     watches: &BTreeMap<ChannelId, Watch>,
     secrets: &Secrets,
@@ -354,31 +377,12 @@ fn batches(
     let mut batches = Vec::new();
     for ((scope, depth), group) in groups {
         let earliest = group.iter().map(|&(_, since)| since).min().unwrap_or_default();
-        let oldest = secrets[&scope].iter().find(|used| used.until >= earliest);
-        let lowest = oldest.map_or(u32::MAX, |used| *used.span.heights().start());
-        let write_keys = BTreeMap::from_iter(
-            write_keys::down_to(core, fold, keys, scope, lowest).map(|key| (key.epoch, key)),
-        );
-        for (age, used) in secrets[&scope].iter().rev().enumerate() {
-            if used.until < earliest {
-                continue;
-            }
-            let epochs = keys.keyring.epochs_in(&fold.authority, &used.span);
-            let write_keys = epochs.iter().filter_map(|epoch| write_keys.get(epoch));
-            let write_keys = write_keys.filter(|key| key.was_used_since(earliest));
-            let write_keys = WriteKeys::from_iter(write_keys.map(|key| (key.key, key.closing)));
-            let owed = group.iter().filter(|&&(_, since)| since <= used.until);
-            let channels = Vec::from_iter(owed.map(|&(channel, _)| channel));
-            if !write_keys.is_empty() {
-                batches.push(Batch {
-                    depth,
-                    age,
-                    secret: used.span.secret.clone(),
-                    keys: write_keys,
-                    channels,
-                });
-            }
-        }
+        let group: Arc<[_]> = group.into();
+        let used = secrets[&scope].iter().rev().enumerate().filter(|(_, it)| it.until >= earliest);
+        batches.extend(used.map(|(age, used)| {
+            let (span, until, group) = (used.span.clone(), used.until, group.clone());
+            Batch { depth, age, scope, span, until, earliest, group }
+        }));
     }
     batches.sort_by_key(|batch| (batch.depth, batch.age));
     batches

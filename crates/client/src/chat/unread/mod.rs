@@ -271,7 +271,7 @@ impl Unread {
             watches.iter().map(|(&it, watch)| (it, watch.quiet_before.is_some())).collect();
         let holds_for = (core.net.connection(relay), self.directory.version);
         let asks_for_latest = offset.is_some() && !self.turns.misleading.contains(relay);
-        let mut look = Look::new(core, fold, keys, (relay, asks_for_latest), watches, secrets);
+        let mut look = Look::new(core, fold, (relay, asks_for_latest), watches, secrets);
         let is_first = !self.turns.asked.contains(relay);
         if is_first {
             look.take_copies();
