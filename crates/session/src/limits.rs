@@ -23,7 +23,7 @@ pub const FAULTS_OF_A_LIAR: usize = 64;
 /// The size of log from which the owner is offered checkpoints. A phone then takes a few seconds to join.
 pub const CHECKPOINTS_OFFERED_FROM: u64 = 2 << 20;
 
-/// The reports and the decisions that are shown of one case, and the edits of its post. Anyone can file more.
+/// The reports and the decisions that are shown of one case, and the edits of its post from each reporter. Anyone can file more.
 pub const CASE_ENTRIES: usize = 50;
 pub const CASE_VERSIONS: usize = 8;
 /// A roster that is not whole takes in the accounts of at most so many new events. Beyond that it begins again.

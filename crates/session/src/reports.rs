@@ -132,14 +132,21 @@ pub fn read_since(book: &Casebook) -> Option<u64> {
 
 /// Those whom [`describe`] names.
 pub fn people_in(case: &Case) -> impl Iterator<Item = MemberKey> {
-    let filed = claims(case).take(CASE_ENTRIES).chain(decisions(case));
+    let filed = claims(case).chain(decisions(case));
     filed.map(|it| it.entry.author).chain([case.about])
 }
 
-/// The first of each report's parts.
+/// The first of each report's parts. Reporters take turns, so that nobody's many push out another's one.
 fn claims(case: &Case) -> impl Iterator<Item = &Filed> {
-    let mut seen = BTreeSet::new();
-    case.entries.iter().map(AsRef::as_ref).filter(move |it: &&Filed| seen.insert(it.id))
+    let (mut seen, mut turns) = (BTreeSet::new(), BTreeMap::<MemberKey, usize>::new());
+    let firsts = case.entries.iter().filter(|it| seen.insert(it.id));
+    let mut placed = Vec::from_iter(firsts.map(|filed| {
+        let turn = turns.entry(filed.entry.author).or_default();
+        *turn += 1;
+        (*turn, &**filed)
+    }));
+    placed.sort_by_key(|&(turn, _)| turn);
+    placed.into_iter().map(|(_, filed)| filed).take(CASE_ENTRIES)
 }
 
 fn decisions(case: &Case) -> impl Iterator<Item = &Filed> {
@@ -154,38 +161,41 @@ pub fn describe(now: &Describer, case: &Case) -> api::Case {
         waiting: case.is_waiting,
         post: post(&now.view, case),
         ban: ban.map(|ban| self::ban(now, ban)),
-        claims: claims(case).take(CASE_ENTRIES).map(|it| statement(now, it)).collect(),
+        claims: claims(case).map(|it| statement(now, it)).collect(),
         reporters: BTreeSet::from_iter(case.entries.iter().map(|it| it.entry.author)).len(),
         decisions: decisions(case).filter_map(|it| decision(now, it)).collect(),
         seniors_only: case.entries.iter().all(|it| !it.entry.readers.is_empty()),
     }
 }
 
-/// The post first, and then its edits as they were written.
-fn proofs(case: &Case) -> Vec<&Proof> {
-    let all = case.entries.iter().filter_map(|filed| match &filed.entry.kind {
-        Kind::Report { post, version, proof: Some(proof), .. } => {
-            Some(((version != post, proof.content().written_ms, *version), &**proof))
+/// The post first, and then its edits as they were written: so many of each reporter's latest. If that limit were for the whole
+/// case, an author could bury one edit by having a friend report later ones.
+fn proofs(case: &Case, edits: usize) -> Vec<&Proof> {
+    let mut by_reporter = BTreeMap::<MemberKey, BTreeMap<_, &Proof>>::new();
+    for filed in &case.entries {
+        if let Kind::Report { post, version, proof: Some(proof), .. } = &filed.entry.kind {
+            let place = (version != post, proof.content().written_ms, *version);
+            by_reporter.entry(filed.entry.author).or_default().insert(place, proof);
         }
-        _ => None,
+    }
+    let kept = by_reporter.into_values().flat_map(|own| {
+        let latest_first = own.into_iter().rev().enumerate();
+        latest_first.filter(|&(later, ((is_edit, ..), _))| !is_edit || later < edits)
     });
-    BTreeMap::from_iter(all).into_values().collect()
+    BTreeMap::from_iter(kept.map(|(_, proof)| proof)).into_values().collect()
 }
 
 /// Those of the reported post, with names that are safe to show and to save under.
 pub fn files_of(case: &Case) -> Vec<Attachment> {
-    let all = proofs(case).into_iter().flat_map(|proof| proof.content().body.files());
+    let all = proofs(case, 0).into_iter().flat_map(|proof| proof.content().body.files());
     all.cloned().map(files::made_safe).collect()
 }
 
 fn post(view: &View, case: &Case) -> Option<api::ReportedPost> {
     let Kind::Report { post, .. } = case.entries[0].entry.kind else { return None };
-    let mut proofs = proofs(case);
-    let proven = BTreeSet::from_iter(proofs.iter().map(|proof| proof.content().id()));
+    let proven = BTreeSet::from_iter(proofs(case, usize::MAX).iter().map(|it| it.content().id()));
     let is_unproven = |filed: &Filed| matches!(&filed.entry.kind, Kind::Report { version, .. } if !proven.contains(version));
-    if proofs.len() > 1 + CASE_VERSIONS {
-        proofs.drain(1..proofs.len() - CASE_VERSIONS);
-    }
+    let proofs = proofs(case, CASE_VERSIONS);
     let direct = proofs.first().is_some_and(|proof| proof.is_direct());
     let channel = proofs.first().map(|proof| proof.content().channel).filter(|_| !direct);
     let name = channel.and_then(|id| view.any_channel(id)).map(|it| it.name);

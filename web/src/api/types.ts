@@ -855,7 +855,7 @@ about: Member, waiting: boolean,
  */
 post: ReportedPost | null, ban: Ban | null, 
 /**
- * The first 50 reports, or the appeal.
+ * Up to 50 reports, each reporter's first before anyone's second. Or the appeal.
  */
 claims: Array<Statement>, reporters: number, 
 /**
@@ -877,7 +877,7 @@ channel: string | null,
  */
 place: string, direct: boolean, 
 /**
- * What its author is proven to have written: the post, and then up to 8 edits.
+ * What its author is proven to have written: the post, and then up to 8 edits from each reporter.
  */
 versions: Array<Version>, 
 /**

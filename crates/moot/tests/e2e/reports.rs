@@ -62,3 +62,27 @@ fn a_threat_is_reported_acted_on_and_appealed() {
     xan.fails(["appeal"], "not banned");
     assert_eq!(cases(&meg, []).len(), 2);
 }
+
+#[test]
+fn a_friends_reports_bury_neither_the_evidence_nor_the_reason_of_another() {
+    let world = World::on(Kind::Ours, 1);
+    let [ana, xan, friend] = world.admit(["ana", "xan", "friend"]);
+    let post = xan.say("hello");
+    let report = |member: &Member, reason: &str| {
+        member.read();
+        member.ok(["report", &post, reason]);
+    };
+    (0..3).for_each(|_| report(&friend, "a slip"));
+    xan.ok(["edit", &post, "a threat"]);
+    report(&ana, "it threatens me");
+    for edit in 1..=9 {
+        xan.ok(["edit", &post, &format!("kind words {edit}")]);
+        if edit % 3 == 0 {
+            report(&friend, "a slip");
+        }
+    }
+
+    let listed = world.owner.ok(["reports"]);
+    assert!(listed.contains("edited: a threat") && listed.contains("it threatens me"), "{listed}");
+    assert!(!listed.contains("kind words 1") && listed.contains("kind words 2"), "{listed}");
+}

@@ -116,7 +116,7 @@ pub struct Case {
     /// One of the two.
     pub post: Option<ReportedPost>,
     pub ban: Option<Ban>,
-    /// The first 50 reports, or the appeal.
+    /// Up to 50 reports, each reporter's first before anyone's second. Or the appeal.
     pub claims: Vec<Statement>,
     pub reporters: usize,
     /// The last 50, the oldest first.
@@ -133,7 +133,7 @@ pub struct ReportedPost {
     /// Where it was written, in words.
     pub place: String,
     pub direct: bool,
-    /// What its author is proven to have written: the post, and then up to 8 edits.
+    /// What its author is proven to have written: the post, and then up to 8 edits from each reporter.
     pub versions: Vec<Version>,
     /// A reporter says that there was a version which is not among those.
     pub unproven: bool,
