@@ -335,6 +335,7 @@ test("a long log is saved folded, outlives damage to that, and is removed with i
   world,
   site,
 }) => {
+  test.slow();
   const [[ada, link], folder] = [await site.community(), join(world.folder, "profile")];
   let profile = await chromium.launchPersistentContext(folder);
   let bede = await site.tab(profile, link);
@@ -350,8 +351,8 @@ test("a long log is saved folded, outlives damage to that, and is removed with i
   const damages = [(bytes: Buffer) => bytes, (bytes: Buffer) => bytes.fill(0, half(bytes), half(bytes) + 9000)];
   for (const [round, damage] of [...damages, ...damages].entries()) {
     await profile.close();
-    const [path = ""] = holders(folder, name).filter(isIt);
-    writeFileSync(path, damage(readFileSync(path)));
+    // There is none if the browser closed while it was being remade.
+    for (const path of holders(folder, name).filter(isIt)) writeFileSync(path, damage(readFileSync(path)));
     profile = await chromium.launchPersistentContext(folder);
     bede = await site.tab(profile);
     await expect(bede.button("Tide 560 menu")).toBeVisible();

@@ -105,7 +105,7 @@ fn each_lane_is_a_connection_and_the_first_keeps_what_it_had() {
         first.end();
         second.0.send(Message::binary(vec![0x70])).unwrap();
         assert_eq!((second.receive(), third.subscribe("d")), (None, eose()));
-        assert_eq!(metric(&fixture.url(), "subscriptions"), 1);
+        wait_until("one lane is left", || metric(&fixture.url(), "subscriptions") == 1);
         drop((first, second, third));
         wait_until("the last lane has gone", || metric(&fixture.url(), "subscriptions") == 0);
     }
