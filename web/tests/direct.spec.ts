@@ -82,7 +82,7 @@ test("a blocked member and a banned one get no more through, and staff have no p
   await ada.say("Please stop");
   const { channel, post } = await dm(xan, ada, "Never");
   await ada.actOn("Never", "More");
-  await expect(ada.page.getByRole("menuitem")).toHaveText(["Copy text", "Copy link", "About the author"]);
+  await expect(ada.page.getByRole("menuitem")).toHaveText(["Copy text", "Copy link", "About the author", "Report"]);
   await ada.page.keyboard.press("Escape");
   await expect(ada.bot.call("removePost", { author: xan.key, post })).rejects.toThrow("no powers");
   await expect(bede.bot.call("send", { channel, text: "Me too", mentions: [] })).rejects.toThrow("no such channel");
