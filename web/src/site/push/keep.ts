@@ -81,13 +81,15 @@ async function bringUpToDate() {
   if (!isOn() && !(await caches.has(PUSHES))) return;
   const plan = await readPlan();
   const isReady = account?.state === "ready";
+  // A lock can follow a new passphrase before this has run, and then only the locked page is left to delete the keys.
+  const isProtected = isReady ? account.protected : account?.state === "locked";
   const isOver = (id: string) =>
     !isOn() ||
     account?.state === "absent" ||
     (isReady && ![...account.communities, ...account.unopenedIds].includes(id)) ||
     OUTSIDE.includes(seats[id]?.community.membership ?? "");
   for (const [id, { watchers }] of Object.entries(plan)) {
-    if (isOver(id) || (isReady && account.protected)) await write(`briefing/${id}`);
+    if (isOver(id) || isProtected) await write(`briefing/${id}`);
     if (!isOver(id)) continue;
     delete plan[id];
     await savePlan(plan);
