@@ -116,3 +116,6 @@ With `RESUME=1` they keep them. An earlier build ran 290 of them so, and three f
 Anyone can write among rotations, and every relay sends those whole. So a start from a stored position had each relay replay a stranger's junk until the client could pause it: 3.3 MB in `stranger_floods`, against a limit of 1 MB.
 That plot stops its returner so soon that she has a position only on a slow machine, and so it passed at first. With 45 s more before she stops, it failed.
 The feed now resumes by ids for its first five seconds, and the same run takes 0.58 MB. A rotation that the staff's stream also brings is not fetched again, and an opening has as many round trips as before.
+
+That was not enough. In `banned_floods_refilled` the returner still took 1.2 to 1.5 MB, of which 0.39 were fetches of those ids. **A wrong guess** was that the fetches were too large: one at a time, they came to 0.54 MB.
+So a relay that names more than eight missing rotations is now read as if there were no position, which takes only the newest. Four runs then took 0.68 to 0.75 MB.

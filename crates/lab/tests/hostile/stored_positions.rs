@@ -10,6 +10,7 @@ use folkmoot_protocol::message::Body;
 
 use crate::costs::{MODERATORS, in_a_wave, sign, strangers};
 use crate::false_marks::ticks_until_yul_sends;
+use crate::flooder::Flooder;
 use crate::moot::*;
 use crate::moves::stop;
 use crate::witnesses::{restart, sealed_under, stop_everyone, wipe};
@@ -198,4 +199,21 @@ fn a_rotation_that_only_a_member_has_passed_on_is_had_before_a_send() {
     moot.wait(100);
     ticks_until_yul_sends(&mut moot);
     assert_eq!((resumed(&moot), sealed_under(&moot, YUL)), (8, vec![rotation.id()]));
+}
+
+#[test]
+fn junk_among_the_rotations_of_an_absence_costs_little_more_than_without_a_position() {
+    let [with, without] = [true, false].map(|has_positions| {
+        let mut moot = asleep();
+        let address = moot.address.control.address(folkmoot_protocol::wire::Place::Rotations);
+        Flooder::at(&mut moot, vec![address], None).flood(&mut moot, 10, YUL);
+        moot.resumes = has_positions;
+        let before = moot.members[YUL].received_bytes;
+        moot.restart_with_records(YUL);
+        moot.wait(10);
+        assert_eq!(moot.members[YUL].client.status().hold, None);
+        assert_eq!(resumed(&moot), if has_positions { 8 } else { 0 });
+        moot.members[YUL].received_bytes - before
+    });
+    assert!(with <= without + 50_000, "{with} bytes against {without}");
 }
