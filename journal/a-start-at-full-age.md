@@ -45,6 +45,56 @@ The app describes only the people on the screen, and lists all members when a pa
 No question to a fold can fail, so a lost page is made again from the stored log. If any row of that was damaged too, the program stopped.
 Stopping only that community would take unwinding, which a browser's module lacks. But the sound pages hold the events as well, so the rows are now mended from those.
 
+## A channel that was never read
+
+With the above, `moot status` was fast, and the app's first send still took 3.6 to 4.4 s and 280 MB. Only measuring through the app showed it.
+A look for unread posts derived the write keys of all epochs since the oldest read mark before it asked anything, and a founding member's marks are three years old. It now derives those of one address as it asks about it: 0.8 s and 77 MB.
+
+## The figures
+
+The line has 100 ms and 9 Mbit/s, and one relay stands behind all eight addresses. The machine's load was 40 to 260 on 32 cores, so waits are upper bounds. Each range is of two to five runs.
+a0c9632e cannot send in the old past's format. It ran earlier, not in turns, on a past of 100,000 bans and 2,000 epochs, which is easier for it.
+
+| | a0c9632e | Young | Old | Goal | Floor |
+| --- | --- | --- | --- | --- | --- |
+| `moot status`, processor and memory | 1.8 to 2.1 s, 198 MB | 0.07 s, 54 MB | 0.10 s, 62 MB | As young | 23 MB, without a community |
+| The same for the owner | 2.0 to 2.3 s, 225 MB | 0.13 s, 60 MB | 0.28 s, 76 MB | | |
+| `moot app`, until the channels show | 3.9 to 8.5 s | 0.13 to 0.27 s | 0.14 to 0.22 s | 0.5 s | |
+| Until a message is saved | 5.3 to 7.2 s | 0.77 to 0.88 s | 0.79 to 0.84 s | 1 s | 0.5 s, in five round trips |
+| The same after a rotation | 6.3 to 9.7 s | 0.89 to 0.93 s | 0.92 to 0.96 s | | |
+| Bytes until then, both ways | 390 to 470 KB | 65 to 117 KB | 73 to 225 KB | 30 KB, **missed** | 24 KB in the simulator |
+| `moot send` | 5.2 to 6.0 s | 0.8 s | 1.2 to 1.5 s | | 0.5 s |
+| A rotation in the app, beyond a rest | 170 to 230 ms | In the noise of 10 ms | Not told apart from a rest | 1 ms, **not shown** | 0.2 ms |
+| Chromium, until stored messages show | Not run | 2.0 to 2.2 s | 2.1 to 2.8 s | 0.5 s, **missed** | |
+| Until a message is saved | Not run | 2.6 to 3.0 s | 3.0 to 4.9 s | 1 s, **missed** | 0.5 s |
+| Its worker's processor time | | 0.9 to 1.0 s | 1.0 to 1.3 s | | |
+| Saved, with a quarter of the processor | | 11 to 15 s | 12 to 15 s | | |
+| Sockets of ten communities | 80 | 8, or 80 apart | | 8 | 8 |
+
+The browser no longer depends on age, but a second of its worker's time does not either, and is not traced. The app's bytes include the relays' documents, and looks that had begun by then.
+An opening after a day, and a rest at three messages a second, were not measured.
+
+At the old age most commands take a member 0.1 to 0.3 s of processor time, and the owner 0.3 to 0.6 s. These take longer:
+
+| | Processor, memory | Why |
+| --- | --- | --- |
+| The first start of a new release | 7 s, 535 MB | It folds the whole log again |
+| `log --since`, `log --void` | 2.8 s, 255 MB | They go through the log |
+| `members`, and with `--joined-after` | 1.0 and 1.5 s, 190 MB | 40,000 names |
+| `ban`, `kick`, `rotate`, `demote` | 1.0 to 1.4 s, 110 MB | The forest is loaded. It is the same when young |
+
+## A trial: resuming the keys
+
+[The patch](trials/resuming-the-keys.patch) resumes the stream of key pieces at the stored position. In the simulator, opening after a rotation then takes 7 round trips and 31 KB, where it took 9 and 30.
+A relay that still has them in memory should make that 5. It has not landed, since anyone can write there, and resuming the rotations had just let a returner download 1.4 MB of junk. It was not run against those floods.
+
+## What still grows
+
+- **A look at channels that were never read** names all their addresses. With 1,200 of them, mostly empty, a founding member's new device sent 22 MB in a minute before it fell quiet.
+- A page names every address that its channel has had. A device's first page lists all former staff.
+- Staff decode all earlier request keys and listen to up to 900 former staff. A steward's spot checks name them all.
+- With a void rotation, `stranded_epochs` and `keepers::kept` go through all rotations.
+
 ## Wrong guesses
 
 - **The fold's pages were the cost.** They were a twentieth of it. The rest was above the fold, and hidden because the ageing test had no former staff and did not restart anyone.
