@@ -108,11 +108,15 @@ pub async fn follow_link(session: &Session<'_>, link: MessageLink) -> Result<Pos
         super::direct::until_all_known(session).await?;
     }
     let patience = session.patience();
-    let found =
-        session.community.fetch_posts(channel, vec![(post.id, post.second())], || sleep(patience));
-    found
-        .await?
-        .0
-        .pop()
-        .context("that message is hidden, is not yours to read, or could not be fetched")
+    let fetch = || {
+        session.community.fetch_posts(channel, vec![(post.id, post.second())], || sleep(patience))
+    };
+    let was_provisional = session.community.latest_view().await?.is_provisional();
+    let mut found = fetch().await?.0.pop();
+    // It may be from before the checkpoint.
+    if found.is_none() && was_provisional {
+        super::checkpoints::require_whole_log(session).await?;
+        found = fetch().await?.0.pop();
+    }
+    found.context("that message is hidden, is not yours to read, or could not be fetched")
 }

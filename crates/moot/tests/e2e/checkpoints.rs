@@ -8,7 +8,7 @@ use crate::harness::{Kind, World, agree};
 fn a_newcomer_joins_from_a_checkpoint_sends_and_verifies() {
     let world = World::on(Kind::Ours, 3);
     let (olive, [ana, xan]) = (&world.owner, world.admit(["ana", "xan"]));
-    ana.say("long ago");
+    let link = ana.field(["link", &ana.say("long ago")], "link");
     olive.ok(["ban", "xan"]);
     // A log that fits the first search may be there before the checkpoint, which is then of no use.
     let strangers = Vec::from_iter((1..=40_000).map(|number| format!("{number:064x}")));
@@ -36,6 +36,10 @@ fn a_newcomer_joins_from_a_checkpoint_sends_and_verifies() {
     assert_eq!(pia.status()["verification"]["state"], "pending");
     assert_eq!(pia.roster(), olive.roster());
     xan.fails(["send", "general", "let me in"], "banned");
+
+    // So does a link to an earlier message.
+    let [qia] = world.admit(["qia"]);
+    assert_eq!(qia.list(["thread", &link], "text"), ["long ago"]);
 
     olive.ok(["checkpoints", "off"]);
     let [ria] = world.admit(["ria"]);

@@ -47,9 +47,11 @@ impl Authority {
     }
 
     pub(crate) fn rotations_moment(&self, scope: Scope) -> RotationsMoment {
+        let sum = self.lookups.rotations.get(&scope).map(|&(_, sum)| sum).unwrap_or_default();
         RotationsMoment {
             placed: self.rotation_count(scope),
-            sum: self.lookups.rotations.get(&scope).map(|&(_, sum)| sum).unwrap_or_default(),
+            // The whole fold does not go on from a provisional one, even if they have the same rotations.
+            sum: self.base().map_or(sum, |base| sum.with(base, 1)),
             void: self.void_rotations(scope).map(|rotation| rotation.event.id()).collect(),
         }
     }

@@ -5,8 +5,9 @@ use folkmoot_client::{
     StaffCommand, Verification,
 };
 use folkmoot_protocol::control::{Field, Permissions, Rank};
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::message::Body;
+use folkmoot_session::audit;
 
 use super::Warranted;
 use crate::direct::{dm, got};
@@ -84,6 +85,60 @@ fn she_reads_names_at_once_and_is_told_of_the_history_that_she_lacks() {
         verify(&mut it, nia);
         assert!(!page(&mut it.moot, nia) && it.moot.shown(nia).contains(&"long ago"));
     }
+}
+
+/// A newcomer on a checkpoint that has every rotation of the log: the genesis, perhaps a renewal, and the base. Yul said "long ago"
+/// in the epoch before the base, which is given too.
+fn after_few_rotations(is_renewed: bool) -> (Warranted, usize, EventId) {
+    let mut moot = Moot::on(8, true);
+    if is_renewed {
+        moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+        moot.wait(60);
+    }
+    moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("long ago") });
+    moot.wait(5);
+    let mut it = Warranted { invite: moot.invite(), moot };
+    it.warrant(true);
+    let earlier = it.moot.epoch();
+    it.vouch(OWNER);
+    let nia = join(&mut it);
+    (it, nia, earlier)
+}
+
+#[test]
+fn she_gets_the_earlier_history_though_the_log_has_no_rotation_that_the_checkpoint_lacked() {
+    let found = [false, true].map(|is_renewed| {
+        let (mut it, nia, _) = after_few_rotations(is_renewed);
+        assert!(page(&mut it.moot, nia));
+        verify(&mut it, nia);
+        !page(&mut it.moot, nia) && it.moot.shown(nia).contains(&"long ago")
+    });
+    assert_eq!(found, [true; 2]);
+}
+
+/// A checkpoint does not say which of its posts were removed.
+#[test]
+fn she_opens_no_earlier_epoch_though_the_checkpoint_has_its_rotation() {
+    let opened = [false, true].map(|is_renewed| {
+        let (mut it, nia, earlier) = after_few_rotations(is_renewed);
+        it.assert_talks(nia);
+        let [hers, yuls] = [nia, YUL].map(|member| it.moot.members[member].client.view());
+        assert_eq!((hers.name(), hers.channels()), (yuls.name(), yuls.channels()));
+        hers.keyring().secret(earlier).is_some()
+    });
+    assert_eq!(opened, [false; 2]);
+}
+
+#[test]
+fn her_audit_log_has_no_entry_that_nobody_signed() {
+    let mut it = vouched(true, |_| ());
+    let nia = join(&mut it);
+    let [hers, owners] = [nia, OWNER].map(|member| {
+        let view = it.moot.members[member].client.view();
+        let entries = audit::entries(&view, &audit::Filter::default(), 0, usize::MAX);
+        Vec::from_iter(entries.into_iter().map(|entry| (entry.id, entry.at, entry.kind)))
+    });
+    assert!(!hers.is_empty() && hers.iter().all(|entry| owners.contains(entry)), "{hers:?}");
 }
 
 #[test]
