@@ -17,7 +17,7 @@ The first guess at the second was that links between text keys led past the base
 
 ## Open
 
-- **After a change of relays, newcomers may read the whole log for a while.** Run a steward, give `checkpoints on` and then `relays add URL`, and join once a minute. ADDRESULT
+- **After a change of relays, newcomers may read the whole log for a while.** Run a steward, give `checkpoints on` and then `relays add URL`, and join once a minute. None of the 13 who joined in the next 12 minutes began from a checkpoint, though the one before did.
   The warrant names the new list, so newcomers refuse the old offer. By the code, the steward then keeps to its hour between two offers. After `relays set` a new one came within 25 s in one run, and not within 75 s in another. `moot checkpoints on` makes one at once.
 - **The app does not say why a link to an earlier post fails.** The API's `post` drops the reason, and the screen says "That message is hidden, or could not be fetched". This was read in the code, and not played.
 - **`@name` mentions nobody** if that member joined before the base and none of her posts is stored. The command warns, and sends all the same. The reference says so, but the command could verify first, as `dm` does.
