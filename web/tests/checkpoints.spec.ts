@@ -1,11 +1,12 @@
 // The owner turns checkpoints on, and a newcomer talks before her app has checked the history.
 
 import { randomBytes } from "node:crypto";
-import { expect, invite, test } from "./world.ts";
+import { expect, invite, type Member, test } from "./world.ts";
 
 const UNCHECKED = "Your app has not checked this community’s history yet";
 
 test("a newcomer begins from a checkpoint, is told so, and checks it", async ({ world }) => {
+  test.slow();
   const [olive, ana] = await world.community("Olive", "Ana");
   await ana.say("Said long ago");
   await expect(olive.post("Said long ago")).toBeVisible();
@@ -20,19 +21,31 @@ test("a newcomer begins from a checkpoint, is told so, and checks it", async ({ 
   await olive.menu("Trust");
   await expect(olive.button("Turn off")).toBeVisible();
   // The first checkpoint may wait for the rotation that those bans are gathered into, which outlasts the call.
-  await expect.poll(async () => (await olive.bot.call("setCheckpoints", { on: true })).saved).toBe(true);
+  const isSaved = async () => (await olive.bot.call("setCheckpoints", { on: true })).saved;
+  // A newcomer also reads the log, and takes no checkpoint whose base she already has. Then another comes.
+  const arrive = async (triesLeft: number): Promise<Member> => {
+    await expect.poll(isSaved, { timeout: 180_000 }).toBe(true);
+    const nia = await world.newcomer();
+    await nia.bot.call("start", { name: "Nia" });
+    await nia.bot.call("join", { link: await invite(olive.bot) });
+    await expect.poll(() => nia.bot.community?.membership).toBe("member");
+    return nia.bot.community?.checkpoint || triesLeft === 0 ? nia : arrive(triesLeft - 1);
+  };
 
-  const nia = await world.newcomer();
-  await nia.bot.call("start", { name: "Nia" });
-  await nia.bot.call("join", { link: await invite(olive.bot) });
+  const nia = await arrive(4);
   await expect(nia.text(UNCHECKED)).toBeVisible();
   await expect(nia.text("This list is partial")).toBeVisible();
   await nia.say("Hello");
   await expect(ana.post("Hello")).toBeVisible();
-  await nia.inspect("checkpoints-newcomer");
+  // After a minute her app checks unasked. Inspecting is slow, so it is done at the end, on a copy of this screen.
+  const unchecked = await nia.page.evaluateHandle(() => document.body.cloneNode(true));
 
   await nia.button("Check it now").click();
   await expect(nia.text(UNCHECKED)).toBeHidden();
   await expect(nia.text("This list is partial")).toBeHidden();
   await expect(nia.post("Said long ago")).toBeVisible();
+
+  await unchecked.evaluate((copy) => document.body.replaceWith(copy));
+  await expect(nia.text(UNCHECKED)).toBeVisible();
+  await nia.inspect("checkpoints-newcomer");
 });
