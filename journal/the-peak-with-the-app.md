@@ -1,0 +1,79 @@
+# The peak, with members who run the app
+
+**The question for a machine of 32 idle cores.** Does the whole of Tidewater keep its promises now that the lab's members watch for unread posts and keep their fold in pages,
+and where do its cores and its slowest 1% go?
+
+The machines that we were lent had three generations of AMD EPYC, called Zen 3, 4 and 5 here. Zen 3 lacks the instructions that [the comb](signature-cost.md#known-signers) needs. Compare runs only within one kind.
+
+## It could not be played at all
+
+| Build | Load | Machine | Outcome |
+| --- | --- | --- | --- |
+| 8796cc6a, without link-time optimisation | Tidewater | Zen 4 | Every core busy from the first second. Stopped after 55 s, with 61 of 64 GB used |
+| The same | 3,000 connected | Zen 4 | 55 GB. Judging the run had not ended after two minutes |
+| With the first and third changes below | `audience-10000` | Zen 5 | Out of memory after 23 s |
+| The same | `audience-5000` | Zen 5 | No recovery in 100 s. It broke `adoption` 12,511 times, `convergence`, `sends_complete` and `delivery`. Nothing wrong was shown |
+| With the first five | Tidewater | Zen 3 | Every core busy. Stopped after 75 s |
+| The same | `audience-5000` | Zen 3 | 27 cores, and 31 once the wave began. The lab then hung |
+| a0c9632e | `audience-5000` | The same Zen 3 | 20.5 cores, p99 258 ms, every promise kept |
+
+The lab does not recover from a long burst, for [a known reason](room-to-spare.md#what-is-left-when-the-cores-run-out): members who fall behind stop sharing work.
+
+## What the profiles showed
+
+Each gain is the code's share of a profile of the whole machine before the change. Those machines were full, which makes everything dearer. The changes were not timed one by one.
+
+| Cause | Its cost | Change |
+| --- | --- | --- |
+| **Marking 1,200 channels took dozens of lists.** A list gives the newest 32 envelopes of 512 addresses, and those come from the few busiest. Each uploads 8 KB and walks the relay's disk | Up to 4.5 cores in the relays' readers, and then 0.6 | [A list of the latest](../docs/reference/feeds.md#alerts) at each address, answered from memory |
+| **Every app saved its fold every few seconds of a wave.** It waited for fewer than 32 events in 3 s, and Tidewater has about 13 a second. A save folds the events again and rewrites most indexes, and all members did so together | 2.7 of the 30 cores | Every ten minutes or 2,000 events, each spread at random |
+| The app built its layout and read all 1,200 marks after every control event and post | A fifth of what those who share nothing used | Only when they may have changed, or once a second |
+| The lab's members did not share the opening of a post for a mark | A signature check for each mark | They do now. This gain is the lab's alone |
+| **All 10,000 had read all 1,200 channels at the instant when the peak began** | 12 million marks, which filled the machine for over 20 s | `start_unread`, below |
+| Each fold parsed the owner's list of relays ten times, for direct messages | 0.45 of the idle members' 3.9 cores, and 0.16 of the readers' | Twice, and not for a ban or a leave |
+| The app counted up to 100 unread posts in each stored channel, to learn whether there was one | 0.4 to 0.6 cores | It counts to one |
+
+The parsing is the one cost that we found of those which [the redesigns added](what-the-redesigns-cost.md#at-the-peak). It is about 3% of the members' time, of the 7 to 10% that they gained.
+
+Two faults were the lab's own. A member's store and its recorder took two locks in opposite orders, and the checker went through all accounts for each unsaved message.
+
+### What they cost
+
+- A start folds the events that were not saved. That is now up to about 3,000 within ten minutes of a wave, where it was 127. At 0.4 ms each in a log of 200,000, it is about a second, once.
+- A purge changes the unread marks up to two seconds later.
+- A look at eight or more channels whose news is not a post takes one more round trip. A relay whose last look was mostly in vain is asked the old way, since three liars otherwise cost more than polling.
+
+## A changed workload
+
+The lab began with every member having read every channel. Tidewater's quietest channel has a post every three seconds, so within seconds each of 10,000 members owed 1,200 marks.
+A mark takes [one envelope](an-open-app-on-the-wire.md#the-floor), which makes 6.7 GB and 12 million deliveries: twenty seconds of the whole peak, on top of the peak.
+
+| Option | |
+| --- | --- |
+| Make a mark cheaper | Done as far as its floor in bytes. It still costs about a delivery |
+| Mark without opening | It would mark channels for reactions and junk |
+| Spread each member's marks over a minute | Everyone who returns would wait that long, to serve a moment that no community has |
+| **Start members as they are a minute into a peak** | Chosen. Those who are online at the start already have their marks. Joiners, returners and those who leave a channel still pay |
+
+So Tidewater's files now say `start_unread = true`. **That is an easier start than the one that failed,** and still more work than a0c9632e's members did, who had no marks.
+The old start remains as `make bench ONLY=all-read`, with 3,000 connected. It has not been played since the last changes.
+
+## A member's disk
+
+A delivery was to write a third of its 4.5 KB. **That is not done.** These are the bytes for one message in a model of the archive's table and indexes: Python's SQLite, commits of 12, ten uneven channels.
+
+| Pages | To the log | With the timeline's index filled once a second | To the database |
+| --- | --- | --- | --- |
+| 2 KB, as now | 3,090 to 3,630 | 1,720 to 2,260 | 310 |
+| 1 KB | 2,010 to 2,490 | 1,250 to 1,740 | 330 |
+| 512 bytes | 1,450 to 1,880 | 1,030 to 1,460 | 360 |
+
+The ranges are for ids that sort by the millisecond and by the second. Ours sort by 64 ms. The floor is the row twice, about 620 bytes.
+
+We had guessed that a commit dirties one page for each channel. It dirties 18 to 21, since each split rewrites the page's neighbours and its parent. Smaller pages split more often, so half the size saves a third and takes 30% more writes.
+A late index must be filled before every read of a dozen queries. Only fewer commits come near the floor, and a post would then be shown before it is stored, and twice after a kill.
+
+## Wrong guesses
+
+- That the memory was huge pages. Without them it was a quarter less at the start, and grew as fast. It was 70 MB for each member who shares nothing, about 1 MB of marks for each of the others, and backlogs.
+- That the marks were the only cause. With 5,000 connected the machine stayed full long after them.
