@@ -16,6 +16,9 @@ The machines that we were lent had three generations of AMD EPYC, called Zen 3, 
 | With the first five | Tidewater | Zen 3 | Every core busy. Stopped after 75 s |
 | The same | `audience-5000` | Zen 3 | 27 cores, and 31 once the wave began. The lab then hung |
 | a0c9632e | `audience-5000` | The same Zen 3 | 20.5 cores, p99 258 ms, every promise kept |
+| dfc09089, with all the changes | Tidewater, without huge pages | Zen 4 | 23 to 26 cores, and 29 to 30 in the raid. We stopped it after 57 s, to give the machine back |
+| The same | `audience-10000` | The same Zen 4 | 29 to 31 cores. **Out of memory after 70 s** |
+| a0c9632e | `audience-10000` | The same Zen 4 | 22.8 cores, 39 GB, p99 426 ms, every promise kept |
 
 The lab does not recover from a long burst, for [a known reason](room-to-spare.md#what-is-left-when-the-cores-run-out): members who fall behind stop sharing work.
 
@@ -42,6 +45,35 @@ Two faults were the lab's own. A member's store and its recorder took two locks 
 - A start folds the events that were not saved. That is now up to about 3,000 within ten minutes of a wave, where it was 127. At 0.4 ms each in a log of 200,000, it is about a second, once.
 - A purge changes the unread marks up to two seconds later.
 - A look at eight or more channels whose news is not a post takes one more round trip. A relay whose last look was mostly in vain is asked the old way, since three liars otherwise cost more than polling.
+
+## What is left, beside a0c9632e
+
+These are cores in the first 20 s of `audience-10000`, from one profile of each build on one machine. a0c9632e's members run no app and keep no marks, so this is not the same work.
+
+| Threads | a0c9632e | dfc09089 | The largest parts now |
+| --- | --- | --- | --- |
+| Readers who share work | 7.4 | 7.8 | Nothing stands out |
+| Members who share nothing | 2.0 | 4.8 | Authors' signatures 1.1, the app's state 0.4 |
+| The blocking threads of their stores | 0.1 or less | 1.1 | Reading the marks 0.55, the roster 0.15 to 0.8 |
+| Their writers of messages | 0.7 | 1.3 | |
+| Idle members | 2.2 | 3.5 | Turns, and asking relays |
+| Relays' connections | 4.5 | 4.9 | Sending |
+| **The machine** | **22.3** | **29.4** | |
+
+So the relays and the readers are nearly where they were. Of the 7 cores more, 4.4 are the few hundred members who now run the whole app.
+Memory grows by 400 MB a second, against 160. Without huge pages Tidewater's grew by 140. Most of the new page faults come from growing the list of 1,200 marks, on whichever thread reads it. That this is what stays is a guess.
+
+Smaller costs that we saw and left:
+
+| | Cores |
+| --- | --- |
+| Judging posts by the filters | 0.44 |
+| `newcomers::follow_half_done` goes through all 40,000 members at each join | 0.15 |
+| The app's summary works out who still reads, each time | 0.12 |
+| `Extent::estimate` takes 32,768 hashes for each sample | 0.08 to 0.2 |
+| `find_former_stores` runs after every fold, and not only after an edit | 0.09 |
+
+**Floors.** A rotation's cryptography is about 0.2 ms for a member, and an idle member spent 2.4 to 3 ms on Zen 3. A reader who shares work spends about 14 µs on a delivery, where [the program with no logic](where-the-time-goes.md#how-long-it-took-beside-the-limit) spends 5. A send's floor was not worked out.
 
 ## A changed workload
 
@@ -75,5 +107,5 @@ A late index must be filled before every read of a dozen queries. Only fewer com
 
 ## Wrong guesses
 
-- That the memory was huge pages. Without them it was a quarter less at the start, and grew as fast. It was 70 MB for each member who shares nothing, about 1 MB of marks for each of the others, and backlogs.
+- That the memory was huge pages. Before the changes it was a quarter less without them at the start, and grew as fast. It was 70 MB for each member who shares nothing, about 1 MB of marks for each of the others, and backlogs.
 - That the marks were the only cause. With 5,000 connected the machine stayed full long after them.

@@ -4,6 +4,8 @@ The whole of Tidewater on a0c9632e, before any speed work: 14,000 members played
 
     scripts/where_time_goes.py target/release/moot-lab scenarios/tidewater.toml report.json --seed 6001
 
+[Later runs](the-peak-with-the-app.md) have members who run the app.
+
 It is one run, on an otherwise idle virtual machine of 32 AMD EPYC cores, whose host withheld 0.1 of a core. Every promise and limit held.
 The load is at full size, but the members and relays are threads and processes of that one machine, so "machines" below means members. Waits are of the members who share nothing.
 
