@@ -69,6 +69,23 @@ In the relays, at 10,000 connected, signatures went from 1.0 cores to 0.35. A th
 
 A third of what is left is the one inversion, in `crypto-bigint`. That of libsecp256k1 takes a third as long, but cannot be called. We did not think 2.5 µs worth more arithmetic of our own.
 
+## Are our own 760 lines worth keeping?
+
+The rule was to use libsecp256k1 alone unless ours saves a tenth of a member's or a relay's time. **Both parts stay.** These are the processor seconds of a first join, in two runs each on a busy machine.
+
+| The comb and batches | The comb alone | Batches alone | libsecp256k1 alone |
+| --- | --- | --- | --- |
+| 0.86, 0.91 | 0.84, 0.76 | 0.81, 0.97 | 1.22, 1.31 |
+
+Either saves about 30% of a join, and the second adds nothing. Batches are for browsers and processors without IFMA. The comb is for chat, which batches do not serve.
+
+| Signatures, in cores, at the peak | Without the comb, on Zen 3 | With it, on Zen 4 |
+| --- | --- | --- |
+| Relays' connections | 1.44 of 5.07 | 0.52 of 4.66 |
+| Members who share nothing | 1.95 of 4.46 | 0.72 of 3.49 |
+
+Those are profiles of two kinds of processor, so some of the gain is the processor's. The comb was not switched off on one machine at that size.
+
 ## An independent review of the comb
 
 A model that wrote none of it worked through `feeds/src/verify` by reading, and found no input on which it differs from libsecp256k1. That is no audit.
