@@ -26,11 +26,11 @@ impl Plot {
             let hidden = Vec::from_iter(MODERATORS.end..MODERATORS.end + 2);
             let deed =
                 if kind == Checkpoints::Absent { Deed::OfferInPart } else { Deed::Lie(hidden) };
-            self.deed(-4 * SECOND, OWNER, Deed::Rotate { private: false });
-            self.deed(-SECOND, BAD_VOUCHER, deed);
+            self.deed(-8 * SECOND, OWNER, Deed::Rotate { private: false });
+            self.deed(-6 * SECOND, BAD_VOUCHER, deed);
         }
         if kind == Checkpoints::Removed {
-            self.deed(-SECOND, OWNER, Deed::Demote(BAD_VOUCHER));
+            self.deed(-5 * SECOND, OWNER, Deed::Demote(BAD_VOUCHER));
         }
         self
     }

@@ -1,6 +1,8 @@
 //! The checker can fail. Each test takes the tape of a run that kept every promise, alters it to what a broken client
 //! or relay would have left, and requires that promise to be reported.
 
+mod checkpoints;
+
 use std::sync::{Arc, LazyLock};
 
 use folkmoot_check::{Promise, Reach, Report, SECOND, Start, Time};
