@@ -108,6 +108,18 @@ impl Dig {
         self.checked_until = checked_until;
     }
 
+    /// The Unix second before which a start need not look for the staff's newest events. A quiet owner's may be years old, and each
+    /// relay would go through the whole log to find them. Staff do look, and a steward cites what it finds.
+    pub fn known_until(&self, core: &Core, fold: &Fold) -> u64 {
+        let authority = &fold.authority;
+        if rules::is_staff(authority, core.key()) || core.has_small_quorum() {
+            return 0;
+        }
+        let base = authority.base().and_then(|base| authority.event(base));
+        let checked_until = base.map_or(self.checked_until, |base| base.at());
+        checked_until.min(core.io.unix_s()).saturating_sub(LATE_CONTROL_S)
+    }
+
     /// The relays whose streams have left control events unread that no dig has made up for.
     pub fn incomplete(&self) -> RelaySet {
         self.incomplete
