@@ -46,6 +46,8 @@ pub const LONGEST_ROSTER_REST: Duration = Duration::from_secs(3);
 
 /// Messages fetched from the relays at a time: a few pages, so that most pages need no round trip.
 pub const HISTORY_BATCH: usize = 200;
+/// The same on opening a channel. In a quiet one each message has a key of its own, which takes 13 KB among 40,000 members.
+pub const FIRST_HISTORY_BATCH: usize = 64;
 
 /// How long a page waits for one fetch from the relays before giving what this device has. A late relay can add 8 s to each.
 pub const HISTORY_PATIENCE: Duration = Duration::from_secs(12);
