@@ -1,23 +1,23 @@
 //! What each member has on disk when a run begins: the log up to some epoch, and the keys gathered by then.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use folkmoot_client::{Client, Setup, Write, keyring_writes, progress_writes};
+use folkmoot_client::{Write, keyring_writes, progress_writes};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::Unverified;
-use folkmoot_protocol::crypto::{Secret, SecretKey};
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::keys::{EpochSecret, Keyring, Opening, Piece, PieceName};
-use folkmoot_runtime::driver::{Clock, Storage, SystemClock};
-use folkmoot_runtime::{Sqlite, lab};
+use folkmoot_runtime::lab;
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 
+use super::original::Original;
 use super::{Folder, Past};
 use crate::plan::{MemberNo, Origin, Plan};
 
@@ -33,7 +33,7 @@ pub struct Home {
     /// Its last epoch, its cohorts and any request key, and how far it had read.
     pub records: Vec<Write>,
     /// For a member who shares nothing, a store with the log and the earlier keys.
-    original: Option<PathBuf>,
+    original: Option<Arc<Original>>,
 }
 
 #[derive(Debug)]
@@ -73,10 +73,9 @@ impl Homes {
             let mut earlier_keys = earlier_keys(plan, log, &secrets[..epoch])?;
             let writes = keyring_writes(&mut earlier_keys);
             let is_unshared = |&member: &MemberNo| plan.members[member as usize].unshared;
-            let original = scratch.join(format!("epoch-{epoch}"));
-            if members.iter().any(is_unshared) {
-                make_original(&original, past.address(), log, writes)?;
-            }
+            let folder = scratch.join(format!("epoch-{epoch}"));
+            let make = || Original::make(&folder, past.address(), log, writes).map(Arc::new);
+            let original = members.iter().any(is_unshared).then(make).transpose()?;
             let home = |member: MemberNo| {
                 let me = past.address().member_key(&plan.seed().identity(member));
                 let mut records = own_keys(&me, log, earlier_keys.clone(), last, &pieces)
@@ -84,7 +83,7 @@ impl Homes {
                 let origin = plan.members[member as usize].origin;
                 records.extend(progress_writes(log, past.last_online_ms(origin) / 1000));
                 let (log, earlier_keys) = (log.clone(), earlier_keys.clone());
-                let original = is_unshared(&member).then(|| original.clone());
+                let original = original.clone().filter(|_| is_unshared(&member));
                 Ok((member, Home { log, earlier_keys, records, original }))
             };
             members.into_par_iter().map(home).collect::<anyhow::Result<Vec<_>>>()
@@ -112,41 +111,9 @@ impl Home {
         identity: &SecretKey,
         address: &Address,
     ) -> anyhow::Result<()> {
-        let original = self.original.as_deref().context("this member has no store")?;
-        lab::copy_store(address.community, (original, &maker()), (folder, identity))?;
-        write(folder, identity, address, self.records.iter().cloned())
+        let original = self.original.as_ref().context("this member has no store")?;
+        original.copy_to((folder, identity), address, &self.records)
     }
-}
-
-/// Whose the original stores are.
-fn maker() -> SecretKey {
-    SecretKey::from_seed(&Secret([0; 32]))
-}
-
-fn make_original(
-    folder: &Path,
-    address: &Address,
-    log: &Authority,
-    keys: Vec<Write>,
-) -> anyhow::Result<()> {
-    write(folder, &maker(), address, log.events().cloned().map(Write::Control).chain(keys))?;
-    // A start saves the fold, and brings the archive up to date with it, as a member's earlier ones would have.
-    let (sqlite, saved) = Sqlite::open(folder, &maker(), address, |_| {})?;
-    let setup = Setup { identity: maker(), name: String::new(), seed: [0; 32], steward: false };
-    sqlite.folded(&Client::open(SystemClock::default().now(), setup, address.clone(), saved)?);
-    Ok(sqlite.close()?)
-}
-
-fn write(
-    folder: &Path,
-    identity: &SecretKey,
-    address: &Address,
-    writes: impl IntoIterator<Item = Write>,
-) -> anyhow::Result<()> {
-    let (mut sqlite, _) = Sqlite::open(folder, identity, address, |_| {})?;
-    writes.into_iter().for_each(|write| sqlite.write(write));
-    sqlite.commit();
-    Ok(sqlite.close()?)
 }
 
 /// The log as it stood just after each of these epochs began.

@@ -7,6 +7,7 @@ mod builder;
 mod encoder;
 mod homes;
 mod offers;
+mod original;
 mod past;
 mod schedule;
 #[cfg(test)]

@@ -6,6 +6,7 @@
 use std::path::Path;
 use std::sync::OnceLock;
 
+use folkmoot_client::keyring_record;
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::CommunityId;
 use rusqlite::params;
@@ -20,7 +21,7 @@ pub fn use_one_key_for_folds() {
     FOLD_KEY.get_or_init(|| Secret([0; 32]));
 }
 
-/// Gives a member a copy of a closed store that has no messages. Each is named by its folder and its identity.
+/// Gives a member a copy of a closed store that has no messages, with no record but its keys. Each is named by its folder and its identity.
 pub fn copy_store(
     community: CommunityId,
     (original, maker): (&Path, &SecretKey),
@@ -39,8 +40,9 @@ pub fn copy_store(
 
     let state = StateDatabase::open(folder, community, member)?;
     let (key, transaction) = (state.whereabouts().key, state.database.unchecked_transaction()?);
-    transaction.execute("DELETE FROM records", [])?;
-    records.iter().try_for_each(|record| state.adopt(record))?;
+    transaction.execute_batch("DELETE FROM records; DELETE FROM card; DELETE FROM origin")?;
+    let mut keys = records.iter().filter(|(key, value)| keyring_record(key, value).is_some());
+    keys.try_for_each(|record| state.adopt(record))?;
     for table in ["paged_epochs", "fold_root"] {
         let mut select = transaction.prepare(&format!("SELECT rowid, sealed FROM {table}"))?;
         let mut update =
