@@ -192,11 +192,9 @@ pub fn gains_readers(fold: &Fold, channel: ChannelId, before: &[EventId]) -> boo
     let is_in = |member| keyed_by(scope).all(|scope| authority.is_member(scope, member));
     let gains =
         |member| (is_in(member) || may_read(&of_now, member)) && !may_read(&of_before, member);
-    let is_later = |id| before.iter().any(|&epoch| !authority.in_past(id, epoch));
-    authority.events().any(|event| match event.action() {
-        Action::Admit { members, .. } => {
-            is_later(event.id()) && members.iter().any(|new| gains(new.member))
-        }
-        _ => event.appointee().is_some_and(|to| is_later(event.id()) && gains(to)),
+    let mut later = before.iter().flat_map(|&epoch| authority.events_outside(epoch));
+    later.any(|event| match event.action() {
+        Action::Admit { members, .. } => members.iter().any(|new| gains(new.member)),
+        _ => event.appointee().is_some_and(gains),
     })
 }

@@ -84,7 +84,7 @@ impl Known {
             chain.any(|each| targets.contains(&each.signer()))
         };
         !targets.is_empty()
-            && authority.events().chain(authority.waiting()).any(|event| {
+            && self.candidates(authority).chain(authority.waiting()).any(|event| {
                 (event.action().is_removal() || confirmation::is_needed(event))
                     && !self.includes(authority, event.id())
                     && is_theirs(event)
@@ -102,6 +102,15 @@ impl Known {
         self.own.contains(&event) || self.is_under_heads(authority, event)
     }
 
+    /// At least the placed events that were not known, the last placed first.
+    fn candidates<'a>(
+        &self,
+        authority: &'a Authority,
+    ) -> impl Iterator<Item = &'a Arc<ControlEvent>> + use<'a> {
+        let furthest = self.heads.iter().copied().max_by_key(|&head| authority.offset(head));
+        authority.events_outside(furthest.unwrap_or(authority.community().genesis()))
+    }
+
     fn is_under_heads(&self, authority: &Authority, event: EventId) -> bool {
         self.heads.iter().any(|&head| head == event || authority.in_past(event, head))
     }
@@ -112,7 +121,7 @@ impl Known {
         authority: &'a Authority,
         test: impl Fn(&ControlEvent) -> bool,
     ) -> impl Iterator<Item = &'a ControlEvent> {
-        authority.events().rev().map(AsRef::as_ref).filter(move |event| {
+        self.candidates(authority).map(AsRef::as_ref).filter(move |event| {
             test(event)
                 && authority.event_rank(event.id()).is_some()
                 && !self.includes(authority, event.id())
