@@ -5,7 +5,7 @@ use std::sync::Arc;
 use folkmoot_client::{Command, Event, Outcome, StaffCommand};
 use folkmoot_protocol::authority::{Authority, visits};
 use folkmoot_protocol::control::{Action, Admission, Draft, Permissions, Rank};
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::{Forest, Keyring, Repairs, ScopeRoster};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::Tag;
@@ -251,4 +251,24 @@ fn a_void_rotation_of_long_ago_is_found_by_every_run_that_pages() {
         is_held
     });
     assert_eq!(held_before_paging, [false; 2]);
+}
+
+/// Ann has never rotated, so a search for her last rotation finds no end. Its parent is an event that nobody holds.
+fn rotation_that_waits(moot: &mut Moot) {
+    let log = moot.fold(OWNER);
+    let last = log.rotations(Scope::Community).next_back().unwrap().event.clone();
+    let parents = vec![EventId([7; 32])];
+    let draft = Draft { parents, ..moot.draft(ANN, last.action().clone()) };
+    let event = draft.sign(&moot.secret_key(ANN)).unwrap();
+    let offset = log.offset(last.id()).unwrap();
+    moot.publish(ANN, |publisher, rng| publisher.control(&event, offset, rng));
+    moot.wait(1);
+    assert!(moot.fold(YUL).waiting().any(|waiting| waiting.id() == event.id()));
+}
+
+#[test]
+fn a_rotation_that_waits_costs_a_member_no_more_in_an_old_community() {
+    let [[.., young], [.., old]] =
+        AGES.map(|days| cost_of(&mut aged(days), rotation_that_waits).map(|(visits, _)| visits));
+    assert!(old <= young + SLACK[2].0, "{young}, and then {old}");
 }
