@@ -466,7 +466,8 @@ impl Pass {
         self.agreed = self.page.agreed(self.relays()).filter(|_| may_agree).collect();
         let is_bulk = may_agree && self.is_bulk(core, job);
         self.listed_by_all = is_bulk.then(|| self.page.listed_by(self.relays()).collect());
-        let may_grow = is_bulk && next.is_some() && (self.barren_pages == 0 || job.is_count());
+        let is_copying = self.barren_pages == 0 && job.copied.copies() >= PAGES_GROW_AFTER_COPIES;
+        let may_grow = is_bulk && next.is_some() && (is_copying || job.is_count());
         self.stride.note_page(self.relays_took, may_grow);
         let absent = self.relays() - answered - (failed & holders) - self.page.overflowed;
         if next.is_none() && !(continuing - absent).is_empty() {
