@@ -25,6 +25,8 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Roles without permissions, and losing a role](badges-and-lost-roles.md), and [what an undo leaves](what-an-undo-leaves.md)
 - [One switch of format](one-switch-of-format.md), and [judging old epochs](judging-old-epochs.md)
 - [Batching leaves](batching-leaves.md), [who admits a newcomer](who-admits-a-newcomer.md), and [locking out in one place](locking-out-in-one-place.md)
+- [The fold in pages](the-fold-in-pages.md), [no pass over the past](no-pass-over-the-past.md), and [a start at 200,000 events](a-start-at-full-age.md)
+- [Checkpoints](checkpoints.md), and [what a join of an old community costs](joining-an-old-community.md)
 
 ## Transport
 
@@ -43,6 +45,9 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [What a move owes](what-a-move-owes.md), and [unfinished moves](unfinished-moves.md)
 - [Relays that push on a tick](relays-that-push-on-a-tick.md)
 - [Signature cost](signature-cost.md), [naming sets of authors](naming-sets-of-authors.md), [what the control plane costs](what-the-control-plane-costs.md), and [the same by its profile](the-control-plane-by-its-profile.md)
+- [An open app on the wire](an-open-app-on-the-wire.md): alerts and stored positions
+- [One socket for all of a member's communities](shared-sockets.md)
+- [Copying in bulk](copying-in-bulk.md)
 
 ## The relay
 
@@ -51,6 +56,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [A store proves that it is whole](a-store-proves-itself.md)
 - [Notes outside the folder](notes-outside-the-folder.md), and [asking the owner](the-owner-is-asked.md) after most relays lost data
 - [A relay on several machines](a-relay-on-several-machines.md)
+- [Smaller postings](smaller-postings.md)
 
 ## The client, the command line and the app
 
@@ -75,6 +81,8 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Several devices](several-devices.md)
 - [The app](the-app.md), [one bad post](one-bad-post.md), and [a squatter on its port](a-squatter-on-the-apps-port.md)
 - [Clicks on rows that move](clicks-on-rows-that-move.md)
+- [Reports](reports.md)
+- [Plain screens](plain-screens.md), and [the site's download](the-sites-download.md)
 
 ## Testing and measuring
 
@@ -90,6 +98,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [First runs on several machines](first-runs-on-several-machines.md), and [real faults on many](real-faults-on-many-machines.md)
 - [The peak on many machines](the-peak-on-many-machines.md)
 - [Where the time goes at the peak](where-the-time-goes.md), [what the redesigns cost](what-the-redesigns-cost.md), and [overflow checks in releases](overflow-checks.md)
+- [Members who run the app](members-who-run-the-app.md), [the peak with them](the-peak-with-the-app.md), and [playing Old Harbour whole](old-harbour.md)
 
 ## Bugs and attacks
 
@@ -106,6 +115,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Attacks on the fixes for removal](attacks-on-the-fixes-for-removal.md)
 - [Attacks on the fixes on a device](attacks-on-the-fixes-on-a-device.md)
 - [Attacks on the last fixes](attacks-on-the-last-fixes.md)
+- Attacks [on checkpoints](attacks-on-checkpoints.md), and [on lanes, copies and reports](attacks-on-lanes-copies-and-reports.md)
 - [A review of the last changes](reviewing-the-last-changes.md)
 - [Changed tests, and who checked them](changed-tests.md)
 
@@ -115,13 +125,14 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - Fault scenarios [on the first transport](runs/first-transport.md), and [at 0.1.0](runs/final-runs.md) with the black box and the simulator, and [since](runs/faults.md)
 - [All checks after the bug fixes](runs/after-the-bug-fixes.md), and [after the second fixes](runs/after-the-second-fixes.md)
 - [Overload scenarios](runs/overload.md)
-- [The check of the promises under load](runs/under-load.md)
+- [The check of the promises under load](runs/under-load.md), and [with reports and filters](runs/reports-under-load.md)
 
 ## Code that did not land
 
 Each series names the commit that it applies to with `git am`.
 
-- [Three series](trials/three-series.md): the old community, the remaining bugs, and checkpoints
+- [Pages that name only recent addresses](trials/pages-at-recent-addresses.md), which believed the staff's dates
+- [Resuming the stream of keys](trials/resuming-the-keys.patch), which saves two round trips and was not tried against junk
 - [Pulling chat by its dates](trials/pulling-by-dates.mbox) in a burst, and [excusing the primary for removed authors](trials/removed-authors-and-the-primary.mbox). Neither helped
 - [Holding chat while the log is stale](trials/holding-chat-while-stale.patch), so that [it overtakes no ban](bugs/chat-overtakes-a-ban.md)
 - [Skimming large events](trials/skimming-large-events.mbox) on a thin line, with other changes that have since landed. It cut 30 s to 21, and cost every other join 25 requests
