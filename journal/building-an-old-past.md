@@ -27,6 +27,8 @@ The changes were not timed one by one.
 The rest, 745 s, spreads over all cores. So 32 idle ones should take 138 + 67 + 23 = **about 230 s, which is arithmetic and not a measurement**.
 The builder peaks at 2.1 GB, and a relay's folder is 1.9 GB. Sorting the renewals for each new one is still quadratic, and small.
 
+Measured later on 32 idle cores, in a release build: 413 s, and **283 s** once the builder's small rotations were spread over 8 threads and not 32.
+
 ## Choices
 
 - **Who comes singly.** Those who later go. Letting present members arrive through the years would be truer, but then each would need its own first epoch for the

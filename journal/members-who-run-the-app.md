@@ -56,3 +56,5 @@ of `marks_from` again for each channel. They are now skipped for channels with n
 
 By reading, not by trying. Members who share each have a keyring of their own, of about 10 MB at 40,000 epochs. The checker keeps each event's past
 as a full bitmap, which is 5 GB at 200,000 events, and goes through all rotations to find each one's height.
+
+Both have since been fixed, and the slow returns traced: see [playing it whole](old-harbour.md).
