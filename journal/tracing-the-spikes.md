@@ -12,7 +12,7 @@ or of a relay's thread over 15. Beside it we sampled how long each thread ran an
 | Symptom | Evidence | Cause | Change |
 | --- | --- | --- | --- |
 | The spikes of `demotion-at-peak` | Single turns of 350 to 600 ms, in 30 readers. The one that we followed was in a page of history that nobody had asked for | Just after a follow, a reader did not know how far it had read. One that filters by write key took that for a long absence, reported a gap in every channel 30 s later, and fetched them through the junk | `Heard` keeps that date across a follow |
-| The seconds after a demotion | Idle members went from 1.4 to 6 cores for four seconds, and made 17,000 lists a second | Everyone searched for the void rotations of the demoted at once. Readers also narrowed their filters at once | [Both are spread](../docs/reference/client-policy.md#after-a-demotion) |
+| The seconds after a demotion | Idle members went from 1.4 to 6 cores for four seconds, and made 17,000 lists a second | Everyone searched for the void rotations of the demoted at once. Readers also narrowed their filters at once | [Both are spread](client-policy-in-detail.md#after-a-demotion) |
 | Honest primaries convicted at a rotation | 91 convictions among about 90 readers, with no liar | By reading the code: what a primary listed under the new key, and another relay then delivered, counted as dropped | It counts only as late |
 | 50 lists for each reader at a rotation | The count of requests | A new write key was listed apart for each date on which a channel had been followed | One list |
 | 28 of a busy reader's 78 writes a second | [An earlier count](making-a-shortage-end.md#what-is-left) | Announcements every 250 ms | Once a second under a proven primary: 7 writes, in the pool's model |

@@ -7,7 +7,7 @@ A private channel read as empty after every relay had been replaced beside a ste
 
 **Cause.** Pages, searches for edits, followers and unread marks counted any answer, whatever the store had lost.
 
-**Fix.** `Net::lost_before` says until when a relay has lost data, by its store's date or by what this run has seen. `CopyCheck` goes by it for pages and edits, and `Heard` for followers. Unread marks are kept for one store. [Client policy](../../docs/reference/client-policy.md#gaps) has the rules.
+**Fix.** `Net::lost_before` says until when a relay has lost data, by its store's date or by what this run has seen. `CopyCheck` goes by it for pages and edits, and `Heard` for followers. Unread marks are kept for one store. [Client policy](../client-policy-in-detail.md#gaps) has the rules.
 We did not ask for marks wherever stores are new. Staff believe few marks, and an empty scope has none, so healthy communities would have been incomplete for ever.
 
 **Cost.** One more round trip for an old page, while a relay is down and others have been replaced. A private channel in which nothing was said until every relay had been replaced calls that time lost.

@@ -6,7 +6,7 @@
 
 **Cause.** The event is public, so its signer cannot take it back, and the fold cannot tell which of two concurrent events is the later.
 
-**Fix.** Any device of whoever signed the newer decision signs it again (`staff/overruled.rs`). [Client policy](../../docs/reference/client-policy.md) lists the cases. With a grant go the kicks and bans that its holder made under it.
+**Fix.** Any device of whoever signed the newer decision signs it again (`staff/overruled.rs`). [Client policy](../client-policy-in-detail.md#work-that-has-waited) lists the cases. With a grant go the kicks and bans that its holder made under it.
 Breaking ties by date in the fold would change what stored communities fold to, and does nothing for demotions and bans.
 
 **What is left.** The old decision holds until such a device is online. Another person's old demotion or ban is left standing on purpose: the newer decision was made without knowing its reason, and no program should hand out powers over it.
