@@ -1,7 +1,7 @@
 # Folkmoot: the starting design
 
 This is the design that the project began from, kept as it was because the journal argues with it.
-[protocol.md](../docs/reference/protocol.md) says what was built. [brief.md](../docs/development/brief.md) is the requirement, and [prior-art.md](../docs/development/prior-art.md) the research.
+[protocol.md](../docs/reference/protocol.md) says what was built. [brief.md](../docs/development/brief.md) is the requirement, and [prior-art.md](prior-art.md) the research.
 
 ## 1. The job and its numbers
 
