@@ -1,4 +1,4 @@
-# Workings of the client and the lab
+# Workings of the client, the lab and the protocol
 
 Detail that only someone who changes this code needs. It was moved here to keep the manual short.
 
@@ -487,3 +487,99 @@ With `RESUME=1`, every restarted member of a hostile test keeps her stored posit
 `QUEUE_SEEDS=A..B` plays other seeds of `hostile::queue_at_random`, which gives random work on two devices under kills, copies and wrong clocks.
 `MOVE_SEED=N` plays another seed of `e2e::moved_at_random`, which moves every kind of content under faults.
 `READ_SEEDS=A..B` plays others of `e2e::read_at_random`, which checks every kind of read under faults. `READ_PROGRAM` names another `moot` for its reader, and `READ_UPGRADED_FROM` one that the reader upgrades from.
+
+## Reasons for the protocol's rules
+
+By section of [the protocol](../docs/reference/protocol.md), with a few habits of our own client.
+
+### Encoding
+
+- Three labels keep earlier names: `"door"` and `"door-seal"` belong to the request key, and `"parcel"` to payloads. A label is an input to a hash, so a new spelling would change the keys derived with it.
+
+### Extensions
+
+- Until the switch nobody uses the new formats: earlier programs cannot read those, and take the switch for an action of a [later version](../docs/reference/protocol.md#later-versions).
+
+### Authority
+
+- Ids can be ground, so they break only ties in which either result is safe.
+
+### Successions
+
+- The genesis wraps the founder's secret, so that an heir can open the earlier epochs though no staff are left.
+- By the three rules of the line, a thief's events fall with all that acts under his grants, other staff's stand even if they cite his, and nothing is sent until a rotation follows.
+
+### Private channels
+
+- Rule 4 does not shield from one's own kick from a channel, so that staff can leave.
+
+### Dealt rotations
+
+- A dealt rotation needs only the rotate permission, since its signer learns no key.
+- A member may deal after another's deal. So members mend one another's rubbish, and those missing links.
+- A member may deal after a rotation fell with a term. So those whom a void key left out learn its address.
+
+### Cohorts
+
+- A rotation's secrets derive from its signer's key. So a signer can always reopen their own epochs, and the genesis needs no cohorts at all.
+
+### Pieces
+
+- Ours put all the new cohorts under a route in one piece if they fit; if not, those above the next depth of route, and the rest likewise. At the top "fit" means 6,000 bytes, unless the roster has at most 1,000 members.
+- Pieces are saved before the rotation is signed, so a connected member usually has them when it arrives.
+
+### The header
+
+- The commitment means that everyone who opens an epoch holds the same key. The proof means that the secret was made for this signer and scope, so that a copy of another rotation's header opens nothing.
+
+### Making an epoch
+
+- Rules 3 and 4 say that everyone who knows the cohort is entitled to the new key. Rule 1 is there because an epoch's secret is also delivered to members who are not below it.
+- A cohort that cannot be fetched is not reused, so a rotation is always possible: at worst it makes every cohort anew.
+- A rotation links to earlier text keys. That is usually one link. It also takes in rival epochs, and mends the chain after a rotator who broke it or lacked the keys.
+
+### The request key
+
+- A renewal needs no rotation of its own. Rule 8 calls for a rotation after each ended term, so that one carries it.
+
+### Envelopes
+
+- Readers need not check the Nostr signature, because what counts is signed inside.
+- Nobody shares these keys, so NIP-09 lets nobody delete another's.
+
+### Links and requests
+
+- The earlier checksum of links is only read, since it would let in programs from before attestations.
+- Other requests are sealed to the first request key, so that a steward who lacks the asker's newest rotation can read them.
+
+### Attestations
+
+- A private channel's members all attest on opening an epoch. So an attestation does not show who has written there.
+
+### Write keys
+
+- A sender counts only early acknowledgements once its epoch is replaced. It sealed within 8 s of a sync, so those were in time.
+
+### Comparing relays
+
+- A relay that is slow, makes trouble, or keeps ending pages far sooner than a source needs is put in a comparison of its own, so that it holds up no other.
+- A mark is published last, and on that relay alone. So a wiped disk has no mark, a backup has only marks that were true of it, and a comparison that was interrupted leaves none.
+
+### Tallies
+
+- A tally's address includes its length. So a reader of old history can bound the dates that it asks for.
+- A tally has the date of its end, so it expires after all that it covers.
+
+### Changing relays
+
+- The owner follows a new list once half of the old relays have stored it, so that no majority of them can go on without it.
+- The filling waits for a majority of the old relays, for those could go on saving bans without her.
+- A former relay closes 8 s after it has shown the edit, since from then on no sender counts its acknowledgements.
+- A receipt is signed with a tweaked key, so relays cannot tell whose it is.
+- A private channel is rotated after a change of relays, so a loan shows her nothing later.
+- A deleted or empty channel needs a receipt, since it can be restored and its members added again.
+- So does one whose making is void, since it can be issued again.
+
+### Messages
+
+- Slow mode allows a second post within 3 s, since two devices can race.
