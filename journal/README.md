@@ -4,6 +4,7 @@ Each file records one design decision: the problem and how we knew, the options 
 The project began from [a starting design](starting-design.md), with which many entries argue. What the fixes before 0.1.0 cost is gathered in [one page](what-the-fixes-cost.md).
 Every review, reviewer and tester named here was a language model. "Independent" means that it had not written the code that it examined.
 An entry describes the code as it was then, and may use [older names](../docs/glossary.md). Those under "Replaced" describe mechanisms that are gone.
+What the manual leaves out is in [the workings](workings.md), [client policy in detail](client-policy-in-detail.md), [details behind the reference](details-behind-the-reference.md) and [attacks and their answers](attacks-and-their-answers.md). [Prior art](prior-art.md) says how other systems do it.
 
 ## Authority and keys
 
