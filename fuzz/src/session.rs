@@ -8,7 +8,7 @@ use folkmoot_client::{
     Client, Command, Connection, Event, Frame, InviteTerms, Now, Outcome, Output, Saved, Setting,
     Setup, StaffCommand, Write,
 };
-use folkmoot_feeds::decode;
+use folkmoot_feeds::{copies_as_frames, decode};
 use folkmoot_protocol::control::{Field, Permissions, Rank};
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, Scope};
@@ -127,6 +127,10 @@ impl Session {
                 }
                 Output::Send { frame: Frame::Text(text), .. } => self.send(CLIENT_LINK, &text),
                 Output::Send { frame: Frame::Binary(message), .. } => {
+                    if let Some(copies) = copies_as_frames(&message) {
+                        copies.iter().for_each(|copy| self.send(CLIENT_LINK, copy));
+                        continue;
+                    }
                     for request in decode(&message) {
                         let request = request.expect("the client sends only well-formed records");
                         self.relay.handle_request(self.unix(), CLIENT_LINK, request).unwrap();
