@@ -22,6 +22,50 @@ The machines that we were lent had three generations of AMD EPYC, called Zen 3, 
 
 The lab does not recover from a long burst, for [a known reason](room-to-spare.md#what-is-left-when-the-cores-run-out): members who fall behind stop sharing work.
 
+## The last runs
+
+**The changes below were not enough.** The whole of Tidewater on afcb34e7, without huge pages, on Zen 4 and seed 7002, kept 31 cores busy and ran out of 64 GB after about 150 s of its 400. So it has no verdict, and the 7 deliveries that d9523c8c missed are not traced.
+
+These runs of `audience-5000` took turns on one benchmark machine of 32 EPYC cores, whose generation we did not record. A run is spoiled if the cores waited over 100 s for the host.
+
+| Build | Waited | p50, ms | p99, ms | Cores: members, relays, fronts | Broken |
+| --- | --- | --- | --- | --- | --- |
+| a0c9632e | 2 s | 16 | 74 | 11.0, 4.8, 0.8 | |
+| 9773aafe | 29 s | 909 | **10,617** | 20.8, 5.7, 1.2 | `delivery` 2,024, `adoption` 2,666 |
+| a0c9632e | 404 s, spoiled | 38 | 1,556 | 13.8, 5.6, 1.2 | |
+| 9773aafe | 249 s, spoiled | 1,475 | 12,714 | 20.4, 5.6, 1.2 | `delivery` 13,532, `adoption` 2,874 |
+| a0c9632e | 375 s, spoiled | 26 | 1,130 | 13.8, 5.7, 1.1 | |
+| 9773aafe | 12 s | 360 | **3,539** | 20.1, 5.4, 1.2 | `delivery` 18 |
+
+The broken promises are not traced. The members use nearly twice the processor, and a0c9632e's ran no app. We did not play 9773aafe without the app, which would tell the lab's share from the product's.
+
+### Where the time went
+
+This is the largest load that ends, and not the full size: `audience-5000` on afcb34e7, on Zen 4 without huge pages, seed 7003, in 44 GB. **The host withheld 4.8 cores, and it is the worst run that ended.**
+It broke `adoption` 8,560 times, `convergence` 6,485 and `delivery` 13,256, all by lateness in the cases printed. [The limit](where-the-time-goes.md#how-long-it-took-beside-the-limit) for twice as many members is a p99 of 23 ms on 5.9 cores. This took 37 s on 26.8.
+
+| Wait, in ms | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- |
+| Send to read | 1,180 | 3,539 | 37,224 | Never |
+| A ban, until its target is silent | 410 | 12,583 | 23,069 | 31,457 |
+| A saved rotation, until it is adopted | 0 | 2,777 | 14,910 | 22,132 |
+| A return | 44,730 | 48,135 | 49,355 | 49,355 |
+| A first join | 49,749 | 72,158 | 81,561 | 81,561 |
+
+| Threads, in cores | How many | Computing | In the kernel | Waiting for a core | Waiting for the disk |
+| --- | --- | --- | --- | --- | --- |
+| Members who share nothing | 217 | 4.41 | 0.59 | 61.3 | 0.3 |
+| Their stores | 1,323 | 2.16 | 1.24 | 35.4 | 22.8 |
+| Readers who share work | 25 | 5.01 | 0.69 | 17.2 | 0.3 |
+| Idle members | 27 | 2.84 | 0.50 | 21.0 | 0 |
+| Joiners and returners | 52 | 1.35 | 0.22 | 20.1 | 0.2 |
+| Stewards, and readers who must catch up | 61 | 1.13 | 0.17 | 26.6 | 0 |
+| Relays | 56 | 3.44 | 1.52 | 25.4 | 2.6 |
+| The liars' fronts | 14 | 0.44 | 0.73 | 3.1 | 0.1 |
+
+0.8 cores were idle, and about 210 threads were waiting for one. That is the likeliest reason why the last were last. The members who share nothing take 8.4 cores with their stores, no fewer than with 10,000 connected, so a smaller audience does not make room.
+What stands in the way is their cost: signatures, the app's state, and reading 1,200 marks. Next is to play this build without the app, and then on many machines.
+
 ## What the profiles showed
 
 Each gain is the code's share of a profile of the whole machine before the change. Those machines were full, which makes everything dearer. The changes were not timed one by one.
