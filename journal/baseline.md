@@ -9,7 +9,7 @@ second, and 300 bans. It is no naive version, since it already takes whole event
 
 The baseline and 2c09146 ran alternately on an otherwise idle virtual machine with 32 AMD EPYC cores, in this order, with no
 warm-up runs and no others. Every promise held in all six. Times are from send to read, in ms, for the members that
-[share nothing](../docs/development/lab.md#what-a-member-is). "Withheld" is the CPU-seconds that the machine waited for its host.
+[share nothing](../crates/lab/README.md#what-a-member-is). "Withheld" is the CPU-seconds that the machine waited for its host.
 
 | Commit | p50 | p99 | p99.9 | p99 of the worst 10 s | p99 of all members | Cores: members, relays | Withheld |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Bugs found by simulation
 
-`moot-lab simulate` ([how it works](../docs/development/lab.md#the-simulator)) first ran minutes after the client first compiled. Of 3,000
+`moot-lab simulate` ([how it works](../crates/lab/README.md#the-simulator)) first ran minutes after the client first compiled. Of 3,000
 seeds, 517 failed. None broke secrecy, authority or convergence: the fold and the keys had been tested hard by themselves. The
 bugs were all where the client's parts meet. Some failures were the checker's own, and are in
 [checking-the-promises.md](checking-the-promises.md).

@@ -629,3 +629,133 @@ While the list names former relays:
 - The first two stewards ask each former relay for that edit, and offer it at growing intervals of up to ten minutes. One that lacked it is then sent the newest 2,000 envelopes of the log and keys.
 
 An event that a client republishes from its disk goes to the control address only if it is a head, a current epoch or the list's edit. Any other goes to its event, loose and archive addresses.
+
+## Files
+
+### Transfers
+
+| Step | What a client does |
+| --- | --- |
+| Retention | If all three state a `file_retention`, the file is also offered to the servers that keep files longest |
+| A slow upload | A further server is tried beside one that is 5 s behind 8 KiB a second, or takes over twice as long as the first to finish and a second more than it |
+| Download | `GET /HASH` from the first. The next is tried when one fails, gives anything else, or is 1 s behind 1 MiB a second. Of several that are slow, the furthest goes on |
+| Giving up | A server that is 30 s behind 2 KiB a second, or takes 15 s to begin an answer |
+
+### Changing servers
+
+1. The owner's client uploads a test file to each new server, reads it back and deletes it. No `get` token is ever sent, so a server that wants one fails.
+2. It reads all the history that she can afresh, and gives each file to as many of the new servers as should have it. That includes hidden posts and deleted channels, which an undo can bring back. A server that says that it has a file must give all of it, undamaged. If this fails, nothing changes.
+3. It changes the list, and copies what was posted meanwhile. The list comes with a [flag](../docs/reference/protocol.md#extensions), or before the switch of format ends in a newline. That makes the servers that it replaces **former** ones. They are read after the listed.
+4. A member of each other private channel copies its files, publishes a receipt, and [lends](../docs/reference/protocol.md#changing-relays) the owner its text keys. Her client then checks each file in that channel's notes, and copies what is lacking.
+   Before she retires a server that has a file, one of the copies that stay is her own, since any other's uploader could delete it.
+5. It gives the list again without the flag. That retires them, and only then may they be switched off. Step 4 stops with an error once no receipt has come for 20 s, and can be given again. None is needed if all the old ones say that they hold no files.
+
+A change of relays copies files in the same way before it retires the old ones. If servers are listed, it does not retire a relay that is one of them.
+A file that every old server has lost or altered is counted as lost, and stops nothing, even if a server that stays is out of reach. A server that answers 404 or 200 to everything counts as out of reach. A change is refused if the oldest file is older than any server that stays keeps files, and one that goes keeps more. `--anyway` gives up whatever is owed, with a warning, and a download of such a file fails.
+
+| Files of | Who copies them |
+| --- | --- |
+| Channels of which the owner has every key | The owner, also in a rescue. A running client of hers takes up a change that is unfinished after two minutes |
+| Public channels, if she lacks their early keys or a thief's | One of the staff, with `moot servers copy`. She checks the noted files too |
+| Other private channels | A member who has every key: unasked from 8 s after the change if no other has, or with `moot servers copy` or `moot relays copy`. The owner checks the noted files, and takes any member's word for those from earlier releases |
+| Direct conversations, queued posts and drafts | Their author's devices, and in an open conversation the other member's. A running client does it at once, and a command for up to 5 s at its end |
+
+The last kind holds up no change, since the owner cannot know of it. Those devices ask any server that was ever listed. While one that may have a file is out of reach they keep trying, each command warns, and `moot servers copy` fails. `moot servers copy --anyway` ends that. After a change, each device reads back one copy of each of its conversations' files, and replaces it if none is sound. A command spends up to 5 s on that, and the next goes on from there if the server takes `Range`. `moot servers copy` checks every copy.
+
+### Refilling files
+
+Stewards look after all the files of their channels, by the notes where they cannot read the posts, and other members after their own. Short commands do neither.
+
+| Step | What a client does |
+| --- | --- |
+| Sample | `HEAD /HASH` for the files of the six newest stored posts that have any, and of six at random. The first steward does that every 30 s, the second every 2 minutes, and a member every 4 hours. A first steward who knows too few files fetches history for 2 s first: each time if servers are listed, and otherwise ever less often, down to every 16 minutes |
+| Spot check | One of those files is read back from each server that says it has it: in full up to 256 KiB, and above that its first chunk or now and then all. A server that fails must show every file for the next hour |
+| Start | When a sampled file has too few copies, or a relay has lost its disk. The first eight stewards then go in turn, since the first may lack early keys. A server that is only out of reach starts nothing |
+| Refill | A steward fetches all history, and with it the deletions, and the notes if she lacks some keys. Each file is then copied until three servers say that they have it. That is tried again until it succeeds, also after a restart |
+| Expiry | A server is not given the files of a post that is within a day of the `file_retention` in its NIP-11 document, or older |
+
+## Checkpoints
+
+A voucher's steward reads the manifests every 10 minutes, and when the warrant or the base is affected. It objects to a voucher whose offer its own log does not bear out. Nobody can object to the owner.
+
+| It makes a checkpoint when | But |
+| --- | --- |
+| Newcomers have none that they would take | Each steward leaves 30 s to the one before it |
+| The log has grown by 256 KB since the base | At most hourly |
+| The checkpoint is **spoiled**: sitting staff have signed an event that is dated after the base and cites its past | At most hourly. The steward's log names the signer |
+| The owner turns checkpoints on, or does so again | |
+
+It prefers a base that is a day old, then an hour, a minute and 3 s. It rotates if there is none, and makes nothing during a change of relays. A majority of the relays has the parts before the manifest goes out.
+A browser vouches only as its owner turns checkpoints on, so a community needs `moot` running for one of its vouchers.
+
+| Question | When it is asked |
+| --- | --- |
+| The founder's newest 4 warrants, or an heir's once a succession is known | Beside the first search for packs, so a community without checkpoints waits for nothing. A warrant stops that search |
+| The genesis, the successions, and the vouchers' newest 8 manifests | On the first warrant. If there are 8, manifests are asked for again without those who signed them |
+| The parts | Once a quorum has answered: the voucher's own from relays with feeds, and then any voucher's from all. No offer is taken before the slower relays have answered the rest |
+
+The device begins to verify after a minute, at 32 KB a second and for at most a quarter of the time, and resumes after a restart. It looks for objections every 5 minutes meanwhile. It goes at full speed:
+
+- on `moot verify`, or a command or page that needs the whole log;
+- if the member is on the staff or in a private channel, or her request to join has had no answer for a minute;
+- if the checkpoint says that she is banned, or that she is no member though she has not asked to join;
+- if her voucher is removed, or another objects to him. If he was out before she had caught up, her messages are held until she has verified;
+- if the relays do not show the rotation that her link names;
+- if the checkpoint is spoiled, or they do not show the past of an event of the staff. Her messages are then held until she has verified.
+
+Verifying makes the checkpoint again from the log, and compares digests. If they differ, or the base is in no log, the device names the voucher, goes by the log, and fetches its channels again.
+If a quorum denies the base's past for a minute, it goes by as much of the log as there is. It names nobody while that log lacks the warrant, or other staff's events wait in it.
+Last it lists the [buried removals](../docs/reference/client-policy.md#buried-removals-and-rotations) from before the base. Messages wait for that only if it went at full speed.
+
+## A member's devices
+
+| A round starts | With other devices | Without |
+| --- | --- | --- |
+| At the start, and when the name, a setting, the communities or their relays change | At once | At once |
+| When a relay has restarted, or is back after a failed visit | At once, on that relay | The same |
+| When the member comes to the app or leaves it | 5 s after the last round | 10 minutes after it |
+| When another device has beckoned | 2 s after the last round | The same |
+| When a mention has been read | 2 s after the last round, on that community's relays | Never |
+| While a mention is unread | 4 s after it came, and at doubling gaps of up to 10 minutes | Never |
+| When anything else has been read | A minute after the last round, on that community's relays | Never |
+
+The round after a community is removed also visits the relays that listed it, once. One that misses that keeps its old list.
+An app that nobody uses makes none. A device opens each listed community that it has never had. If it cannot reach one that it has, it tries the relays in the list.
+It drops one that it has only from the list or a backup, once that has left the list and the member is out of it.
+
+A command that posts first makes a round of its community's relays if the home knows of another device, if the newest beckon has another date than its name, or if its name is not the one on the member's latest stored message.
+It waits up to 3 s, and then uses whichever name was chosen later. A name that was given to `init`, or set on 0fc936e, stays unless the member joined under it or the app has run since. `moot name` itself connects to no relay, so the next command in each community makes that round.
+
+## Bounding the search for buried removals
+
+A [packed merge](../docs/reference/protocol.md#packs) bounds that work. The client lists from 30 s before the last one, on each connection on which something may be buried. Each device also lists, once, the earlier envelopes of the staff for whom that merge does not speak.
+It speaks for its signer, and for her juniors if she may unban, admit and edit channels. It is ignored if she is no longer staff, or if it is dated over five minutes ahead.
+
+A relay that is too slow, or a signer who has published too much, is listed afterwards, while messages go out. The first two stewards also list all the staff from before the merge, whoever signed it, and cite what they find.
+
+## Sealing a message again
+
+| Case | It is sealed again only if |
+| --- | --- |
+| It was saved, and would get another date | No relay lists the envelope, and too few are silent to have saved it |
+| Today's key opens to someone who may not read the earlier one, such as a newcomer without history | Its sender never saw it saved, and too few relays list the envelope to save it |
+
+## Gaps in the background
+
+In the background, our client tries again for the gaps of the channels that it has read in this run. That is slow: 2 MB at once, and then 512 bytes a second, with up to an hour between tries.
+
+## Asking relays with feeds
+
+- Wait for at most one request of each priority on each relay. A slow relay then gets no more load, and a relay that stalls holds up only its own answers. Ours asks for up to three more pages of history beside one that has brought nothing for half a second. After a reconnection, a second stream of control events closes its gap at priority 5.
+- Ask again only after 4 s with no sign of an answer, or 8 s for priorities 2 to 7. Double that wait each time, up to 16 s, and keep it above three times what the last answer took. One slow answer beside a slow sync may have met a stall, so by itself it no more than doubles the first wait.
+  Connect again if four requests have been given up and a fifth is due, or if the relay answers a `SYNC` and not an earlier one.
+- Ask for chat to be acknowledged at once only by the three relays that were quickest with the last message, and let the others defer for a second.
+  Ask all of them while anything else, or a burst of chat, awaits an `OK`.
+
+## Lanes
+
+- The first community of a home dials a relay, and the others join its socket. With one community the wire has nothing of lanes.
+- A community never returns to a socket that it has left. It dials a new one, which later ones join.
+- Two homes never share a socket. Nor do the short connections for a member's [devices](../docs/reference/devices.md).
+- On a relay without lanes each community has its own socket. At a start, all but the first wait to learn that.
+- `moot connections apart`, or **Connect each community separately** in the app's settings, ends the shared sockets and opens no more. It holds for that device.

@@ -303,3 +303,31 @@ A post's `mentions` has only those whom it names one by one. `crowds` has the re
 - If his relays could save a message by themselves, they become [former ones](../docs/reference/protocol.md#changing-relays), and `moot owner take` copies from them and retires them. If it cannot, they are read until `moot relays retire`, and while one is out of reach, reads exit with 4.
 
 - If you lack a key that he made, relays are not retired until one of the staff who has it runs a steward. Reads of that time are incomplete meanwhile, also after a purge. If only he had the key, give up what may be under it with `moot format accept --from WHEN`, where WHEN is the time of the theft. Reads then only warn.
+
+## What a device stores
+
+A start does not fold the whole control log again. It opens the fold and the keys of past epochs as pages in `fold.db`, folds the few events that have come since, and reads other pages when they are needed.
+A running client saves new events after about ten minutes, or once it has about 2,000 of them. What a start had to fold is saved in the background, or as the program ends.
+A first join is saved once it has ended, or every 5 minutes. After saving 8,192 events, the client frees what it had in memory and reads the pages.
+A device that began from a [checkpoint](../docs/reference/checkpoints.md) keeps that and the later events as records in `state.db`. Its stored log and pages have only what it has verified.
+
+The file is a cache, up to twice as large as `state.db`, and can be deleted while Folkmoot is closed. The next start makes it again, as does the first start of a new release.
+At 200,000 events that start takes about 6 seconds, and saving 2 more. If it cannot be written, each start folds what it lacks.
+
+The directory in `messages.db` is a cache too. It is made when a name is first looked up, and again by each new release. At 200,000 events that takes about 4 seconds.
+
+SQLite drops all that follows a damaged part of its log of writes. So work leaves that log before it is called queued. On a slow disk, or online within half a second of other work, it does so within a second.
+
+A page of `fold.db` that is damaged or missing is never taken for empty. The client waits while it folds the stored log again, goes on, and replaces the file.
+Entries of the log that are damaged too are taken from the sound pages. Only if both have lost the same entry or key does the program stop. The next start then mends both.
+
+## The relay's tests
+
+    cargo test -p folkmoot-relay          # the protocol and limits
+    cargo test -p moot --test 'relay*'    # kills and failing writes
+    make relay-stalls                     # one address tries to stall it
+    make test-nostr-tools                 # a stock client
+    make bench-relay                      # beside two stock relays; ARGS=--attacks for memory
+    make bench-relay-link                 # on a slow link
+
+[The journal](runs/relay.md) has the recorded runs. To run the relay inside a Rust program, see `folkmoot_relay::Relay`.

@@ -32,7 +32,7 @@ Senders [ring opaque bells](../docs/reference/notifications.md), four relays wat
 
 - Where no relay has a watch, nothing is sent or signed. Where only other communities are watched, a connection sends about one ring.
 - Otherwise a post that mentions or answers somebody, is in a thread, or is its channel's first in 10 s takes one more envelope. At Tidewater's peak that should be about 120 a second beside 3,000 messages.
-  **That is an estimate.** `watched_fraction` in a [scenario](../docs/development/scenarios.md) plays it, and it has not been run at that size.
+  **That is an estimate.** `watched_fraction` in a [scenario](../crates/lab/SCENARIOS.md) plays it, and it has not been run at that size.
 - The page's script grew from 955 to 966 KB before compression. The service worker, which loads after the first visit, grew from 3 to 29 KB. The module grew by about a hundredth.
 
 ## What went wrong

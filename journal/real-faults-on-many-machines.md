@@ -12,7 +12,7 @@ unless the plan has taken it away. This is an independent review: its author wro
 | Say afterwards what happened | No. Workers reduce their records on the spot, and an excuse could be fitted to the result |
 | **Say beforehand, in a file that becomes part of the plan** | Chosen. It needed no change to any rule of the checker |
 
-[The file](../docs/development/lab.md#real-faults) makes members away, or puts them on a side, through the same code as the lab's own
+[The file](../crates/lab/README.md#real-faults) makes members away, or puts them on a side, through the same code as the lab's own
 faults. What befalls relays alone excuses nobody, and nor does a slow disk, a wrong clock or a bad network. Where we looked (runs
 1 and 7), the pauses, partitions and power cuts began 0.1 to 2 s after the declared time.
 

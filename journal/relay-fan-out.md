@@ -65,7 +65,7 @@ taken.
 A million deliveries a second to 1,000 readers over 100 tags is met if each reader follows ten tags, as Tidewater's do. If
 each follows one, an event has only ten readers, and the target means 100,000 events a second. Their signatures alone would
 take 3.8 of the 4 cores. That needs batch verification, which libsecp256k1 does not offer.
-[docs/reference/relay.md](../docs/reference/relay.md#tests-and-speed) has the figures for both.
+[The recorded runs](runs/relay.md) have the figures for both.
 
 ## Can the tests fail?
 

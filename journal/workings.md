@@ -464,7 +464,7 @@ rotation published in the run, losers too, except an insider's that are void and
 | --- | --- | --- | --- |
 | Crates' own | `crates/*/src`, `crates/*/tests` | Units, the protocol's vectors, and the fold, the pool and the relay against naive models | Mostly virtual |
 | Hostile | `crates/lab/tests/hostile` | Real clients against lying relays and altered clients, one situation to a test | Virtual |
-| [Simulator](../docs/development/lab.md#the-simulator) | `crates/lab/src/simulate` | Random faults from a seed, judged by [the checker](../docs/development/checker.md) | Virtual |
+| [Simulator](../crates/lab/README.md#the-simulator) | `crates/lab/src/simulate` | Random faults from a seed, judged by [the checker](../crates/check/README.md) | Virtual |
 | End to end | `crates/moot/tests/e2e` | The `moot` command on real relays: ours, nostr-relay-builder and, in `make test-nostr-rs-relay`, a pinned nostr-rs-relay | Real |
 | [Cluster](../docs/guides/cluster.md) | `crates/relay/tests/relay/cluster` | Three relay processes on three Kafka brokers, under kills and a log that is rolled back. `make test-cluster` runs it | Real |
 | App | `web/tests` | Chromium on the real app | Real |

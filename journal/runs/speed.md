@@ -16,7 +16,7 @@ No run has broken agreement, authority or secrecy, or sent under a stale key.
     make bench ONLY='members-*'      # the names are those in the tables
 
 A figure is from **one run** unless it says otherwise, on a virtual machine whose host had other tenants. Times and memory are those of the
-members that [share nothing](../../docs/development/lab.md#what-a-member-is). [promises.md](../../docs/security/promises.md) defines the figures, and
+members that [share nothing](../../crates/lab/README.md#what-a-member-is). [promises.md](../../docs/security/promises.md) defines the figures, and
 [results/runs.jsonl](../../results/runs.jsonl) has the latest run of each name that is plotted, and the runs at 84d4d8f that are tabled. Of many earlier ones only the figures here were kept.
 
 ## The present transport

@@ -1,4 +1,4 @@
-//! Load, faults and hostile actors for Folkmoot. `docs/development/lab.md` says how the parts fit together.
+//! Load, faults and hostile actors for Folkmoot. `crates/lab/README.md` says how the parts fit together.
 
 mod direct;
 pub mod front;

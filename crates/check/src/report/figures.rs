@@ -1,4 +1,4 @@
-//! From what was observed to the figures. `docs/development/checker.md` defines each.
+//! From what was observed to the figures. `crates/check/README.md` defines each.
 
 use std::collections::BTreeMap;
 

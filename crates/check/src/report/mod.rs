@@ -1,4 +1,4 @@
-//! The report of `docs/development/scenarios.md`.
+//! The report of `crates/lab/SCENARIOS.md`.
 
 mod figures;
 mod overload;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{MemberNo, Partition, Plan};
 use crate::time::{Micros, micros};
 
-/// The file, as `docs/development/lab.md` describes it.
+/// The file, as `crates/lab/README.md` describes it.
 #[derive(Debug, Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Troubles {

@@ -13,7 +13,7 @@ use crate::time::RunClock;
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct PlanArgs {
-    /// The scenario, as docs/development/scenarios.md describes it
+    /// The scenario, as crates/lab/SCENARIOS.md describes it
     pub file: PathBuf,
     /// Replaces the scenario's own seed
     #[arg(long, value_name = "N")]
@@ -55,7 +55,7 @@ pub struct RunArgs {
     /// The folder for records
     #[arg(long, value_name = "DIR")]
     pub out: PathBuf,
-    /// What will be done to the machines from outside, as docs/development/lab.md describes it
+    /// What will be done to the machines from outside, as crates/lab/README.md describes it
     #[arg(long, value_name = "FILE")]
     pub troubles: Option<PathBuf>,
 }

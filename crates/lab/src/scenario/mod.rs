@@ -1,4 +1,4 @@
-//! Scenario files, as `docs/development/scenarios.md` describes them.
+//! Scenario files, as `crates/lab/SCENARIOS.md` describes them.
 
 mod hostile;
 mod pass;
