@@ -14,7 +14,7 @@ STAGES := test-blackbox test-site test-rust test-simulated test-web test-cluster
 PROGRAMS := test-programs browser web $(NOSTR_RS_RELAY)-dev $(CADDY) $(KAFKA)
 # One stage at a time for every eight cores.
 STAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
-QUICK_SUITES := wire pool fold keys home hostile replay
+QUICK_SUITES := wire pool fold keys vectors home hostile replay
 # The relays of tests and benchmarks are on this machine, whatever proxy its user has.
 export no_proxy := localhost,127.0.0.0/8,$(or $(no_proxy),$(NO_PROXY))
 

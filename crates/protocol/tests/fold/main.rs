@@ -16,4 +16,3 @@ mod random;
 mod reference;
 mod roles;
 mod saved;
-mod vectors;

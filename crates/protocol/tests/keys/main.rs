@@ -11,5 +11,4 @@ mod saved;
 mod secrecy;
 mod surveys;
 mod texts;
-mod vectors;
 mod world;

@@ -121,20 +121,3 @@ fn the_largest_attachments_are_small_and_anything_larger_is_refused() {
         assert!(over.check().is_err());
     }
 }
-
-#[cfg_attr(target_family = "wasm", wasm_bindgen_test::wasm_bindgen_test)]
-#[test]
-fn the_specification_holds_the_vectors_of_files() {
-    let (small, large) = (seal_file(b"hello", 9).0, seal_file(&plaintext(200_000), 9).0);
-    let vectors = [
-        ("key", hex::encode(small.key.0)),
-        ("hello", small.hash.to_string()),
-        ("200000", large.hash.to_string()),
-        ("uploader", small.uploader(&key(1)).public().to_string()),
-    ];
-    let text = String::from_iter(vectors.map(|(name, value)| format!("    {name:<14}{value}\n")));
-    assert!(
-        include_str!("../../../../docs/reference/files.md").contains(&text),
-        "docs/reference/files.md should hold:\n{text}"
-    );
-}

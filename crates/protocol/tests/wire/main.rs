@@ -5,7 +5,6 @@ mod fuzz;
 mod messages;
 mod requests;
 mod tallies;
-mod vectors;
 
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, CommunityId, EventId};

@@ -32,24 +32,6 @@ fn received(envelope: &Envelope) -> Received {
     Received::parse(envelope.json()).unwrap()
 }
 
-#[cfg_attr(target_family = "wasm", wasm_bindgen_test::wasm_bindgen_test)]
-#[test]
-fn the_specification_holds_a_tally() {
-    let envelope = received(&tallier().seal(example(), &mut rng()));
-    let addresses = Vec::from_iter(envelope.addresses.iter().map(ToString::to_string));
-    let text = format!(
-        "    tally         {}\n    signer        {}\n    addresses     {}\n    envelope id   {}\n",
-        hex::encode(example().to_bytes()),
-        envelope.pubkey,
-        addresses.join(" "),
-        envelope.id
-    );
-    assert!(
-        include_str!("../../../../docs/reference/protocol.md").contains(&text),
-        "docs/reference/protocol.md should hold:\n{text}"
-    );
-}
-
 #[test]
 fn a_tally_opens_only_under_its_key_and_in_its_signers_envelope() {
     let sealed = received(&tallier().seal(example(), &mut rng()));
