@@ -15,3 +15,13 @@
 
 **Limits.** A post that is already on screen gains no tag when a namesake appears, though the namesake's posts have one. The name of someone who has left can be taken without a tag.
 A device that has stored many messages and never searched still builds its whole index before the first hit.
+
+## Lock and sign out in `moot app`
+
+`moot app` never takes a passphrase in its page, since [another user can serve a false one](a-squatter-on-the-apps-port.md). So Lock ends the program, which also takes the key out of memory.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| How do tabs learn of it? | An `account` event, after which they leave for a page in the browser's memory | The end of the connection alone: that page shows the member's unsent drafts |
+| What of a second app on the home? | Both end. The owner waits until the other has been told its ending | Ending one: the other would take the home over, still unlocked |
+| Sign out | Steps in the guide | Deleting the home from the page. A steward or a bot may have it open and holds the key, so the deletion could stop halfway |

@@ -2,18 +2,26 @@
 
 import { onPush } from "./api/connection";
 import { connect } from "./api/socket";
+import type { Push } from "./api/types";
 import { notify } from "./state/notifications";
 import { complain } from "./state/overlays";
 import { followMember } from "./state/settings";
-import { applyPush, setLink } from "./state/store";
+import { applyPush, setLink, useStore } from "./state/store";
 import { canKeep, holdKeeper, isKept, keptServer, moveToMemory } from "./welcome/keep";
 import { isLauncher } from "./welcome/Launcher";
-import { leave } from "./welcome/leave";
+import { leave, leaveLocked } from "./welcome/leave";
+
+/** An app that was started without its passphrase has been locked all along, and its page says so. */
+function followLock(push: Push) {
+  if (push.event === "account" && push.account.state === "locked" && useStore.getState().account?.state === "ready")
+    leaveLocked();
+}
 
 export function start() {
   if (isLauncher) return;
   const mustMove = !isKept && canKeep();
   if (!mustMove) {
+    onPush(followLock);
     onPush(applyPush);
     onPush(notify);
     followMember();

@@ -8,7 +8,7 @@ addresses: Array<string> | null, } | { "method": "unlock", passphrase: string,
 /**
  * A backup's key, if the home's passphrase is forgotten. `passphrase` is then the backup's, and becomes the home's.
  */
-key: string | null, } | { "method": "rename", name: string, } | { "method": "keepApart", on: boolean, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, 
+key: string | null, } | { "method": "lock" } | { "method": "rename", name: string, } | { "method": "keepApart", on: boolean, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, 
 /**
  * The caller has yet to hand the file to the member, so it counts as saved only after `countBackup`.
  */

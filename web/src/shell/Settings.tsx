@@ -1,7 +1,7 @@
 import { Download, Lock, LogOut, MonitorSmartphone } from "lucide-react";
 import { Fragment, useState } from "react";
 import { call } from "../api/connection";
-import { lockApp } from "../site/ending";
+import { lockSite } from "../site/ending";
 import { isSite } from "../site/mode";
 import { SignOutDialog } from "../site/SignOut";
 import { notificationPermission } from "../state/notifications";
@@ -30,6 +30,8 @@ const SHORTCUTS = [
   ["Shift Tab", "From the message box to the messages; then ↑ ↓ to move and Tab for actions"],
   ["Esc", "Cancel a reply, or go to the newest message and mark the rest as read"],
 ];
+
+const lockApp = () => (isSite ? lockSite() : call("lock", {}));
 
 /** Puts back the passphrase, or the lack of one, that a cancelled change has replaced. */
 async function restorePassphrase({ passphrase, current }: { passphrase?: string; current: string }) {
@@ -121,20 +123,21 @@ export function SettingsDialog() {
       {Boolean(account?.otherDevices) && (
         <p className="help">Your account is also on {count(account?.otherDevices ?? 0, "other device")}.</p>
       )}
-      {isSite ? (
-        <div className="row">
-          <Button
-            icon={Lock}
-            action={async () => (account?.protected ? lockApp() : openDialog(<ProtectDialog locks />))}
-          >
-            Lock
-          </Button>
+      <div className="row">
+        <Button icon={Lock} action={async () => (account?.protected ? lockApp() : openDialog(<ProtectDialog locks />))}>
+          Lock
+        </Button>
+        {isSite && (
           <Button icon={LogOut} onPress={() => openDialog(<SignOutDialog />)}>
             Sign out
           </Button>
-        </div>
-      ) : (
-        <p className="help">To lock Folkmoot, set a passphrase and stop “moot app”.</p>
+        )}
+      </div>
+      {!isSite && (
+        <p className="help">
+          Locking stops “moot app” until you run it again. To remove your account from this computer, save a backup,
+          stop every “moot” and delete its folder, which “moot whoami” shows.
+        </p>
       )}
       <h3 className="eyebrow">Keyboard</h3>
       <dl className="facts">

@@ -2,7 +2,7 @@
 
 import { call } from "../api/connection";
 import { DRAFTS } from "../chat/drafts";
-import { useStore } from "../state/store";
+import { blank, useStore } from "../state/store";
 import { WORKERS } from "./messages";
 import { HOME_FOLDER } from "./presence";
 import { PUSHES, readPlan } from "./push/stored";
@@ -18,25 +18,23 @@ let line: BroadcastChannel | undefined;
 
 type Ending = "lock" | "signOut";
 
-/** Nothing may keep the page on screen, not even a warning of unsent words. */
-function blank(ending: Ending) {
+function begin(ending: Ending) {
   if (ending === "signOut") history.replaceState(null, "", location.pathname);
-  useStore.setState({ isEnding: true });
-  addEventListener("beforeunload", (event) => event.stopImmediatePropagation(), { capture: true });
+  blank();
 }
 
 /** Call it before this tab's worker starts. */
 export function followEndings() {
   line = new BroadcastChannel(WORKERS);
   line.onmessage = ({ data }: MessageEvent<Ending>) => {
-    blank(data);
+    begin(data);
     location.reload();
   };
 }
 
 /** The other tabs' new workers wait behind this one's request for the lock, so none starts until the files are gone. */
 async function endAll(ending: Ending) {
-  blank(ending);
+  begin(ending);
   const ended = navigator.locks.request(WORKERS, async () => {
     await closeNotifications().catch(console.warn);
     if (ending === "signOut") await erase();
@@ -53,7 +51,7 @@ async function closeNotifications() {
     for (const notification of await registration.getNotifications()) notification.close();
 }
 
-export const lockApp = () => endAll("lock");
+export const lockSite = () => endAll("lock");
 
 async function removeFolder(name: string, [wait, ...later] = REMOVAL_TRIES_MS) {
   await new Promise((resolve) => setTimeout(resolve, wait));

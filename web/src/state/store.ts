@@ -20,7 +20,7 @@ interface Store {
   breakdown?: Breakdown;
   /** The browser has deleted the home, and the client has the key only in its memory. */
   isCleared?: boolean;
-  /** The member is locking the app or signing out, and the page is about to reload. */
+  /** The member is locking the app or signing out, and the page is about to go. */
   isEnding?: boolean;
   /** The site has another version than the one that this browser runs. */
   hasUpdate?: boolean;
@@ -41,6 +41,12 @@ export function setLink(link: Link) {
   // The client repeats its outbox to each new connection.
   if (link === "open")
     for (const id of Object.keys(useStore.getState().seats)) change(id, () => ({ deliveries: new Map() }));
+}
+
+/** Nothing may keep the page on screen, not even a warning of unsent words. */
+export function blank() {
+  useStore.setState({ isEnding: true });
+  addEventListener("beforeunload", (event) => event.stopImmediatePropagation(), { capture: true });
 }
 
 function change(id: string, patch: (seat: Seat) => Partial<Seat>) {

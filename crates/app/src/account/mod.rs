@@ -30,6 +30,8 @@ pub struct Host {
     pub save_backup: fn(&Path, &Backup) -> Result<PathBuf>,
     /// Shows the code that links a device, or gives it back for the page to show.
     pub show_code: fn(String) -> Option<String>,
+    /// Ends the program, if a call may. The site's page ends its workers by itself.
+    pub lock: Option<fn()>,
 }
 
 pub struct Account {
@@ -42,6 +44,7 @@ pub struct Account {
     has_entered: tokio::sync::Notify,
     linking: Linking,
     is_closed: AtomicBool,
+    is_locking: AtomicBool,
     seats: Mutex<Vec<Arc<Seat>>>,
     audience: Mutex<Audience>,
     unopened: Mutex<BTreeMap<CommunityId, Unopened>>,
@@ -68,6 +71,7 @@ impl Account {
             has_entered: tokio::sync::Notify::new(),
             linking: Linking::default(),
             is_closed: AtomicBool::new(false),
+            is_locking: AtomicBool::new(false),
             seats: Mutex::default(),
             audience: Mutex::default(),
             unopened: Mutex::default(),
@@ -166,6 +170,7 @@ impl Account {
     fn summary(&self) -> api::Account {
         let unopened = lock(&self.unopened).clone();
         match self.home.get() {
+            _ if self.is_locking.load(Ordering::Relaxed) => api::Account::Locked,
             None if self.locked => api::Account::Locked,
             None => api::Account::Absent,
             Some((home, devices)) => api::Account::Ready {
@@ -335,6 +340,13 @@ impl Account {
                 };
                 self.enter(home, None).await?;
             }
+            AccountCall::Lock => {
+                let lock =
+                    self.host.lock.context("this program cannot be locked. Stop it instead")?;
+                self.reread_profile().await?;
+                ensure!(self.home()?.is_protected(), "there is no passphrase to lock it with");
+                lock()
+            }
             AccountCall::Rename { name } => self.rename(&name).await?,
             AccountCall::KeepApart { on } => {
                 let home = self.home()?;
@@ -449,6 +461,12 @@ impl Account {
         }
         self.devices()?.list_requests(self).await;
         Ok(())
+    }
+
+    /// Tells every connection that the account is locked. The program must then close it, and end.
+    pub fn announce_lock(&self) {
+        self.is_locking.store(true, Ordering::Relaxed);
+        self.push_summary();
     }
 
     pub async fn close(&self) -> Result<()> {

@@ -87,7 +87,7 @@ async fn play(
     let paper = community.recovery_key().await?.context("the founder has no recovery key")?;
     let bots = bots::join(folder, &invite, &community).await?;
     community.close().await?;
-    let app = App::start(home.dir(), None, &args.app).await?;
+    let app = App::start(home.dir(), None, &args.app, None).await?;
 
     let links = site.as_ref().map(|site| (site.admin_link(), site.address.link(&invite)));
     let (_redirect, in_a_browser) = match &links {
@@ -122,7 +122,9 @@ async fn play(
              {moot} --home {guest} role pick Sailors\n  \
              {moot} --home {guest} read --dm 'Echo (demo bot)'\n  \
              {moot} --home {guest} read general --follow\n\n\
-             To act as its owner, and lock the spammer out:\n\n  \
+             To act as its owner, see what was reported and blocked, and lock the spammer out:\n\n  \
+             {moot} --home {owner} reports\n  \
+             {moot} --home {owner} filter\n  \
              {moot} --home {owner} ban --purge '{}'\n  \
              {moot} --home {owner} log\n\n\
              To take the community over with its recovery key, as if the owner's key were lost, once you have joined:\n\n  \

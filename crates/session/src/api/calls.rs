@@ -28,6 +28,8 @@ pub enum AccountCall {
         /// A backup's key, if the home's passphrase is forgotten. `passphrase` is then the backup's, and becomes the home's.
         key: Option<String>,
     },
+    /// Ends every `moot app` on a home that has a passphrase, so that it has to be given again.
+    Lock,
     Rename {
         name: String,
     },
