@@ -5,18 +5,21 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use folkmoot_protocol::ids::{ChannelId, MemberKey};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::message::{Body, PostParts};
 use folkmoot_runtime::files::NewFile;
 use folkmoot_runtime::{Community, Duty, Error, Home, Identity};
+use folkmoot_session::api::FiltersChange;
 use folkmoot_session::timeline::Update;
-use folkmoot_session::{names, plan};
+use folkmoot_session::{filters, names, plan};
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
 const PICTURE: &[u8] = include_bytes!("harbour.png");
 const SPAMMER: &str = "Spammer (demo bot)";
+const REPORTER: &str = "Tides (demo bot)";
+const SPAM_DOMAIN: &str = "oysters.example";
 
 #[derive(Debug, Clone, Copy)]
 enum Act {
@@ -37,7 +40,7 @@ const SPAM: &[&str] =
 
 const CAST: [(&str, &str, Act); 3] = [
     ("Echo (demo bot)", "general", Act::Answer),
-    ("Tides (demo bot)", "tide-table", Act::Recite(TIDES, 5)),
+    (REPORTER, "tide-table", Act::Recite(TIDES, 5)),
     (SPAMMER, "raid-practice", Act::Recite(SPAM, 7)),
 ];
 
@@ -63,7 +66,48 @@ pub async fn join(folder: &Path, invite: &Invite, owner: &Community) -> Result<V
         }
         anyhow::Ok(Bot { name, community, channel, act })
     });
-    try_join_all(bots).await
+    let bots = try_join_all(bots).await?;
+    report_and_filter(named(&bots, SPAMMER)?, &named(&bots, REPORTER)?.community, owner).await?;
+    Ok(bots)
+}
+
+fn named<'a>(bots: &'a [Bot], name: &str) -> Result<&'a Bot> {
+    bots.iter().find(|bot| bot.name == name).with_context(|| format!("the demo has no {name}"))
+}
+
+/// Gives the post's id and its second, once the reader has it.
+async fn post_for(
+    reader: &Community,
+    author: &Community,
+    channel: ChannelId,
+    body: Body,
+) -> Result<(MessageId, u64)> {
+    let mut updates = reader.updates();
+    let id = author.send(channel, body).await?;
+    loop {
+        match updates.next().await.context("the bot has stopped")? {
+            Update::Posted { post, .. } if post.id == id => {
+                return Ok((id, post.cursor().second()));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The spammer posts a link. It is reported, and then folded away, since the owner blocks its domain.
+async fn report_and_filter(spammer: &Bot, reporter: &Community, owner: &Community) -> Result<()> {
+    let advert = Body::text(format!("Free oysters at https://{SPAM_DOMAIN}"));
+    reporter.follow(spammer.channel).await?;
+    let (id, _) = post_for(reporter, &spammer.community, spammer.channel, advert).await?;
+    reporter.report(id, "This looks like a scam.", std::future::pending::<()>).await?;
+    let change =
+        FiltersChange { add_domains: Some(vec![SPAM_DOMAIN.into()]), ..FiltersChange::default() };
+    let block = filters::change(&owner.view().await?, change, &mut rand::rng())?;
+    owner.staff(block.context("the domain was blocked already")?).await?;
+    let text = "I have reported the spammer's first post, and the owner has blocked its link, so it is folded. \
+                Staff have *Reports* and *Filters* in the community's menu.";
+    reporter.send(spammer.channel, Body::text(text)).await?;
+    Ok(())
 }
 
 /// Picks a role, and leaves a message in the channel that it opens.
@@ -86,14 +130,7 @@ async fn welcome(community: &Community, channel: ChannelId, owner: &Community) -
     let text = "Welcome! Say something or drop in a picture, and I will answer. The relays see only ciphertext. \
                 Pick Sailors under *Roles* in the community's menu, and a private channel opens.";
     let welcome = PostParts { text, reply_to: None, mentions: &[], thread: None, files };
-    let mut updates = community.updates();
-    let id = community.send(channel, welcome.into()).await?;
-    let second = loop {
-        match updates.next().await.context("the bot has stopped")? {
-            Update::Posted { post, .. } if post.id == id => break post.cursor().second(),
-            _ => {}
-        }
-    };
+    let (id, second) = post_for(community, community, channel, welcome.into()).await?;
     owner.staff(plan::pin(&owner.view().await?, channel, id, Some(second))?).await?;
     let text = "A thread keeps a side conversation out of the channel. The owner has pinned the message above, from its menu.";
     community
@@ -104,7 +141,7 @@ async fn welcome(community: &Community, channel: ChannelId, owner: &Community) -
 
 /// The spammer's name with the start of its key. A name alone is refused once three relays are down, or its channel is long.
 pub fn spammer(bots: &[Bot]) -> Result<String> {
-    let bot = bots.iter().find(|bot| bot.name == SPAMMER).context("the demo has no spammer")?;
+    let bot = named(bots, SPAMMER)?;
     Ok(names::label(bot.name, bot.community.me()))
 }
 

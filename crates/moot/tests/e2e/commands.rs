@@ -167,6 +167,10 @@ fn the_demo_can_be_joined_and_leaves_nothing_behind() {
     you.ok(["download", welcome, "--to", folder.path().join("picture.png").to_str().unwrap()]);
     until("the welcome has a thread", || you.ok(["thread", welcome]).contains("A thread keeps"));
     until("a bot has written", || you.list(["dms"], "state") == ["request"]);
+    let spam = you.ok(["read", "raid-practice"]);
+    assert!(spam.contains("blocked") && !spam.contains("Free oysters"), "{spam}");
+    let folder = Path::new(started["owner_home"].as_str().unwrap()).parent().unwrap();
+    assert!(Member::new(folder, "owner").ok(["reports"]).contains("Free oysters"));
 
     demo.signal(Signal::INT);
     demo.exits(0);
