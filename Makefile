@@ -283,6 +283,7 @@ bench-reports: browser build
 # Retakes the pictures in docs/screenshots.
 screenshots: browser
 	@scripts/need pngquant pngquant
+	@fc-list | grep -qi emoji || { echo "error: reactions need a font with emoji, such as fonts-noto-color-emoji" >&2; exit 1; }
 	cd web && MOOT=$(MOOT) npx playwright test --project pictures
 	pngquant --force --ext .png docs/screenshots/*.png
 

@@ -84,7 +84,7 @@ test("pictures", async ({ world }) => {
   await noor.call("send", { channel: owner.channel("music"), text: "@Ada Marsh Friday?", mentions: [key(owner)] });
   await expect(ada.channel("boats")).toContainText("unread");
   await expect(ada.channel("music")).toContainText("1 mentions");
-  await ada.page.setViewportSize({ width: 1280, height: 860 });
+  await ada.page.setViewportSize({ width: 1280, height: 900 });
   await picture(ada, "chat", "light");
   await picture(ada, "chat-dark", "dark");
 
@@ -105,14 +105,14 @@ test("pictures", async ({ world }) => {
   await expect(ada.text("timed out Sam")).toBeVisible();
   await picture(ada, "audit", "light");
 
-  await world.relays[5]?.kill();
-  await ada.page.setViewportSize({ width: 1280, height: 1180 });
-  await ada.menu("Trust");
-  await expect(ada.text("Out of reach")).toBeVisible();
-  await picture(ada, "trust", "light");
-
   await ada.text("Back to channels").click();
   await ada.page.setViewportSize({ width: 390, height: 800 });
   await expect(ada.post("behind the oars")).toBeInViewport();
   await picture(ada, "phone", "dark");
+
+  await world.relays[5]?.kill();
+  await ada.page.setViewportSize({ width: 1280, height: 1440 });
+  await ada.menu("Trust");
+  await expect(ada.text("Out of reach")).toBeInViewport();
+  await picture(ada, "trust", "light");
 });
