@@ -175,9 +175,7 @@ The others keep their state in memory, and share folds, signature checks, and pa
 reads every byte from its own sockets, and has its client watch the same channels for unread posts as the app would. They do not ask for edits in
 channels that they have left. Stewards, and members who have catching up to do, are kept off the threads of other readers.
 
-Everyone has read every channel up to when they were last online, and reads a followed one up to the moment of leaving it. With `start_unread`, those who are
-online at the start have already found a later post in each, as they would a minute into a peak.
-**Tidewater uses it, which makes it easier than it was.** It was added after a run without it ran out of memory, and those members do not pay for finding their unread channels. Only a step's
+Everyone has read every channel up to when they were last online, and reads a followed one up to the moment of leaving it. They look for [the marks that a screen shows](marks-for-a-screen.md). Only a step's
 `backlog` loads a page. `scenarios/bench/idle.toml` shows that both kinds of member move about the same bytes.
 
 On one machine, `run` gives the active members workers of their own (`--readers`), and keeps the passive ones who share to a

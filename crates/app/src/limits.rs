@@ -39,6 +39,15 @@ pub const STATE_GAP: Duration = Duration::from_millis(150);
 /// How often to look at what changes without notice, such as which relays are connected.
 pub const STATE_POLL: Duration = Duration::from_secs(1);
 
+/// How long a page has to say which unread marks it shows, before all are looked for.
+pub const SIGHT_PATIENCE: Duration = Duration::from_secs(3);
+
+/// The channels in one such call. A page names each about once, and a community has a few thousand at most.
+pub const MAX_SIGHT: usize = 65_536;
+
+/// How often the stored channels' unread posts are counted though nothing was announced, as when an absent post is deleted.
+pub const UNREAD_RECOUNT: Duration = Duration::from_secs(10);
+
 /// After updating the roster, rest this many times as long as it took. Churn then costs 5% of a core at any size.
 pub const ROSTER_REST: u32 = 19;
 /// A stalled disk or a paused process makes the update look long.

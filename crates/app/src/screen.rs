@@ -8,6 +8,7 @@ use folkmoot_runtime::{Community, Home};
 use folkmoot_session::api::{Anchor, Page, Push};
 use folkmoot_session::timeline::{Paging, Part};
 
+use crate::audience::{Sight, Wanted};
 use crate::pushes::{Mailbox, Pushes};
 use crate::seat::{Followers, Seat};
 
@@ -33,6 +34,11 @@ impl Screen {
 
     pub async fn unfollow(&self, channel: ChannelId) -> Result<()> {
         self.followers.remove(Some(&self.seat.community), channel).await
+    }
+
+    /// What the call `watchUnread` does.
+    pub fn watch_unread(&self, sight: Sight) {
+        self.seat.set_wanted(Wanted { sights: vec![Arc::new(sight)], is_all: false });
     }
 
     pub async fn mark_read(&self, channel: ChannelId, at_ms: u64) -> Result<()> {

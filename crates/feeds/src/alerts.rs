@@ -63,6 +63,14 @@ impl Places {
         was_there
     }
 
+    /// In rising order.
+    pub fn iter(&self) -> impl Iterator<Item = u32> {
+        let bytes = (0..).zip(&self.0).filter(|(_, byte)| **byte != 0);
+        bytes.flat_map(|(index, byte)| {
+            (0..8).filter(move |bit| byte >> bit & 1 == 1).map(move |bit| 8 * index + bit)
+        })
+    }
+
     /// Whether it takes no more bytes than so many places need.
     pub fn fits(&self, places: usize) -> bool {
         self.0.len() <= places.div_ceil(8)
@@ -91,6 +99,7 @@ mod tests {
         assert_eq!(places.0, [0b101, 0b10]);
         assert_eq!([2, 2, 1, u32::MAX].map(|it| places.remove(it)), [true, false, false, false]);
         assert_eq!([0, 2, 9].map(|place| places.contains(place)), [true, false, true]);
+        assert!(places.iter().eq([0, 9]));
         assert!(places.fits(9) && !places.fits(8));
     }
 }

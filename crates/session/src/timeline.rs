@@ -235,6 +235,16 @@ pub struct Mark {
     pub first_mention: Option<Cursor>,
 }
 
+/// Which channels to give the [`Mark`] of.
+#[derive(Debug, Clone)]
+pub enum MarksOf {
+    /// Those that have been read, followed or heard from.
+    All,
+    /// Those of which this home has posts or mentions. No other has anything unread.
+    Stored,
+    These(Vec<ChannelId>),
+}
+
 /// See [`Update::MentionToFetch`].
 #[derive(Debug, Clone, Copy)]
 pub struct AbsentMention {
@@ -273,6 +283,8 @@ pub enum Update {
     Restored,
     /// An edit has named the member in a post that this home lacks. Once fetched, that comes with [`Post::adds_mention`].
     MentionToFetch(AbsentMention),
+    /// The member has read more of this channel, in the app or with a command.
+    Read(ChannelId),
     /// There is news in a channel given to `Command::WatchUnread`.
     Unread(ChannelId),
     /// The direct conversations in the view may have changed.

@@ -1,12 +1,13 @@
 import { ChevronRight, Hash, Lock, Megaphone } from "lucide-react";
-import { use, useCallback, useEffect, useMemo } from "react";
+import { use, useCallback, useEffect, useMemo, useState } from "react";
 import type { Channel } from "../api/types";
 import { CommunityId, useChannels, useUnread } from "../state/community";
 import { uncover } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
 import { go, href } from "../state/route";
+import { useShowing } from "../state/sight";
 import { Count } from "../ui/States";
-import { VirtualList } from "../ui/VirtualList";
+import { OVERSCAN, VirtualList } from "../ui/VirtualList";
 
 export const channelIcon = (channel: Channel) => (channel.private ? Lock : channel.announcementOnly ? Megaphone : Hash);
 
@@ -35,6 +36,19 @@ export function ChannelList({ current }: { current?: string }) {
   const height = useCallback((index: number) => (typeof rows[index] === "string" ? 42 : ROW_PX), [rows]);
   const position = rows.findIndex((row) => typeof row !== "string" && row.id === current);
 
+  const [[first, last], setRange] = useState<[number, number]>([0, 0]);
+  const onRange = useCallback((...range: [number, number]) => setRange(range), []);
+  const sight = useMemo(() => {
+    const ids = (some: Row[]) => some.flatMap((row) => (typeof row === "string" ? [] : row.id));
+    const drawn = rows.slice(Math.max(0, first - OVERSCAN), last + 1 + OVERSCAN);
+    const closed = drawn.filter((row) => typeof row === "string" && collapsed[`${id}/${row}`]);
+    const within = closed.map((name) => ids(channels.filter((each) => each.readable && each.category === name)));
+    // The keys below lead to the next unread channel, which may be far off screen.
+    const around = [rows.slice(position + 1), rows.slice(0, Math.max(0, position)).reverse()].map(ids);
+    return { channels: ids(drawn), firstOf: [...within, ...around] };
+  }, [id, channels, collapsed, rows, position, first, last]);
+  useShowing(id, sight);
+
   useEffect(() => {
     const onKeyDown = (event: KeyboardEvent) => {
       if (!event.altKey || (event.key !== "ArrowDown" && event.key !== "ArrowUp")) return;
@@ -48,7 +62,14 @@ export function ChannelList({ current }: { current?: string }) {
   }, [id, rows, position, unread]);
 
   return (
-    <VirtualList label="Channels" count={rows.length} height={height} reveal={position} revealKey={current}>
+    <VirtualList
+      label="Channels"
+      count={rows.length}
+      height={height}
+      reveal={position}
+      revealKey={current}
+      onRange={onRange}
+    >
       {(index, tabIndex) => {
         const row = rows[index] as Row;
         if (typeof row === "string") {

@@ -4,6 +4,7 @@ import { useShallow } from "zustand/shallow";
 import { useUnread } from "../state/community";
 import { openDialog } from "../state/overlays";
 import { href } from "../state/route";
+import { useWatchingUnread } from "../state/sight";
 import { mentionsIn, useStore } from "../state/store";
 import { Hint } from "../ui/Button";
 import { Dialog } from "../ui/Overlay";
@@ -43,6 +44,7 @@ export function Rail({ communities, current }: { communities: string[]; current:
 }
 
 function Entry({ id, current }: { id: string; current: boolean }) {
+  useWatchingUnread(id);
   const unread = useUnread(id).size > 0;
   const { name, mentions } = useStore(
     useShallow(({ seats: { [id]: seat } }) => ({

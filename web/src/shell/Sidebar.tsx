@@ -23,7 +23,7 @@ import { OWNER_RANK } from "../manage/permissions";
 import { StewardsDialog, useIsOnlySteward } from "../manage/Stewards";
 import { useWaitingCases } from "../reports/hooks";
 import { ReportsLink } from "../reports/ReportsPage";
-import { may, useAsk, useCommunity, useSeat } from "../state/community";
+import { may, useAsk, useChannels, useCommunity, useSeat } from "../state/community";
 import { notificationPermission } from "../state/notifications";
 import { complain, openDialog, setDrawer } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
@@ -174,11 +174,14 @@ function NotifyOffer() {
 function CommunityMenu() {
   const community = useCommunity();
   const unread = useSeat((seat) => seat.unread);
+  const channels = useChannels();
   const ask = useAsk();
-  const markAllRead = () =>
-    Promise.all([...unread.keys()].map((channel) => ask("markRead", { channel, at: nowIn(community.id) }))).catch(
-      complain,
-    );
+  const markAllRead = () => {
+    // Channels that are off screen may be unread without our knowing.
+    const all = new Set([...unread.keys(), ...channels.filter(({ readable }) => readable).map(({ id }) => id)]);
+    const at = nowIn(community.id);
+    Promise.all([...all].map((channel) => ask("markRead", { channel, at }))).catch(complain);
+  };
   const member = community.membership === "member";
   const trigger = (
     <Button className="community-name" aria-label={`${community.name} menu`}>

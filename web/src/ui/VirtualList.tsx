@@ -15,6 +15,8 @@ interface Props {
   children(index: number, tabIndex: 0 | -1): ReactNode;
 }
 
+/** The rows that are drawn beyond each edge. */
+export const OVERSCAN = 8;
 const CONTROLS = "a, button, input";
 
 /** Draws only the rows in view. It is a single tab stop, and the arrow keys move within it. */
@@ -26,7 +28,7 @@ export function VirtualList({ label, count, height, rowKey, reveal, revealKey, o
   const list = useVirtualizer({
     count,
     estimateSize: height,
-    overscan: 8,
+    overscan: OVERSCAN,
     getScrollElement: () => scroller.current,
     rangeExtractor: (range) => [...new Set([...defaultRangeExtractor(range), active])].sort((a, b) => a - b),
   });

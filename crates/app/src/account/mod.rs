@@ -158,7 +158,7 @@ impl Account {
     pub(crate) fn review_audience(&self, change: impl FnOnce(&mut Audience)) {
         let mut audience = lock(&self.audience);
         change(&mut audience);
-        self.seats().iter().for_each(|seat| seat.set_hidden(audience.is_hidden()));
+        self.seats().iter().for_each(|seat| seat.set_wanted(audience.wanted(seat.community.id())));
     }
 
     pub(crate) fn seat(&self, id: CommunityId) -> Result<Arc<Seat>> {

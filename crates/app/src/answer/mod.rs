@@ -38,7 +38,9 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
     };
     let (channel, body) = match call {
         // The connection has done these.
-        ChatCall::Follow { .. } | ChatCall::Unfollow { .. } => return Ok(ended()),
+        ChatCall::Follow { .. } | ChatCall::Unfollow { .. } | ChatCall::WatchUnread { .. } => {
+            return Ok(ended());
+        }
         ChatCall::MarkRead { channel, at, from, thread, without_threads } => {
             let part = Part::of(thread.map(|id| id.0), without_threads == Some(true));
             let shown = from.unwrap_or(0)..=at;

@@ -10,6 +10,7 @@ mod io;
 mod noted_files;
 mod status;
 mod summary;
+mod watchlist;
 mod work;
 
 pub use command::*;
@@ -23,4 +24,5 @@ pub use noted_files::NotedFiles;
 pub use status::*;
 pub(crate) use summary::{Answer, Question};
 pub use summary::{Summary, SummaryJob};
+pub use watchlist::*;
 pub use work::*;

@@ -2,7 +2,6 @@
 
 pub mod audit;
 mod homes;
-mod marks;
 mod shared;
 
 pub use homes::{keyring_writes, progress_writes};

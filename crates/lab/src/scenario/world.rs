@@ -104,8 +104,6 @@ pub struct Reading {
     pub follows: Follows,
     pub switch_every_s: Option<f64>,
     pub staff_follows: Option<Follows>,
-    /// Whether those who are online at the start already know every other channel to be unread, as they would well into a peak.
-    pub start_unread: bool,
     pub note: Remark,
 }
 

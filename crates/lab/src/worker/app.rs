@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use folkmoot_app::Screen;
 use folkmoot_app::limits::{HISTORY_PATIENCE, MAX_PAGE};
+use folkmoot_app::{Screen, Sight};
 use folkmoot_client::{Accepted, Command};
 use folkmoot_runtime::session::api::{Anchor, Cursor};
 use folkmoot_runtime::{Community, Home};
@@ -52,6 +52,10 @@ impl App {
         loop {
             screen.next_push().await;
         }
+    }
+
+    pub async fn watch_unread(&self, sight: Sight) -> anyhow::Result<()> {
+        self.screen().await.map(|screen| screen.watch_unread(sight))
     }
 
     /// The app asks for what it has missed by its own marks. `since_ms` only tells the recorder that it is owed.

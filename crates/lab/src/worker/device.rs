@@ -18,7 +18,7 @@ use super::app::App;
 use super::marks::Marks;
 use super::witness::Witness;
 use crate::heap::uncharged;
-use crate::plan::{MemberNo, channel_id, member_name};
+use crate::plan::{MemberNo, member_name};
 
 /// Messages on their way to the disk. It announces posts, and the recorder wants the messages behind them.
 type Unannounced = Arc<Mutex<HashMap<MessageId, Message>>>;
@@ -123,11 +123,9 @@ impl Device {
         if start.log.genesis().is_none() {
             return Ok(());
         }
-        self.marks = Marks::at_start(
-            run.plan.members[self.member as usize].origin,
-            &run.past,
-            &run.plan.scenario.reading,
-        );
+        // A member has read all that came before it was last online.
+        let origin = run.plan.members[self.member as usize].origin;
+        self.marks = Marks::all_read_until(run.past.last_online_ms(origin));
         (self.is_empty, self.lacks_marks) = (false, true);
         witness.note(|recorder, _| start.records.iter().for_each(|write| recorder.stored(write)));
         let Some(home) = &self.home else {
@@ -177,11 +175,7 @@ impl Device {
         let home = self.home.clone().expect("an unshared member has a home");
         let (unannounced, (driving, ended)) = (Unannounced::default(), oneshot::channel());
         let overhear = self.overhearer(witness.clone(), unannounced.clone());
-        let drive = |mut client: Client, sqlite, sink| {
-            if self.marks.are_all_passed {
-                let channels = (0..self.worker.run.plan.channels()).map(channel_id);
-                client.assume_unread(channels, self.marks.all + 1);
-            }
+        let drive = |client, sqlite, sink| {
             (
                 async { _ = ended.await },
                 drive(client, Store::Sqlite(Box::new(sqlite), unannounced), sink),

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use folkmoot_client::{Command, Event, Outcome, StaffCommand};
+use folkmoot_client::{Command, Event, Outcome, Setting, StaffCommand};
 use folkmoot_protocol::authority::{Authority, visits};
-use folkmoot_protocol::control::{Action, Admission, Draft, Permissions, Rank};
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::control::{Action, Admission, Draft, Field, Permissions, Rank};
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::keys::{Forest, Keyring, Repairs, ScopeRoster};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::Tag;
@@ -219,6 +219,25 @@ fn a_channel_that_was_never_read_is_found_unread_without_going_through_the_epoch
         visits
     });
     assert!(old <= young + 1_000, "{young}, and then {old}");
+}
+
+#[test]
+fn an_empty_channel_that_was_never_read_costs_its_addresses_and_not_their_write_keys() {
+    let ages = [32, 160];
+    let [young, old] = ages.map(aged).map(|mut moot| {
+        let channel = ChannelId::random(false, &mut moot.rng);
+        let name = (Field::ChannelName(channel), Setting::Text("empty".into()));
+        moot.order(OWNER, StaffCommand::Edit(vec![name]));
+        moot.wait(5);
+        let before = moot.members[YUL].cost.bytes_out;
+        moot.command(YUL, Command::WatchUnread([(channel, 0)].into_iter().collect()));
+        moot.wait(10);
+        assert!(!moot.members[YUL].events.iter().any(|it| matches!(it, Event::Unread { .. })));
+        moot.members[YUL].cost.bytes_out - before
+    });
+    println!("{young} bytes, and then {old}");
+    let added = (ages[1] - ages[0]) * EPOCHS_A_DAY / EPOCHS_AN_ADDRESS;
+    assert!(old <= young + 3 * 16 * added + 1_000, "{young} bytes, and then {old}");
 }
 
 #[test]

@@ -167,7 +167,7 @@ fn a_filtered_post_makes_no_channel_unread() {
     let mut is_unread_after = |text: &str| {
         let now_ms = moot.now().unix_ms;
         force(&mut moot, XAN, channel, Body::text(text), now_ms);
-        moot.command(YUL, Command::WatchUnread(vec![(channel, 0)]));
+        moot.command(YUL, Command::WatchUnread([(channel, 0)].into_iter().collect()));
         moot.wait(60);
         moot.members[YUL].events.iter().any(|event| matches!(event, Event::Unread(_)))
     };

@@ -170,7 +170,10 @@ fn run(seed: u64) {
         let (member, command) = match deeds.random_range(0..10) {
             0 => (victim, Command::History { channel, until, count }),
             1 => (victim, Command::Follow { channel, since_ms: until }),
-            2 => (victim, Command::WatchUnread(vec![(channel, until.unwrap_or(0))])),
+            2 => (
+                victim,
+                Command::WatchUnread([(channel, until.unwrap_or(0))].into_iter().collect()),
+            ),
             3 => (OWNER, Command::Refill(vec!["ws://1".into()])),
             4 => (OWNER, Command::Staff(StaffCommand::Rotate(Scope::Community))),
             5 | 6 => {

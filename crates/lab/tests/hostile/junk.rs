@@ -257,7 +257,10 @@ fn junk_that_copies_a_write_key_hides_no_history_on_stock_relays() {
 fn junk_does_not_mark_a_channel_unread() {
     let mut moot = Moot::on(3, true);
     moot.command(YUL, Command::Unfollow(moot.general()));
-    moot.command(YUL, Command::WatchUnread(vec![(moot.general(), moot.now().unix_ms)]));
+    moot.command(
+        YUL,
+        Command::WatchUnread([(moot.general(), moot.now().unix_ms)].into_iter().collect()),
+    );
     let is_unread = |moot: &Moot| {
         moot.members[YUL].events.iter().any(|event| matches!(event, Event::Unread(_)))
     };

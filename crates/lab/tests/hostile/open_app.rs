@@ -336,7 +336,7 @@ fn a_reaction_is_told_of_once_and_the_post_after_it_is_marked() {
 #[test]
 fn marks_that_were_put_off_cost_nothing_meanwhile_and_come_at_once() {
     let (mut app, mut spoken) = (App::open(CHANNELS, |_| {}), BTreeMap::new());
-    app.moot.command(YUL, Command::WatchUnread(Vec::new()));
+    app.moot.command(YUL, Command::WatchUnread(Default::default()));
     let (bytes, _) = total(&app.minutes(4, &mut spoken));
     assert!(bytes <= 4 * 1_500, "{bytes} bytes");
     let before = app.bytes;
@@ -350,7 +350,7 @@ fn marks_that_were_put_off_cost_nothing_meanwhile_and_come_at_once() {
 #[test]
 fn marks_in_many_busy_channels_take_one_envelope_each_and_pass_over_what_is_no_post() {
     let mut app = App::open(200, |_| {});
-    app.moot.command(YUL, Command::WatchUnread(Vec::new()));
+    app.moot.command(YUL, Command::WatchUnread(Default::default()));
     let (spoken, others) = app.channels.split_at(190);
     let (spoken, [deleted, reacted]) = (spoken.to_vec(), [others[0], others[1]]);
     for channel in spoken.iter().rev().flat_map(|&channel| [channel; 5]) {

@@ -1,7 +1,7 @@
 //! Alerts, and the sets of addresses that they name.
 //!
 //! An alert is in no index, so an envelope costs the same however many there are. When one is due, it goes through the
-//! [pasts](Past) of its set, which all who name that set share.
+//! [pasts](Past) of its armed places, which all who name that set share.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -108,7 +108,11 @@ pub struct Alert {
 impl Alert {
     /// It cannot answer until these have been looked up.
     pub fn unknown_pasts(&self) -> impl Iterator<Item = &Arc<Past>> {
-        self.set.pasts.iter().filter(|past| !past.is_known())
+        self.armed_pasts().map(|(_, past)| past).filter(|past| !past.is_known())
+    }
+
+    fn armed_pasts(&self) -> impl Iterator<Item = (u32, &Arc<Past>)> {
+        self.armed.iter().filter_map(|place| Some((place, self.set.pasts.get(place as usize)?)))
     }
 
     /// Disarms the places that have news. The pasts must know of all below the offset `head`. It adds its work to `visits`.
@@ -117,11 +121,12 @@ impl Alert {
         if before == Some(head) {
             return None;
         }
-        *visits += self.set.size() / PASTS_PER_VISIT;
-        let news = (0..).zip(&self.set.pasts).filter(|&(place, past)| {
-            past.may_have(self.since, self.from) && self.armed.remove(place)
-        });
+        let mut read = 0;
+        let pasts = self.armed_pasts().inspect(|_| read += 1);
+        let news = pasts.filter(|(_, past)| past.may_have(self.since, self.from));
         let places = Vec::from_iter(news.map(|(place, _)| place));
+        places.iter().for_each(|&place| _ = self.armed.remove(place));
+        *visits += read / PASTS_PER_VISIT;
         let is_worth_saying = before.is_none() || !places.is_empty();
         is_worth_saying.then_some(Reply::News { alert: self.number, offset: head, places })
     }

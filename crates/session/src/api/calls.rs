@@ -136,6 +136,13 @@ pub enum ChatCall {
         /// Only the posts that are in no thread.
         without_threads: Option<bool>,
     },
+    /// Says which unread marks this connection can show: those of `channels`, and the first in each list of `first_of`.
+    /// Others may then be missing from `unread`. A connection that never says is given all.
+    WatchUnread {
+        channels: Vec<Id<ChannelId>>,
+        #[serde(default)]
+        first_of: Vec<Vec<Id<ChannelId>>>,
+    },
     /// A post has been on screen, but not all that came before it. Its mention is read, and the mark stays.
     MarkSeen {
         channel: Id<ChannelId>,

@@ -93,7 +93,7 @@ fn keep(posts: &mut Vec<Post>, post: Arc<Post>) -> bool {
 }
 
 /// Whether this may hide a post, show one again, or change the role beside its author's name.
-fn bears_on_posts(action: &Action) -> bool {
+pub fn bears_on_posts(action: &Action) -> bool {
     match action {
         Action::Edit { edits } => edits.iter().any(|edit| {
             use folkmoot_protocol::control::Extension as Kind;

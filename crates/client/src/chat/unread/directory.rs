@@ -125,15 +125,25 @@ impl Directory {
         self.sets_since(since).all(|set| alerts.iter().any(|it| it.set.name() == set.name()))
     }
 
-    pub fn alerts(&self, channels: impl Iterator<Item = ChannelId>, terms: Terms) -> Vec<Alert> {
+    /// Where these channels' addresses are in a set.
+    fn places_in(&self, set: &AddressSet, channels: &[ChannelId]) -> impl Iterator<Item = u32> {
+        let places = channels.iter().filter_map(|&channel| self.places_of(channel)).flatten();
+        places.filter(|&place| self.name_at(place) == set.name()).map(|place| place.within.into())
+    }
+
+    pub fn alerts(&self, channels: &[ChannelId], terms: Terms) -> Vec<Alert> {
         let Terms { since, from, interval } = terms;
-        let wanted = Vec::from_iter(channels.filter_map(|it| self.places_of(it)).flatten());
         let alert = |set: &Arc<AddressSet>| {
-            let places = wanted.iter().filter(|&&place| self.name_at(place) == set.name());
-            let armed = places.map(|place| place.within.into()).collect();
+            let armed = self.places_in(set, channels).collect();
             Alert { set: set.clone(), armed, since, from, interval }
         };
         self.sets_since(since).map(alert).collect()
+    }
+
+    /// The same alert, but armed for none except these channels.
+    pub fn narrowed(&self, alert: &Alert, channels: &[ChannelId]) -> Alert {
+        let armed = self.places_in(&alert.set, channels).filter(|&it| alert.armed.contains(it));
+        Alert { armed: armed.collect(), set: alert.set.clone(), ..*alert }
     }
 
     /// Whether these alerts would have told of any envelope in a channel that is dated from this Unix second on.

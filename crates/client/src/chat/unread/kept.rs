@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 
+use super::watched::Entry;
 use crate::io::Io;
 use crate::limits::UNREAD_MARK_LASTS;
 use crate::log::fold::Fold;
@@ -63,7 +64,7 @@ impl KeptMarks {
         &mut self,
         io: &mut Io,
         fold: &Fold,
-        watched: &BTreeMap<ChannelId, u64>,
+        watched: &BTreeMap<ChannelId, Entry>,
     ) -> Vec<(ChannelId, u64)> {
         let now_s = io.unix_s();
         let is_old = |mark: &KeptMark| now_s.abs_diff(mark.found_s) > UNREAD_MARK_LASTS.as_secs();
@@ -71,7 +72,10 @@ impl KeptMarks {
         let due = Vec::from_iter(due);
         let mut unread = Vec::new();
         for (channel, mark) in due {
-            if !is_old(&mark) && watched[&channel] < mark.sent_ms && mark.stands(fold, channel) {
+            if !is_old(&mark)
+                && watched[&channel].read_ms < mark.sent_ms
+                && mark.stands(fold, channel)
+            {
                 unread.push((channel, mark.sent_ms));
             } else {
                 self.forget(io, channel);

@@ -6,27 +6,24 @@
 //! edits and the like does the look page back through them.
 //!
 //! A post that a refill or a move has copied reached its relay after its write key was closed, as a removed member's junk does.
-//! So the first look at a relay takes those too, until it has met too much junk. Where copies are likely it goes on, and a
+//! So the first look at a channel takes those too, until it has met too much junk. Where copies are likely it goes on, and a
 //! channel with more junk counts as unread.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_feeds::WriteKey;
-use folkmoot_protocol::control::Field;
-use folkmoot_protocol::ids::{ChannelId, Scope};
-use folkmoot_protocol::keys::Span;
+use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::message::{Body, Message};
 use folkmoot_protocol::wire::{Received, Tag};
 
 use super::Secrets;
+use super::batches::{Batch, Batches, Depth, Subject};
 use super::tally::{News, Seen, Tally, Watch};
 use crate::core::Core;
-use crate::keys::Keys;
 use crate::keys::epochs::Epochs;
 use crate::keys::opening::{self, Opened};
-use crate::keys::{missing_keys, write_keys};
+use crate::keys::{Keys, missing_keys};
 use crate::limits::*;
 use crate::log::fold::Fold;
 use crate::log::{filters, rules};
@@ -35,45 +32,11 @@ use crate::net::{Found, Purpose, RelayId, Search, SearchId, WriteKeys};
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Progress {
     Running,
+    /// An answer has been judged. Its news may make further questions needless, so take that before driving on.
+    Answered,
     /// The relay has answered for every channel.
     Whole,
     Failed,
-}
-
-/// How far back a channel is asked about. No question mixes two of these.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Depth {
-    #[default]
-    LastAnswer,
-    /// The relay has not answered for it before, so this may be much further.
-    ReadMark,
-    /// To before the last move or the relay's last loss, so posts have come to the relay as copies.
-    Copies,
-}
-
-/// Channels that have yet to be asked about under one address secret.
-#[derive(Debug)]
-struct Batch {
-    depth: Depth,
-    /// How many newer secrets their scope has.
-    age: usize,
-    scope: Scope,
-    span: Span,
-    /// The last Unix second at which the secret was in use, and the first that any of the channels is asked from.
-    until: u64,
-    earliest: u64,
-    /// Each channel, with the second that it is asked from.
-    group: Arc<[(ChannelId, u64)]>,
-}
-
-impl Batch {
-    /// They are worked out only as it is asked about, since a channel that was never read has a batch for every secret.
-    fn write_keys(&self, core: &Core, fold: &Fold, keys: &Keys) -> WriteKeys {
-        let epochs = BTreeSet::from_iter(keys.keyring.epochs_in(&fold.authority, &self.span));
-        let near = write_keys::within(core, fold, keys, self.scope, self.span.heights());
-        let used = near.filter(|it| epochs.contains(&it.epoch) && it.was_used_since(self.earliest));
-        used.map(|it| (it.key, it.closing)).collect()
-    }
 }
 
 #[derive(Debug, Default)]
@@ -84,6 +47,8 @@ struct Question {
     /// The addresses that may still show news.
     open: BTreeMap<Tag, ChannelId>,
     keys: WriteKeys,
+    /// See [`Subject::probed`].
+    probed: Vec<Batch>,
     /// It is asking for the latest at each address, so the answer says nothing of what is not in it.
     is_for_latest: bool,
     /// The Unix second down to which it has paged, and in how many pages.
@@ -99,6 +64,7 @@ enum Stage {
     Searching(SearchId),
     /// Waiting for the keys of what was found, until this time at most.
     Opening(Found, Duration),
+    Judged(Found),
 }
 
 #[derive(Debug)]
@@ -106,7 +72,7 @@ pub struct Look {
     relay: RelayId,
     asks_for_latest: bool,
     tally: Tally,
-    batches: VecDeque<Batch>,
+    batches: Batches,
     question: Question,
     stage: Stage,
     locked: Vec<(ChannelId, Received)>,
@@ -123,7 +89,7 @@ impl Look {
         secrets: &Secrets,
     ) -> Self {
         let (batches, tally) =
-            (batches(core, fold, relay, &watches, secrets).into(), Tally::new(watches));
+            (Batches::new(core, fold, relay, &watches, secrets), Tally::new(watches));
         let (question, locked) = Default::default();
         Self {
             relay,
@@ -145,17 +111,22 @@ impl Look {
         self.tally.since(channel).is_some()
     }
 
+    /// See [`Tally::keep_to`].
+    pub fn keep_to(&mut self, is_wanted: impl Fn(&ChannelId) -> bool) {
+        self.tally.keep_to(is_wanted);
+    }
+
     /// See [`Tally::take_news`].
     pub fn take_news(&mut self) -> BTreeMap<ChannelId, News> {
         self.tally.take_news()
     }
 
     pub fn receive(&mut self, core: &Core, fold: &Fold, keys: &Keys, event: Received) {
-        let Question { open, answer, .. } = &mut self.question;
+        let Question { open, answer, probed, .. } = &mut self.question;
         let mut asked = event.addresses.iter().filter_map(|address| open.get_key_value(address));
         let Some((&address, &channel)) = asked.next() else { return };
         answer.push((address, event.created_at));
-        if self.tally.count(channel, event.id.short(), event.created_at) {
+        if probed.is_empty() && self.tally.count(channel, event.id.short(), event.created_at) {
             let size = event.size();
             let is_junk = match opening::open(core, fold, keys, &event) {
                 Some(Opened::Message(message)) => {
@@ -223,6 +194,10 @@ impl Look {
                         return Progress::Running;
                     }
                     self.tally.end_answer();
+                    self.stage = Stage::Judged(found);
+                    return Progress::Answered;
+                }
+                Stage::Judged(found) => {
                     let Some(next) = self.go_on(core, found) else { return Progress::Failed };
                     next
                 }
@@ -231,33 +206,16 @@ impl Look {
     }
 
     fn next_question(&mut self, core: &Core, fold: &Fold, keys: &Keys) -> Question {
-        let depth = self.batches.front().map(|batch| batch.depth);
-        let mut question = Question { depth: depth.unwrap_or_default(), ..Question::default() };
-        while question.open.len() < FILTER_ADDRESSES
-            && question.keys.len() < REPLACED_WRITE_KEYS
-            && self.batches.front().map(|batch| batch.depth) == depth
-            && let Some(batch) = self.batches.pop_front()
-        {
-            let owed = batch.group.iter().filter(|&&(_, since)| since <= batch.until);
-            let channels = Vec::from_iter(owed.map(|it| it.0).filter(|&id| self.is_quiet(id)));
-            if channels.is_empty() {
-                continue;
-            }
-            let mut write_keys = batch.write_keys(core, fold, keys);
-            if !write_keys.is_empty() {
-                // A key that a newer epoch has too is closed only with that one.
-                write_keys.append(&mut question.keys);
-                question.keys = write_keys;
-                let at = |id| (Tag::channel(&batch.span.secret, id), id);
-                question.open.extend(channels.into_iter().map(at));
-            }
-        }
-        question.is_for_latest = self.asks_for_latest && question.open.len() >= UNREAD_LATEST_FROM;
-        question
+        let Subject { depth, open, keys, probed } =
+            self.batches.take(core, fold, keys, &self.tally);
+        // One busy channel can fill an answer, unless it was quiet a moment ago.
+        let may_be_crowded = depth != Depth::LastAnswer || open.len() >= UNREAD_LATEST_FROM;
+        let is_for_latest = self.asks_for_latest && may_be_crowded && probed.is_empty();
+        Question { depth, open, keys, probed, is_for_latest, ..Question::default() }
     }
 
     fn ask(&mut self, core: &mut Core, is_page: bool) -> Stage {
-        let Question { depth, takes_late, open, keys, is_for_latest, until, pages, .. } =
+        let Question { depth, takes_late, open, keys, probed, is_for_latest, until, pages, .. } =
             &mut self.question;
         let since = open.values().filter_map(|&channel| self.tally.since(channel)).min();
         let Some(since) = since else { return Stage::BetweenQuestions };
@@ -269,9 +227,12 @@ impl Look {
         let search = search.under(keys.collect()).since(since).until(*until).on(self.relay.into());
         *pages += u32::from(is_page);
         let search = match is_page {
+            _ if !probed.is_empty() => search.sample(1),
             _ if *is_for_latest => search.latest(),
             true => search.page((UNREAD_SAMPLE * *pages) as usize),
-            false => search.sample(UNREAD_SAMPLE),
+            false => {
+                search.sample((2 * open.len() as u32).clamp(UNREAD_LEAST_SAMPLE, UNREAD_SAMPLE))
+            }
         };
         Stage::Searching(core.net.search(search, &core.io))
     }
@@ -313,12 +274,18 @@ impl Look {
     /// `None` if the relay has not answered, or never comes to an end.
     fn go_on(&mut self, core: &mut Core, found: Found) -> Option<Stage> {
         found.is_from(self.relay).then_some(())?;
-        let Question { open, is_for_latest, until, pages, answer, .. } = &mut self.question;
+        let Question { open, probed, is_for_latest, until, pages, answer, .. } = &mut self.question;
         let answer = std::mem::take(answer);
         open.retain(|_, &mut channel| self.tally.since(channel).is_some());
-        if std::mem::take(is_for_latest) {
+        let has_more = (found.continuing | found.former_continuing).contains(self.relay);
+        if !probed.is_empty() {
+            if has_more || !answer.is_empty() || found.holders.contains(self.relay) {
+                self.batches.put_back(std::mem::take(probed));
+            }
+            return Some(Stage::BetweenQuestions);
+        } else if std::mem::take(is_for_latest) {
             return Some(self.ask(core, false));
-        } else if !(found.continuing | found.former_continuing).contains(self.relay) {
+        } else if !has_more {
             return Some(Stage::BetweenQuestions);
         }
         for (address, date) in &answer {
@@ -350,40 +317,4 @@ fn is_news(core: &Core, fold: &Fold, keys: &Keys, message: &Message) -> bool {
             message.content.channel,
         );
     author != core.key() && !is_silenced && !is_filtered && rules::hides(fold, message).is_none()
-}
-
-/// In the order in which they are asked about.
-fn batches(
-    core: &Core,
-    fold: &Fold,
-    relay: RelayId,
-    watches: &BTreeMap<ChannelId, Watch>,
-    secrets: &Secrets,
-) -> Vec<Batch> {
-    let mut lists = fold.authority.edits(Field::Relays, None);
-    let last_move = lists.next().filter(|_| lists.next().is_some());
-    let moved = last_move.and_then(|(_, edit)| Some(fold.authority.event(edit)?.at()));
-    let copied_until = moved.max(core.net.lost_before(relay));
-    let mut groups = BTreeMap::<(Scope, Depth), Vec<_>>::new();
-    for (&channel, watch) in watches {
-        let depth = match watch.quiet_before {
-            _ if Some(watch.since()) <= copied_until => Depth::Copies,
-            Some(_) => Depth::LastAnswer,
-            None => Depth::ReadMark,
-        };
-        let group = groups.entry((channel.scope(), depth));
-        group.or_default().push((channel, watch.since()));
-    }
-    let mut batches = Vec::new();
-    for ((scope, depth), group) in groups {
-        let earliest = group.iter().map(|&(_, since)| since).min().unwrap_or_default();
-        let group: Arc<[_]> = group.into();
-        let used = secrets[&scope].iter().rev().enumerate().filter(|(_, it)| it.until >= earliest);
-        batches.extend(used.map(|(age, used)| {
-            let (span, until, group) = (used.span.clone(), used.until, group.clone());
-            Batch { depth, age, scope, span, until, earliest, group }
-        }));
-    }
-    batches.sort_by_key(|batch| (batch.depth, batch.age));
-    batches
 }

@@ -3,55 +3,46 @@
 //! A relay with alerts says once that a channel has something, and is then [asked](look) what it is. Other relays take turns to be
 //! asked about all channels. Each is asked only about the time since its own last answer, which is kept on disk, so a channel
 //! that has been quiet for a year costs no more than one that was read yesterday.
+//!
+//! A mark takes an envelope. So only [those](watched) are looked for that the caller can show, however many channels are busy.
 
+mod batches;
 mod directory;
 mod kept;
 mod look;
+mod quiet;
 mod tally;
 mod turns;
+mod watched;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use folkmoot_pool::Alerts;
-use folkmoot_protocol::codec_struct;
+use folkmoot_pool::{Alert, Alerts};
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 
 use self::directory::{Directory, Terms};
-pub use self::kept::KeptMark;
-use self::kept::KeptMarks;
+use self::kept::{KeptMark, KeptMarks};
 use self::look::{Look, Progress};
+use self::quiet::{Quiet, Quiets, Shown};
 use self::tally::Watch;
 use self::turns::Turns;
+use self::watched::{Change, Round, Watched};
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::keys::address_use::AddressUse;
 use crate::keys::epochs::Epochs;
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::net::{AlertFor, Incoming, RelayId};
-use crate::record::Key;
-use crate::{Connection, Event};
+use crate::net::{AlertFor, Incoming, RelayId, RelaySet};
+use crate::{Connection, Event, Watchlist};
 
 type Secrets = BTreeMap<Scope, Vec<AddressUse>>;
-
-/// What one relay's last whole answer has shown.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Quiet {
-    /// It had no unread post in these channels, which are in order, from before this Unix second.
-    channels: Vec<ChannelId>,
-    before: u64,
-    /// See [`premises`]. It no longer counts once they differ.
-    premises: u64,
-}
-
-codec_struct!(Quiet { channels, before, premises });
 
 #[derive(Debug)]
 struct Asking {
     url: String,
     look: Look,
-    /// The channels that it asks about, and whether the relay had answered for each before. Alerts have answered for the rest.
+    /// The channels that it asks about, and whether the relay's last answer had each. Alerts have answered for the rest.
     listed: BTreeMap<ChannelId, bool>,
     /// What the answer will show, of the channels in which it has no news.
     quiet: Quiet,
@@ -59,19 +50,22 @@ struct Asking {
     offset: Option<u64>,
     /// That holds for this connection, and this version of the directory.
     holds_for: (Option<Connection>, u64),
-    is_first: bool,
+    /// Its alerts went further back than its last answer, so news in vain is not its doing.
+    is_excused: bool,
+    round: Round,
 }
 
 #[derive(Debug, Default)]
 pub struct Unread {
-    /// The Unix millisecond up to which each channel has been read.
-    watched: BTreeMap<ChannelId, u64>,
-    /// The same for the news last reported in each, and for what has since been passed on to a follower.
+    watched: Watched,
+    /// Whether some channels have been added to those since the stored marks were last gone through, and whether some have gone
+    /// since the alerts were.
+    has_grown: bool,
+    has_shrunk: bool,
+    /// The Unix millisecond of the news last reported in each channel, and of what has since been passed on to a follower.
     reported: BTreeMap<ChannelId, u64>,
     passed_on: BTreeMap<ChannelId, u64>,
-    /// By the relays' URLs, as is the time at which each is next stored.
-    quiet: BTreeMap<String, Quiet>,
-    next_record: BTreeMap<String, Duration>,
+    pub quiets: Quiets,
     /// More than one only if a relay is slow, or in the first round of polls, which waits for none.
     asking: BTreeMap<RelayId, Asking>,
     /// The list of relays in use.
@@ -83,26 +77,25 @@ pub struct Unread {
 }
 
 impl Unread {
-    pub fn restore(&mut self, url: String, quiet: Quiet) {
-        self.quiet.insert(url, quiet);
+    pub fn watch(&mut self, watchlist: Watchlist) {
+        let change = self.watched.set(watchlist);
+        self.note_change(change);
     }
 
-    pub fn watch(&mut self, channels: Vec<(ChannelId, u64)>) {
-        let earlier = std::mem::replace(&mut self.watched, channels.into_iter().collect());
-        let (mut has_grown, mut moved_back) = (false, BTreeSet::<ChannelId>::new());
-        for (channel, read_ms) in &self.watched {
-            match earlier.get(channel) {
-                None => has_grown = true,
-                Some(before) => moved_back.extend((read_ms < before).then_some(channel)),
-            }
+    fn note_change(&mut self, Change { added, has_shrunk, moved_back }: Change) {
+        moved_back.iter().for_each(|&channel| self.quiets.forget(channel));
+        for asking in self.asking.values_mut().filter(|_| has_shrunk || !moved_back.is_empty()) {
+            asking.quiet.channels.retain(|channel| !moved_back.contains(channel));
+            asking.look.keep_to(|channel| self.watched.entries.contains_key(channel));
         }
-        let asked = self.asking.values_mut().map(|asking| &mut asking.quiet);
-        for quiet in self.quiet.values_mut().chain(asked).filter(|_| !moved_back.is_empty()) {
-            quiet.channels.retain(|channel| !moved_back.contains(channel));
+        if added >= UNREAD_ARMED_FROM {
+            self.turns.unarmed = RelaySet::ALL;
         }
-        if has_grown || !moved_back.is_empty() {
+        if added > 0 || !moved_back.is_empty() {
             self.turns.hurry();
         }
+        self.has_grown |= added > 0;
+        self.has_shrunk |= has_shrunk;
     }
 
     /// The member has been given whatever was reported there. If that was no new post after all, but a second sealing of an old
@@ -124,72 +117,89 @@ impl Unread {
         if fold.news.in_fold() || keys.have_grown {
             self.directory.outdate();
         }
-        let was_resting = std::mem::replace(&mut self.is_resting, core.net.is_resting());
-        if keys.have_grown || was_resting && !self.is_resting {
+        if std::mem::replace(&mut self.is_resting, core.net.is_resting()) && !self.is_resting {
             self.turns.review();
+        } else if keys.have_grown && !self.watched.entries.is_empty() {
+            self.turns.review_soon(core);
+        }
+        for relay in Vec::from_iter(self.asking.keys().copied()) {
+            self.drive_look(core, fold, keys, epochs, relay);
         }
         // A key that is about to open may lead to more addresses.
-        let may_ask = !self.watched.is_empty() && fold.is_settled() && !epochs.is_opening();
-        if may_ask {
-            let unread = self.kept.take_unread(&mut core.io, fold, &self.watched);
-            unread.into_iter().for_each(|(channel, sent_ms)| self.report(core, channel, sent_ms));
-        }
-        self.drive_looks(core, fold, keys, epochs);
-        for relay in core.net.reachable().iter().filter(|_| self.watched.is_empty()) {
-            if matches!(core.net.alerts(relay, AlertFor::Posts), Alerts::Standing { .. }) {
-                core.net.set_alerts(relay, AlertFor::Posts, Vec::new(), &core.io);
+        while fold.is_settled() && !epochs.is_opening() {
+            if std::mem::take(&mut self.has_grown) {
+                let unread = self.kept.take_unread(&mut core.io, fold, &self.watched.entries);
+                self.report(core, unread);
             }
-        }
-        while may_ask
-            && !self.watched.is_empty()
-            && let Some(relay) = self.turns.next(core, self.asking.keys().copied().collect())
-        {
+            if self.watched.entries.is_empty() {
+                break;
+            }
+            let asking = self.asking.keys().copied().collect();
+            let Some(relay) = self.turns.next(core, asking) else { break };
             self.directory.update(fold, keys, core.io.now);
             if let Some(asking) = self.ask(core, fold, keys, relay) {
                 self.turns.begin(core, relay, asking.offset.is_some());
                 self.asking.insert(relay, asking);
-                self.drive_looks(core, fold, keys, epochs);
+                self.drive_look(core, fold, keys, epochs, relay);
             }
+        }
+        if std::mem::take(&mut self.has_shrunk) {
+            self.disarm(core);
+        }
+        self.quiets.drive(core);
+    }
+
+    /// Each channel comes with the Unix millisecond of its news.
+    fn report(&mut self, core: &mut Core, unread: Vec<(ChannelId, u64)>) {
+        for &(channel, sent_ms) in &unread {
+            self.reported.insert(channel, sent_ms.min(core.io.unix_ms()));
+            core.io.emit(Event::Unread(channel));
+        }
+        if !unread.is_empty() {
+            let change = self.watched.strike(&unread.into_iter().map(|it| it.0).collect());
+            self.note_change(change);
         }
     }
 
-    fn report(&mut self, core: &mut Core, channel: ChannelId, sent_ms: u64) {
-        self.watched.remove(&channel);
-        self.reported.insert(channel, sent_ms.min(core.io.unix_ms()));
-        core.io.emit(Event::Unread(channel));
-    }
-
-    fn drive_looks(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, epochs: &Epochs) {
-        for (relay, mut asking) in std::mem::take(&mut self.asking) {
-            let progress = asking.look.drive(core, fold, keys, epochs);
-            for (channel, (sent_ms, post)) in asking.look.take_news() {
-                if self.watched.get(&channel).is_some_and(|&read_ms| read_ms < sent_ms) {
-                    self.report(core, channel, sent_ms);
+    fn drive_look(
+        &mut self,
+        core: &mut Core,
+        fold: &Fold,
+        keys: &Keys,
+        epochs: &Epochs,
+        relay: RelayId,
+    ) {
+        while let Some(Asking { look, .. }) = self.asking.get_mut(&relay) {
+            let (progress, mut unread) = (look.drive(core, fold, keys, epochs), Vec::new());
+            for (channel, (sent_ms, post)) in look.take_news() {
+                if self.watched.entries.get(&channel).is_some_and(|it| it.read_ms < sent_ms) {
+                    unread.push((channel, sent_ms));
                     if let Some((author, id)) = post {
                         let mark = KeptMark { author, id, sent_ms, found_s: core.io.unix_s() };
                         self.kept.keep(&mut core.io, channel, mark);
                     }
                 }
             }
+            self.report(core, unread);
             match progress {
-                Progress::Running => _ = self.asking.insert(relay, asking),
-                Progress::Whole => {
-                    self.end(core, relay, asking, !core.net.emptied().contains(relay))
-                }
-                Progress::Failed => self.end(core, relay, asking, false),
+                Progress::Running => return,
+                Progress::Answered => {}
+                Progress::Whole => self.end(core, relay, !core.net.emptied().contains(relay)),
+                Progress::Failed => self.end(core, relay, false),
             }
         }
     }
 
     /// `counts` says whether the relay's answer shows what it lacks.
-    fn end(&mut self, core: &mut Core, relay: RelayId, asking: Asking, counts: bool) {
-        let Asking { url, look, listed, mut quiet, offset, holds_for, is_first } = asking;
+    fn end(&mut self, core: &mut Core, relay: RelayId, counts: bool) {
+        let Some(asking) = self.asking.remove(&relay) else { return };
+        let Asking { url, look, listed, mut quiet, offset, holds_for, is_excused, round } = asking;
         let in_vain = Vec::from_iter(listed.iter().filter(|(channel, _)| look.is_quiet(**channel)));
-        // A channel that has just been read must be asked about once, which is not the relay's doing.
-        let again = in_vain.iter().filter(|(_, is_again)| **is_again).count();
+        // A channel that has just been read or has just come on screen must be asked about once, which is not the relay's doing.
+        let again = in_vain.iter().filter(|(_, is_again)| **is_again && !is_excused).count();
         quiet.channels.retain(|channel| !listed.contains_key(channel) || look.is_quiet(*channel));
         if listed.len() >= UNREAD_LATEST_FROM {
-            self.turns.misleading = match 2 * in_vain.len() > listed.len() {
+            self.turns.misleading = match 2 * again > listed.len() {
                 true => self.turns.misleading | relay.into(),
                 false => self.turns.misleading - relay.into(),
             };
@@ -197,9 +207,11 @@ impl Unread {
         match offset {
             None => self.turns.end_poll(core),
             Some(_) if !counts && !listed.is_empty() => self.turns.rest(core, relay, in_vain.len()),
-            Some(_) if again > 0 && !is_first => self.turns.rest(core, relay, again),
+            Some(_) if again > 0 => self.turns.rest(core, relay, again),
             Some(_) => {}
         }
+        let change = self.watched.note_answered(round);
+        self.note_change(change);
         if !counts {
             return;
         }
@@ -207,76 +219,89 @@ impl Unread {
         if let Some(from) = offset.filter(|_| !in_vain.is_empty()) {
             let holds = holds_for == (core.net.connection(relay), self.directory.version);
             let from = if holds { from } else { 0 };
-            self.arm(core, relay, quiet.channels.iter().copied(), quiet.before, from);
+            let still = quiet.channels.iter().filter(|it| self.watched.entries.contains_key(it));
+            self.arm(core, relay, &Vec::from_iter(still.copied()), quiet.before, from);
         }
-        self.record(core, url, quiet);
+        self.quiets.note(url, quiet, core.io.now);
     }
 
-    fn arm(
-        &self,
-        core: &mut Core,
-        relay: RelayId,
-        channels: impl Iterator<Item = ChannelId>,
-        since: u64,
-        from: u64,
-    ) {
+    fn arm(&self, core: &mut Core, relay: RelayId, channels: &[ChannelId], since: u64, from: u64) {
         let interval = core.net.alert_interval(UNREAD_NEWS_WAIT);
         let alerts = self.directory.alerts(channels, Terms { since, from, interval });
         core.net.set_alerts(relay, AlertFor::Posts, alerts, &core.io);
     }
 
+    /// Spares the relays the telling of news that is no longer wanted.
+    fn disarm(&self, core: &mut Core) {
+        let channels = Vec::from_iter(self.watched.entries.keys().copied());
+        let is_wide = |it: &Alert| it.armed.iter().count() >= channels.len() + UNREAD_DISARMED_FROM;
+        for relay in core.net.reachable().iter() {
+            let alerts = match core.net.alerts(relay, AlertFor::Posts) {
+                Alerts::Standing { .. } | Alerts::Unanswered(_) if channels.is_empty() => {
+                    Vec::new()
+                }
+                Alerts::Standing { alerts, .. } if alerts.iter().any(is_wide) => {
+                    alerts.iter().map(|alert| self.directory.narrowed(alert, &channels)).collect()
+                }
+                _ => continue,
+            };
+            core.net.set_alerts(relay, AlertFor::Posts, alerts, &core.io);
+        }
+    }
+
     /// Nothing if the relay must first answer its alerts.
-    fn ask(&self, core: &mut Core, fold: &Fold, keys: &Keys, relay: RelayId) -> Option<Asking> {
+    fn ask(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, relay: RelayId) -> Option<Asking> {
         let url = core.net.urls_of(relay.into()).pop().expect("a relay in reach has a URL");
         let (secrets, now) = (&self.directory.secrets, core.io.unix_s());
         // What one store has shown says nothing of another.
         let store = core.net.incarnation(relay).map_or(0, |run| u32::from_le_bytes(run.store().0));
-        let store = u64::from(store);
-        // One from the future was noted by a fast clock.
-        let earlier = self.quiet.get(&url).filter(|quiet| {
-            quiet.before <= now && quiet.premises == premises(fold, secrets, quiet.before) ^ store
-        });
+        let premises = |before| premises(fold, secrets, before) ^ u64::from(store);
+        // An answer from the future was noted by a fast clock.
+        self.quiets.check(&url, |before, stored| before <= now && stored == premises(before));
+        let earlier = self.quiets.of(&url);
         let mut watches = self.watches(fold, keys, earlier);
         let channels = Vec::from_iter(watches.keys().copied());
         let (mut answered_s, mut offset) = (now, None);
         if !turns::polled(core).contains(relay) {
-            let earliest = watches.values().map(|watch| watch.since()).min();
-            let since = earlier.map(|quiet| quiet.before).or(earliest)?;
+            let since = alerts_since(&watches, earlier.map_or(0, Shown::before))?;
             let interval = core.net.alert_interval(UNREAD_NEWS_WAIT);
             match core.net.alerts(relay, AlertFor::Posts) {
                 Alerts::Unanswered(_) => return None,
                 Alerts::Standing { alerts, as_of, offset: told }
-                    if self.directory.is_named_by(alerts, since)
+                    if !self.turns.unarmed.contains(relay)
+                        && self.directory.is_named_by(alerts, since)
                         && alerts.iter().all(|alert| alert.interval == interval) =>
                 {
                     // What lies below an alert's offset was judged by the read marks of an earlier look.
                     let is_whole = alerts.iter().all(|alert| alert.from == 0);
                     watches.retain(|&channel, watch| {
-                        !(is_whole || watch.quiet_before.is_some())
+                        !(is_whole || watch.is_current)
                             || !self.directory.is_quiet(alerts, channel, watch.since())
                     });
                     answered_s = now.saturating_sub((core.io.now - as_of).as_secs() + 1);
                     offset = Some(told);
                 }
                 _ => {
-                    self.arm(core, relay, channels.into_iter(), since, 0);
+                    self.arm(core, relay, &channels, since, 0);
+                    self.turns.note_armed(relay);
                     return None;
                 }
             }
         }
         let slack = if core.net.tells_time() { RESUME_SLACK_S } else { UNCORRECTED_SLACK_S };
         let before = answered_s.saturating_sub(slack);
-        let quiet = Quiet { channels, before, premises: premises(fold, secrets, before) ^ store };
-        let listed =
-            watches.iter().map(|(&it, watch)| (it, watch.quiet_before.is_some())).collect();
+        let quiet = Quiet { channels, before, premises: premises(before) };
+        let listed = BTreeMap::from_iter(watches.iter().map(|(&it, watch)| (it, watch.is_current)));
         let holds_for = (core.net.connection(relay), self.directory.version);
         let asks_for_latest = offset.is_some() && !self.turns.misleading.contains(relay);
         let mut look = Look::new(core, fold, (relay, asks_for_latest), watches, secrets);
         let is_first = !self.turns.asked.contains(relay);
-        if is_first {
+        if is_first || listed.values().any(|is_current| !is_current) {
             look.take_copies();
         }
-        Some(Asking { url, look, listed, quiet, offset, holds_for, is_first })
+        let (is_excused, round) =
+            (is_first || self.turns.rearmed.contains(relay), self.watched.round);
+        Some(Asking { url, look, listed, quiet, offset, holds_for, is_excused, round })
     }
 
     /// For the watched channels whose addresses we know, given what a relay has shown earlier.
@@ -284,33 +309,29 @@ impl Unread {
         &self,
         fold: &Fold,
         keys: &Keys,
-        earlier: Option<&Quiet>,
+        earlier: Option<Shown<'_>>,
     ) -> BTreeMap<ChannelId, Watch> {
         let is_located = |scope: &Scope| {
             fold.authority.epoch(*scope).is_some_and(|epoch| keys.keyring.text_key(epoch).is_some())
         };
         let scopes = BTreeSet::from_iter(self.directory.secrets.keys().copied().filter(is_located));
-        let located = self.watched.iter().filter(|(channel, _)| scopes.contains(&channel.scope()));
-        BTreeMap::from_iter(located.map(|(&channel, &read_ms)| {
-            let quiet = earlier.filter(|quiet| quiet.channels.binary_search(&channel).is_ok());
-            let read_ms = read_ms.max(self.passed_on.get(&channel).copied().unwrap_or_default());
-            (channel, Watch { read_ms, quiet_before: quiet.map(|quiet| quiet.before) })
+        let located = self.watched.entries.iter().filter(|(it, _)| scopes.contains(&it.scope()));
+        BTreeMap::from_iter(located.map(|(&channel, entry)| {
+            let quiet_before = earlier.and_then(|shown| shown.quiet_before(channel));
+            let is_current = earlier.is_some_and(|shown| Some(shown.before()) == quiet_before);
+            let read_ms = entry.read_ms.max(self.passed_on.get(&channel).copied().unwrap_or(0));
+            (channel, Watch { read_ms, quiet_before, is_current, place: entry.place })
         }))
     }
+}
 
-    fn record(&mut self, core: &mut Core, url: String, mut quiet: Quiet) {
-        quiet.channels.shrink_to_fit();
-        let next_record = self.next_record.entry(url.clone()).or_default();
-        if *next_record <= core.io.now {
-            *next_record = core.io.now + UNREAD_RECORD_EVERY;
-            core.io.put(Key::Quiet(url.clone()), &quiet);
-        }
-        self.quiet.insert(url, quiet);
-        let urls = Vec::from_iter(core.net.all_urls().map(|(_, url)| url));
-        for (retired, _) in self.quiet.extract_if(.., |url, _| !urls.contains(url)) {
-            core.io.delete(Key::Quiet(retired));
-        }
-    }
+/// The Unix second from which a relay's alerts are to tell, if its last answer covered the time `before` one.
+///
+/// Going further back brings news of what it has answered for. So a few channels that need that are asked about instead.
+fn alerts_since(watches: &BTreeMap<ChannelId, Watch>, before: u64) -> Option<u64> {
+    let seconds = watches.values().map(|watch| watch.since());
+    let are_few = seconds.clone().filter(|&since| since < before).count() < UNREAD_ARMED_FROM;
+    seconds.clone().filter(|&since| are_few && since >= before).min().or(seconds.min())
 }
 
 /// Stands for the list of relays, and for how many of `secrets` claim to have come into use before this Unix second.

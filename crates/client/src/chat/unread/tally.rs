@@ -14,6 +14,10 @@ pub struct Watch {
     pub read_ms: u64,
     /// The relay has shown that it has no unread post from before this Unix second.
     pub quiet_before: Option<u64>,
+    /// That was in its last answer.
+    pub is_current: bool,
+    /// See [`super::watched::Entry::place`].
+    pub place: Option<u32>,
 }
 
 impl Watch {
@@ -61,6 +65,11 @@ impl Tally {
     /// The Unix second from which a channel must be read, unless it has shown news.
     pub fn since(&self, channel: ChannelId) -> Option<u64> {
         self.quiet.get(&channel).map(|(watch, _)| watch.since())
+    }
+
+    /// Gives up on the other channels, which then count as neither quiet nor unread.
+    pub fn keep_to(&mut self, is_wanted: impl Fn(&ChannelId) -> bool) {
+        self.quiet.retain(|channel, _| is_wanted(channel));
     }
 
     /// Says whether an envelope is worth opening.
@@ -120,7 +129,8 @@ mod tests {
     const POST: MessageId = MessageId([7; 20]);
 
     fn read_until(read_ms: u64) -> Tally {
-        Tally::new([(HALL, Watch { read_ms, quiet_before: None })].into())
+        let watch = Watch { read_ms, quiet_before: None, is_current: false, place: None };
+        Tally::new([(HALL, watch)].into())
     }
 
     fn has_news(seen: &[Seen]) -> bool {

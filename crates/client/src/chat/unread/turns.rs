@@ -18,11 +18,16 @@ pub struct Turns {
     pub asked: RelaySet,
     /// Those whose last look at many channels was mostly in vain. To ask them for the latest first would only double its cost.
     pub misleading: RelaySet,
+    /// Those whose alerts lack many of the watched channels, and those that have not been looked at since that was put right.
+    pub unarmed: RelaySet,
+    pub rearmed: RelaySet,
     polls: usize,
     poll_due: Duration,
     /// The relays with alerts that may be due a look, and when that next goes for all of them.
     owed: RelaySet,
     review_due: Duration,
+    /// The same, if new keys have brought that forward.
+    early_review: Option<Duration>,
     /// The last of those to have had a look, and when that began.
     last: Option<(RelayId, Duration)>,
     /// After news that was no post, until when no relay has its turn, and until when the one that told it has none.
@@ -34,7 +39,14 @@ impl Turns {
     /// There are more channels to watch, or earlier posts.
     pub fn hurry(&mut self) {
         self.poll_due = self.poll_due.saturating_sub(UNREAD_EVERY * 4 / 5);
+        self.paused_until = Duration::ZERO;
         self.review();
+    }
+
+    /// Each member has a delay of her own.
+    pub fn review_soon(&mut self, core: &Core) {
+        let delay = UNREAD_ROTATION_SPREAD * u32::from(core.key().0[0]) / 256;
+        self.early_review.get_or_insert(core.io.now + delay);
     }
 
     pub fn review(&mut self) {
@@ -73,6 +85,9 @@ impl Turns {
             core.io.due_lazily(self.review_due);
             self.review();
         }
+        if self.early_review.take_if(|due| core.io.due(*due)).is_some() {
+            self.review();
+        }
         let alerted = core.net.reachable() - polled;
         self.owed = (self.owed | core.net.take_alerted()) & alerted;
         let slow_at = self.last.filter(|&(relay, _)| asking.contains(relay));
@@ -91,8 +106,14 @@ impl Turns {
         Some(relay)
     }
 
+    pub fn note_armed(&mut self, relay: RelayId) {
+        self.rearmed = self.rearmed | (self.unarmed & relay.into());
+        self.unarmed = self.unarmed - relay.into();
+    }
+
     pub fn begin(&mut self, core: &mut Core, relay: RelayId, has_alerts: bool) {
         self.asked.insert(relay);
+        self.rearmed = self.rearmed - relay.into();
         if has_alerts {
             self.last = Some((relay, core.io.now));
         } else {

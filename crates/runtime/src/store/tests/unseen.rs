@@ -1,5 +1,7 @@
 use std::ops::RangeInclusive;
 
+use folkmoot_session::timeline::MarksOf;
+
 use super::*;
 
 pub(super) fn mention(at_ms: u64) -> Arrival {
@@ -86,7 +88,8 @@ async fn posts_from_before_joining_are_not_unread() {
     let folder = tempdir().unwrap();
     let mut process = Process::open(folder.path());
     process.keep([post(10, "long ago"), post(30, "since")]).await;
-    assert_eq!(process.reader.marks_from(&Default::default(), |_| (20, 9)).unwrap()[0].unread, 1);
+    let marks = process.reader.marks_from(MarksOf::Stored, &Default::default(), |_| (20, 9));
+    assert_eq!(marks.unwrap()[0].unread, 1);
 }
 
 #[tokio::test]
