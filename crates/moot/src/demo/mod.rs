@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use folkmoot_client::{InviteTerms, Outcome, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::invite::Invite;
-use folkmoot_runtime::{Community, Duty, Home, Identity};
+use folkmoot_runtime::{Community, Duty, Home, Identity, Ownership};
 use folkmoot_session::staff::{self, MemberRoleFields};
 use futures_util::future::try_join_all;
 use serde_json::json;
@@ -49,20 +49,39 @@ pub struct Args {
 pub async fn run(args: Args, options: &Options) -> Result<()> {
     let interrupted = pin!(crate::interrupted()?);
     let folder = tempfile::Builder::new().prefix("folkmoot-demo-").tempdir()?;
-    let mut relays = Vec::new();
+    let (mut relays, mut app) = (Vec::new(), None);
     let result = tokio::select! {
         () = interrupted => Ok(()),
-        result = play(folder.path(), &mut relays, &args, options) => result,
+        result = play(folder.path(), &mut relays, &mut app, &args, options) => result,
     };
     for relay in &mut relays {
         relay.kill().await?;
     }
+    close_homes(folder.path(), app).await?;
     result
+}
+
+/// Whatever still ran would write to the folder while that is deleted, or make it again.
+async fn close_homes(folder: &Path, app: Option<App>) -> Result<()> {
+    if let Some(app) = app {
+        app.close().await?;
+    }
+    for entry in std::fs::read_dir(folder)? {
+        let home = entry?.path();
+        // A visitor's may be open in another process.
+        if Home::is_at(&home)
+            && let Ok(ownership) = Ownership::try_take(&home)
+        {
+            ownership.give_up().await?;
+        }
+    }
+    Ok(())
 }
 
 async fn play(
     folder: &Path,
     relays: &mut Vec<Child>,
+    app: &mut Option<App>,
     args: &Args,
     options: &Options,
 ) -> Result<()> {
@@ -87,7 +106,7 @@ async fn play(
     let paper = community.recovery_key().await?.context("the founder has no recovery key")?;
     let bots = bots::join(folder, &invite, &community).await?;
     community.close().await?;
-    let app = App::start(home.dir(), None, &args.app, None).await?;
+    let app = app.insert(App::start(home.dir(), None, &args.app, None).await?);
 
     let links = site.as_ref().map(|site| (site.admin_link(), site.address.link(&invite)));
     let (_redirect, in_a_browser) = match &links {
@@ -140,7 +159,7 @@ async fn play(
         try_join_all(bots.into_iter().map(bots::Bot::run)),
         try_join_all(site.map(|site| site.serve(&home))),
     )?;
-    app.close().await
+    Ok(())
 }
 
 async fn url_of(relay: &mut Child) -> Result<String> {
