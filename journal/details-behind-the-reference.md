@@ -331,3 +331,9 @@ Entries of the log that are damaged too are taken from the sound pages. Only if 
     make bench-relay-link                 # on a slow link
 
 [The journal](runs/relay.md) has the recorded runs. To run the relay inside a Rust program, see `folkmoot_relay::Relay`.
+
+## Why the manual is not half its size
+
+The aim was 243 KB of text, half of what `docs/` had at a0c9632e. It came to 383 KB, from 435. Of that cut, 30 KB moved beside the lab and the checker, about 10 KB became `vectors.json`, and the rest came here or to [the client's policy](client-policy-in-detail.md).
+What is left is mostly formats and rules that a second client must share (170 KB), the command, API and relay references (70), the guides (50) and the limits of the design (33). Checkpoints, filters, notifications, reports and lanes are newer than the aim.
+Moving the specification to another folder would have met the figure and shortened nothing.
