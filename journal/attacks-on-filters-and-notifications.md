@@ -31,6 +31,9 @@ The price has a cost too: an honest member who shares the stranger's address has
 - **Six permitted posts with one link in 10 s are a flood**, if `--flood-timeout` is on. A bot that prints six failed tests with the link to their run was timed out. That is how a flood through the ordinary program shows, so such a bot needs an exempt role.
   It ended so: they are a flood only with one text, or in five channels. A flooder who varies her words in one channel is held to the limit, and no longer timed out.
 - **Some disguises pass:** letters as flags (`🇸🇨🇦🇲`), `ѕсам` with a small `м`, a small `l` for `I` (`KlLL`), and overrides of direction inside each other.
+  It ended so: `wording/readings.rs` gives the other texts that a reader takes one for, and each is searched. Direction goes by Unicode's own algorithm, which also caught marks and isolates that reorder letters with no override.
+  Folding `l` and `i` together would make `mall` into `mail`, and reading `l` between consonants as `i` would make `plss` an obscenity. So `l` is `I` only among capitals, or first before a consonant.
+  A word of under four letters such as `вот` stays Russian, and two halves of a flag stay a flag: in both the disguise and the innocent text are the same characters.
 - **Some innocent text is caught:** `ass` catches `as[s]`, `sol` catches `s01`, and any word matches between the `-` and `_` of a link's id.
 - A member cannot begin a conversation with staff by quoting a blocked word.
 

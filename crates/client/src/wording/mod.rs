@@ -2,6 +2,7 @@
 
 mod domains;
 mod letters;
+mod readings;
 #[cfg(test)]
 mod tests;
 mod words;
@@ -80,25 +81,13 @@ impl Blocklist {
             return None;
         }
         let find = |text: &str| self.domains.find(text).or_else(|| self.words.find(text));
-        self.entries.get(find(text).or_else(|| find(&as_drawn(text)?))?)
+        self.entries.get(readings::find_in_any(text, find)?)
     }
-}
-
-/// A text that has stretches which are drawn backwards, with those turned round.
-fn as_drawn(text: &str) -> Option<String> {
-    const BACKWARDS: char = '\u{202e}';
-    let stretches = text.contains(BACKWARDS).then(|| text.split_inclusive(['\u{202c}', '\n']))?;
-    let drawn = stretches.flat_map(|stretch| {
-        let line = stretch.trim_end_matches('\n');
-        let (plain, turned) = line.split_once(BACKWARDS).unwrap_or((line, ""));
-        plain.chars().chain(turned.chars().rev()).chain(stretch[line.len()..].chars())
-    });
-    Some(drawn.collect())
 }
 
 /// What two names share if a reader could take one for the other. Case, accents, gaps and decoration do not count.
 pub fn look_of(name: &str) -> String {
-    let drawn = as_drawn(name);
+    let drawn = readings::as_drawn(name, None);
     let plain = letters::without_disguise(drawn.as_deref().unwrap_or(name));
     let plain = if plain.is_ascii() { plain } else { letters::without_accents(&plain).into() };
     let glyphs = plain.chars().filter_map(|c| match c.to_ascii_lowercase() {

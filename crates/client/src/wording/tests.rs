@@ -49,6 +49,49 @@ fn no_disguise_gets_a_word_past() {
 }
 
 #[test]
+fn flags_that_spell_a_word_are_caught_and_one_flag_is_a_flag() {
+    let caught = ["🇸🇨🇦🇲", "a 🇸\u{200b}🇨\u{200b}🇦\u{200b}🇲!", "s🇨🇦m", "**🇸🇨**am", "ѕсаm🇺🇸"];
+    check(Blocked::word("scam"), &caught, &["🇸🇨 🇦🇲", "🇸🇨🇦🇲🇵🇮"]);
+    check(Blocked::word("de"), &[], &["🇩🇪", "go 🇩🇪!", "**🇩🇪**"]);
+    check(Blocked::word("🇩🇪"), &["go🇩🇪"], &["de"]);
+    check(Blocked::domain("scam.example"), &["🇸🇨🇦🇲.example"], &[]);
+}
+
+#[test]
+fn letters_that_are_drawn_as_small_capitals_hide_no_word() {
+    check(Blocked::word("scam"), &["ѕсам", "it is a ѕсам", "ѕсам ѕсам"], &[]);
+    check(Blocked::word("hate"), &["I нате you"], &["Вот, нате"]);
+    check(Blocked::word("bot"), &[], &["вот", "вот pull request"]);
+    check(Blocked::word("cop"), &[], &["много сор"]);
+}
+
+#[test]
+fn a_small_l_is_an_i_where_a_capital_would_be() {
+    check(Blocked::word("kill"), &["KlLL", "K**l**LL", "КlLL", "K\u{200b}lLL"], &[]);
+    check(Blocked::word("idiot"), &["ldiot", "lDlOT", "lDl0T", "an ldiot"], &[]);
+    check(Blocked::word("nazi"), &["NAZl"], &[]);
+    check(Blocked::word("illegal"), &["lllegal"], &[]);
+    check(Blocked::domain("kill.example"), &["KlLL.example"], &[]);
+    for (word, innocent) in [("mail", "mall"), ("ai", "Al"), ("ill", "I'll"), ("iamb", "lamb")] {
+        check(Blocked::word(word), &[], &[innocent]);
+    }
+}
+
+#[test]
+fn no_change_of_direction_hides_a_word() {
+    let caught = [
+        "\u{202e}m\u{202d}ca\u{202c}s",
+        "\u{202e}ma\u{202e}c\u{202c}s\u{202c}",
+        "\u{202e}m\u{2066}ca\u{2069}s",
+        "\u{2067}m\u{200f}a\u{200f}c\u{200f}s\u{2069}",
+        "\u{200f}am\u{200f}sc",
+        "so\n\u{202e}🇲🇦🇨🇸",
+    ];
+    check(Blocked::word("scam"), &caught, &["\u{202e}ma\u{202d}cs", "\u{202d}macs"]);
+    check(Blocked::word("שקר גדול"), &["\u{202d}לודג רקש"], &["\u{200f}לודג רקש"]);
+}
+
+#[test]
 fn words_that_only_resemble_a_blocked_one_are_spared() {
     check(Blocked::word("ass"), &["you ass"], &["class", "assess", "passé", "a55"]);
     check(Blocked::word("mall"), &["Mall"], &["MAIL", "mail", "small"]);
@@ -157,7 +200,8 @@ fn a_repeat_is_the_same_links_or_else_the_same_text() {
 proptest! {
     #[test]
     fn an_entry_that_is_taken_is_stored_as_it_is_and_catches_itself(
-        text in "[*]?(\\PC|[a-z.]){1,12}[*]?", any in "(\\PC|[%&;\\\\.]|xn--|\\]\\(|://){0,40}",
+        text in "[*]?(\\PC|[a-z.]){1,12}[*]?",
+        any in "(\\PC|[%&;\\\\.l🇦\\x1c\n\u{85}\u{202a}-\u{202e}\u{2066}-\u{2069}]|xn--|\\]\\(|://){0,40}",
     ) {
         for entry in [Blocked::word(&text), Blocked::domain(&text)].into_iter().flatten() {
             let Some(stored) = Blocked::decode(&entry.encode()) else { continue };

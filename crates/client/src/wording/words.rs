@@ -7,6 +7,9 @@ use super::letters::{Kind, Letter, tidy};
 use crate::Refusal;
 use crate::limits::BLOCKED_WORD_BYTES;
 
+/// Many shorter words of other scripts look like Latin ones in small capitals, as the Russian `вот` does.
+const FAINT_WORD_LETTERS: usize = 4;
+
 pub fn parse(text: &str) -> Result<String, Refusal> {
     let too_long = || format!("a blocked word or phrase may have {BLOCKED_WORD_BYTES} bytes");
     if text.len() > 4 * BLOCKED_WORD_BYTES {
@@ -90,18 +93,20 @@ impl Words {
             // In Turkish it is no disguise.
             letters.iter_mut().filter(|it| it.lower == 'ı').for_each(|it| it.glyph = 'ı');
         }
-        let (mut latin, mut native, mut is_any_mixed) = (0, 0, false);
+        let (mut latin, mut native, mut faint, mut is_any_mixed) = (0, 0, 0, false);
         for word in words(&letters) {
             match Script::of(word) {
                 Script::Latin => latin += 1,
                 Script::Native => native += 1,
+                Script::Faint => faint += 1,
                 Script::Mixed => is_any_mixed = true,
                 Script::Either | Script::None => {}
             }
         }
         let is_disguise = |word: &[Letter]| match Script::of(word) {
             Script::Native | Script::None => false,
-            Script::Either => native == 0 || native < latin,
+            Script::Faint => native == 0 || native < latin,
+            Script::Either => native + faint == 0 || native + faint < latin,
             Script::Latin | Script::Mixed => true,
         };
         let seen = Some(as_seen(&letters, is_disguise)).filter(|seen| *seen != written);
@@ -124,6 +129,8 @@ enum Script {
     Native,
     /// Another script, but it looks like Latin, as the Russian `сор` does.
     Either,
+    /// The same with small capitals among it, as in `ѕсам`.
+    Faint,
     Mixed,
     None,
 }
@@ -132,9 +139,14 @@ impl Script {
     fn of(word: &[Letter]) -> Self {
         let has = |kind| word.iter().any(|it| it.kind == kind);
         let is_native = has(Kind::Foreign { passes: false });
+        let is_faint = || {
+            word.len() >= FAINT_WORD_LETTERS
+                && word.iter().all(|it| it.glyph.is_ascii_alphanumeric())
+        };
         match (has(Kind::Latin), is_native || has(Kind::Foreign { passes: true })) {
             (true, true) => Self::Mixed,
             (true, false) => Self::Latin,
+            (false, true) if is_native && is_faint() => Self::Faint,
             (false, true) if is_native => Self::Native,
             (false, true) => Self::Either,
             (false, false) => Self::None,
