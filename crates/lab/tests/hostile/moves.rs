@@ -49,6 +49,10 @@ impl<'a> Move<'a> {
         (0..3_600 * TICKS_A_SECOND).find_map(step).expect("a step of the move never ended")
     }
 
+    pub fn wait(&mut self, seconds: u64) {
+        self.moot.wait(seconds);
+    }
+
     pub fn finish(&mut self, command: Command) -> Outcome {
         let from = self.moot.members[OWNER].events.len();
         self.moot.command(OWNER, command);

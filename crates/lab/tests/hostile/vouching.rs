@@ -7,10 +7,11 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::wire::{Payload, Place, Received};
 
 use crate::moot::{ANN, MEG, Moot, OWNER, XAN, YUL};
+use crate::moves::{Move, NEW, OLD, urls};
 
-/// What the first relay holds at a place.
+/// What the last relay holds at a place.
 fn payloads(moot: &Moot, place: Place<'_>) -> Vec<Payload> {
-    let (control, relay) = (&moot.address.control, moot.relays[0].as_ref().unwrap());
+    let (control, relay) = (&moot.address.control, moot.relays.iter().flatten().last().unwrap());
     let address = control.address(place).to_string();
     let there = relay.events().filter(|json| json.contains(&address));
     there.map(|json| control.open(&Received::parse(json).unwrap().content).unwrap()).collect()
@@ -132,6 +133,28 @@ fn a_voucher_objects_to_a_false_offer_and_to_a_base_that_nobody_has() {
         assert!(manifests(&moot).iter().any(|it| it.objections == [voucher]));
         assert_eq!(on_offer(&moot).unwrap().0, moot.key(OWNER));
         assert_eq!(manifests(&moot).len(), 3);
+    }
+}
+
+#[test]
+fn a_change_of_relays_is_soon_followed_by_a_checkpoint_that_names_them() {
+    for (steward, retires) in [(OWNER, false), (OWNER, true), (ANN, false), (ANN, true)] {
+        let mut moot = vouched_by(steward);
+        if retires {
+            let mut moving = Move::new(&mut moot).begin();
+            // Vouchers look at the manifests meanwhile, and find that they can do nothing yet.
+            moving.wait(700);
+            assert_eq!(moving.retire(), []);
+        } else {
+            let mut adding = Move::new(&mut moot);
+            adding.list(OLD.start..NEW.end, 0..0);
+            adding.finish(Command::Fill(urls(NEW)));
+        }
+        moot.wait(60);
+        let (fold, base) = (moot.fold(YUL), on_offer(&moot).unwrap().1.base);
+        let relays = fold.edition(Field::Relays).unwrap().1;
+        assert_eq!(Warrant::of(&fold).unwrap().relays, relays, "{steward}, {retires}");
+        assert!(fold.in_past(relays, base), "{steward}, {retires}");
     }
 }
 

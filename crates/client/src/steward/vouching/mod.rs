@@ -55,6 +55,8 @@ pub struct Vouching {
     began: Option<Duration>,
     /// The log has changed in a way that calls for another round.
     is_stirred: bool,
+    /// The relays are being changed, and a checkpoint would not lead to all of them.
+    is_moving: bool,
     /// The base of the checkpoint that newcomers were last found to have.
     serving: Option<EventId>,
     /// Since when they have had none.
@@ -151,10 +153,14 @@ impl Vouching {
         };
         if fold.news.revised || fold.news.placed.iter().any(|event| is_warrant(event)) {
             let ours = Warrant::of(authority).filter(|warrant| warrant.names(core.key()));
-            self.is_stirred |= self.warrant != ours;
-            self.warrant = ours;
+            if self.warrant != ours {
+                // It may rule out the base that we asked for.
+                (self.warrant, self.is_stirred, self.asked_for_base) = (ours, true, None);
+            }
         }
         let Some(warrant) = &self.warrant else { return };
+        let is_moving = fold.list_change.is_some() || !core.net.former().is_empty();
+        self.is_stirred |= std::mem::replace(&mut self.is_moving, is_moving) && !is_moving;
         let spoils = |event: &ControlEvent, base| {
             event.parents().iter().any(|&parent| authority.in_past(parent, base))
         };
@@ -192,8 +198,7 @@ impl Vouching {
         self.serving = serving.map(|(_, offer)| offer.base);
         let is_vain = !self.offers.would_be_believed(core, warrant)
             || Some(warrant.relays) != fold.relay_list_edit()
-            || fold.list_change.is_some()
-            || !core.net.former().is_empty();
+            || self.is_moving;
         if is_vain && is_asked {
             self.give_up(core, "another voucher objects to you, or the relays are being changed");
             return false;
@@ -205,11 +210,11 @@ impl Vouching {
         }
         // Or whoever spoils each checkpoint would have us publish without end.
         let is_replacing = taken.is_some() && self.offers.are_saved;
-        let rest =
-            if is_replacing { self.offers.until_we_may_replace(core) } else { Duration::ZERO };
+        let is_allowed = |base| shows_warrant(authority, warrant, core.key(), base);
+        let rest = self.offers.until_we_may_replace(core, is_allowed).filter(|_| is_replacing);
         let turn = presence.turn_among(core, fold, |key| warrant.names(key)).unwrap_or(0);
         let our_turn = *self.lacking_since.get_or_insert(core.io.now) + VOUCHING_TURN * turn;
-        let wait = rest.max(our_turn.saturating_sub(core.io.now));
+        let wait = rest.unwrap_or_default().max(our_turn.saturating_sub(core.io.now));
         if !wait.is_zero() && !is_asked {
             self.rest(core, wait.min(next_round));
             return false;

@@ -162,10 +162,14 @@ impl Offers {
         core.key() == warrant.owner || !others.any(|it| it.objections.contains(&core.key()))
     }
 
-    /// How long our last offer has yet to stand.
-    pub(super) fn until_we_may_replace(&self, core: &Core) -> Duration {
-        let last = self.manifests.get(&core.key()).filter(|it| it.offer.is_some());
-        let age = last.map_or(u64::MAX, |it| core.io.unix_s().saturating_sub(it.number));
-        CHECKPOINT_REST.saturating_sub(Duration::from_secs(age))
+    /// How long our last offer has yet to stand, unless the owner has ruled its base out.
+    pub(super) fn until_we_may_replace(
+        &self,
+        core: &Core,
+        is_allowed: impl Fn(EventId) -> bool,
+    ) -> Option<Duration> {
+        let last = self.manifests.get(&core.key())?;
+        let age = Duration::from_secs(core.io.unix_s().saturating_sub(last.number));
+        is_allowed(last.offer.as_ref()?.base).then(|| CHECKPOINT_REST.saturating_sub(age))
     }
 }
