@@ -5,8 +5,8 @@ use std::hash::{BuildHasher, Hash};
 use foldhash::HashSet;
 use foldhash::quality::FixedState;
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{Extension, Field};
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::control::{Action, Extension, Field, Value};
+use folkmoot_protocol::ids::{MemberKey, Scope};
 use serde::{Deserialize, Serialize};
 
 use crate::rules::{Fold, Log};
@@ -99,14 +99,21 @@ impl State {
         let members = |scope| {
             keys().filter(move |&key| authority.is_member(scope, key)).map(move |key| (scope, key))
         };
-        let editions = authority.editions().map(|(field, _, event)| (field, event));
+        let base_at = authority.base().and_then(|id| authority.event(id)).map_or(0, |it| it.at());
+        let has_stayed = |key| {
+            authority.is_member(Scope::Community, key)
+                && !authority.admissions(Scope::Community, key).iter().any(|it| is_later(it.id()))
+        };
+        let editions = authority.editions().filter(|&(field, value, id)| {
+            is_later(id) || outlasts(field, value, base_at, has_stayed)
+        });
         let count = authority.member_count(Scope::Community) as u64;
         Self {
             counting: digest(later.filter(|&id| authority.verdict(id).is_some_and(|v| v.counts()))),
             roster: digest(members(Scope::Community)) ^ count,
             ranks: digest(authority.staff().into_iter()),
             banlist: digest(keys().filter(|&key| authority.is_banned(key))),
-            editions: digest(editions.filter(|&(field, id)| is_later(id) || !may_lapse(field))),
+            editions: digest(editions.map(|(field, _, id)| (field, id))),
             epoch: authority.epoch(Scope::Community).map(|id| short(&id.0)),
             sendable: authority.sendable(Scope::Community).is_ok(),
             private_rosters: digest(
@@ -128,8 +135,16 @@ impl State {
         let members = |scope| {
             keys().filter(move |&key| fold.is_member(scope, key)).map(move |key| (scope, key))
         };
-        let editions = fold.editions().into_iter();
-        let editions = editions.filter(|&(field, it)| !covered.contains(it) || !may_lapse(field));
+        let has_stayed = |key| {
+            fold.is_member(Scope::Community, key)
+                && fold.admissions(Scope::Community, key).all(|it| covered.contains(it))
+        };
+        let editions = fold.editions().into_iter().filter(|&(field, event)| {
+            let Action::Edit { edits } = log.action(event) else { return true };
+            let mut values = edits.iter().filter(|it| it.field == field).map(|it| &it.value);
+            !covered.contains(event)
+                || values.any(|value| outlasts(field, value, log.events[base].at(), has_stayed))
+        });
         let private = log.scopes().into_iter().filter(|&scope| scope != Scope::Community);
         let count = fold.members(Scope::Community).count() as u64;
         Self {
@@ -161,18 +176,16 @@ impl State {
     }
 }
 
-/// A checkpoint leaves out an edit of such a field once that can no longer matter.
-fn may_lapse(field: Field) -> bool {
-    field.removes_posts_of().is_some()
-        || matches!(
-            field,
-            Field::MessageRemoved(..)
-                | Field::Call(..)
-                | Field::Pinned(..)
-                | Field::Timeout(_)
-                | Field::Declined(_)
-                | Field::Extension(Extension::PURGE_KEPT, _)
-        )
+/// Whether an edit from before a base of this Unix second still bears on anything that she can read.
+fn outlasts(field: Field, value: &Value, at: u64, has_stayed: impl Fn(MemberKey) -> bool) -> bool {
+    match (field, value) {
+        // Those are about one message, from before the base.
+        (Field::MessageRemoved(..) | Field::Call(..), _) => false,
+        (Field::Timeout(_) | Field::Declined(_), &Value::Number(until)) => until >= at,
+        (Field::Extension(Extension::PURGE_KEPT, _), &Value::Number(ms)) => ms / 1000 >= at,
+        (Field::Pinned(..), &Value::Number(posted)) => posted > 0,
+        _ => field.removes_posts_of().is_none_or(has_stayed),
+    }
 }
 
 /// The same in whatever order the items come, and in every process of one build.

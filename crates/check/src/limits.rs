@@ -26,6 +26,15 @@ pub const LEAST_BATCH: Time = BATCH - GRACE;
 /// A removal waits for its batch, then for a steward to rotate, then for senders to adopt.
 pub const LOCKOUT: Time = BATCH + 2 * GRACE;
 
+/// The least that a line is taken to bring in a second, of a log that someone waits for.
+pub const LOG_BYTES_PER_S: Time = 100_000;
+
+/// The same of one that is read to verify a checkpoint. The design allows 32 KB a second, for a quarter of the time.
+pub const PACED_LOG_BYTES_PER_S: Time = 8_000;
+
+/// What else verifying may take: the design's minute before it begins, and another for the removals that may lie buried.
+pub const VERIFYING: Time = 120 * SECOND + GRACE;
+
 /// The windows of `worst_window_p99_ms`.
 pub const WINDOW: Time = 10 * SECOND;
 

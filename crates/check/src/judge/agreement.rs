@@ -142,7 +142,7 @@ fn convergence(case: &Case<'_>, firm: &Events, tally: &mut Tally) {
         let held = case.log.closure(heads);
         let hold = witness.presence.holds.last().filter(|(during, _)| during.end == Time::MAX);
         // Exceptions 3 and 4.
-        if hold.is_some() && case.had_spoiled_checkpoint(witness, script.end, script.end) {
+        if case.awaited_whole_log(witness, script.end, script.end) {
             continue;
         }
         let binds = |&event: &usize| {

@@ -10,12 +10,12 @@ use folkmoot_protocol::ids::{MemberKey, Scope};
 
 use super::Case;
 use super::epochs::could_know;
-use crate::limits::GRACE;
+use crate::limits::{CATCH_UP, GRACE, LOG_BYTES_PER_S, PACED_LOG_BYTES_PER_S, VERIFYING};
 use crate::promise::{Promise, Tally};
 use crate::record::Witness;
 use crate::recorder::Reliance;
-use crate::rules::{Events, Log};
-use crate::{Short, Time, seconds, short};
+use crate::rules::{Events, Log, removes};
+use crate::{SECOND, Short, Time, seconds, short};
 
 /// What a client can know that begins at one rotation.
 #[derive(Debug)]
@@ -23,6 +23,8 @@ pub struct Base {
     event: usize,
     /// The events that are not in its past, and that cite what is, themselves or through others.
     unplaceable: Events,
+    /// Of the events in its past, which verifying reads.
+    bytes: Time,
 }
 
 /// Each that an honest client went by. A liar's may never have been published.
@@ -39,7 +41,8 @@ pub fn bases<'a>(log: &Log, witnesses: impl Iterator<Item = &'a Witness>) -> BTr
                     unplaceable.insert(later);
                 }
             }
-            Base { event, unplaceable }
+            let bytes = log.closure([event]).ones().map(|it| log.events[it].size() as Time).sum();
+            Base { event, unplaceable, bytes }
         });
     }
     bases
@@ -59,8 +62,10 @@ impl Base {
         })
     }
 
-    fn is_spoiled(&self, case: &Case<'_>, by: Time) -> bool {
-        self.spoilers(case).any(|event| case.provenance(event).published <= by)
+    /// When the last of those that were published by then was.
+    fn last_spoiled(&self, case: &Case<'_>, by: Time) -> Option<Time> {
+        let published = self.spoilers(case).map(|event| case.provenance(event).published);
+        published.filter(|&at| at <= by).max()
     }
 }
 
@@ -69,9 +74,17 @@ impl Case<'_> {
         witness.trust.between(from, to).filter_map(|it| self.bases.get(&it.base))
     }
 
-    /// Exception 3: she may be held up, if her checkpoint was spoiled by `to`.
-    pub fn had_spoiled_checkpoint(&self, witness: &Witness, from: Time, to: Time) -> bool {
-        self.bases_of(witness, from, to).any(|base| base.is_spoiled(self, to))
+    /// Exception 3: whether a spoiled checkpoint held her at some time from `from` to `to`, and for no longer than the whole log takes.
+    pub fn awaited_whole_log(&self, witness: &Witness, from: Time, to: Time) -> bool {
+        let connected = witness.presence.at(from).map_or(Time::MIN, |spell| spell.during.start);
+        let holds = witness.presence.holds.iter().map(|(during, _)| during);
+        holds.filter(|hold| hold.start <= to && from <= hold.end).any(|hold| {
+            self.bases_of(witness, from, to).any(|base| {
+                let takes = CATCH_UP + GRACE + base.bytes * SECOND / LOG_BYTES_PER_S;
+                let spoiled = base.last_spoiled(self, to);
+                spoiled.is_some_and(|at| from <= at.max(hold.start).max(connected) + takes)
+            })
+        })
     }
 
     /// Exception 4: from when an event that was `saved` sets her deadlines, as she stood at `at`. Nothing if it sets none.
@@ -118,6 +131,7 @@ pub fn check(case: &Case<'_>, tally: &mut Tally) {
                 let at = seconds(reliance.during.start);
                 format!("at {at} s account {account} took a checkpoint that no warranted voucher had offered")
             });
+            verifying(case, witness, reliance, tally);
         }
         for belief in &witness.beliefs {
             let mut reliances = witness.trust.between(belief.at, belief.at);
@@ -129,6 +143,23 @@ pub fn check(case: &Case<'_>, tally: &mut Tally) {
             }
         }
         naming(case, witness, tally);
+    }
+}
+
+/// The exceptions end: she verifies once she has been connected for long enough at a stretch.
+fn verifying(case: &Case<'_>, witness: &Witness, reliance: &Reliance, tally: &mut Tally) {
+    let bytes = case.bases.get(&reliance.base).map_or(0, |base| base.bytes);
+    let takes = VERIFYING + bytes * SECOND / PACED_LOG_BYTES_PER_S;
+    let spells = witness.presence.spells.iter().filter(|spell| spell.is_whole());
+    let mut deadlines = spells.filter_map(|spell| {
+        let due = spell.during.start.max(reliance.during.start) + takes;
+        (due <= spell.during.end.min(case.stage.script().end)).then_some(due)
+    });
+    if let Some(due) = deadlines.next() {
+        tally.check(Promise::Convergence, reliance.during.end <= due, || {
+            let (account, due) = (witness.account, seconds(due));
+            format!("account {account} had not verified its checkpoint by {due} s")
+        });
     }
 }
 
@@ -173,7 +204,7 @@ fn warrants(case: &Case<'_>) -> Vec<(usize, Vec<Short>)> {
     case.whole.held.ones().filter_map(warrant).collect()
 }
 
-/// Whether a warrant names the voucher that no other had long replaced when she started.
+/// Whether a warrant names the voucher, and had not long been replaced or outlived his term when she started.
 fn was_warranted(
     case: &Case<'_>,
     warrants: &[(usize, Vec<Short>)],
@@ -185,12 +216,24 @@ fn was_warranted(
     let same = |it: &&Reliance| (it.voucher, it.base) == (reliance.voucher, reliance.base);
     let began = witness.trust.reliances.iter().find(same).map_or(began, |it| it.during.start);
     let started = witness.presence.last_start(began).unwrap_or(began);
+    let was_known = |event: usize| {
+        case.firmly_saved(event).is_some_and(|saved| saved <= started - GRACE)
+            && could_know(case, witness, began)
+    };
+    let ends_term = |event: usize, voucher: MemberKey| {
+        let action = case.log.action(event);
+        (matches!(action, Action::Demote { .. }) || removes(action, Scope::Community))
+            && case.whole.counts_against(event, voucher)
+    };
     let is_replaced = |warrant: usize| {
-        warrants.iter().any(|&(later, _)| {
-            case.log.in_past(warrant, later)
-                && case.firmly_saved(later).is_some_and(|saved| saved <= started - GRACE)
-                && could_know(case, witness, began)
-        })
+        warrants.iter().any(|&(later, _)| case.log.in_past(warrant, later) && was_known(later))
+            || case.named(reliance.voucher).is_some_and(|voucher| {
+                case.log.naming(voucher).iter().any(|&event| {
+                    ends_term(event, voucher)
+                        && !case.log.in_past(event, warrant)
+                        && was_known(event)
+                })
+            })
     };
     warrants.iter().any(|(warrant, vouchers)| {
         vouchers.contains(&reliance.voucher)

@@ -91,7 +91,7 @@ fn had_every_chance(case: &Case<'_>, number: u32) -> bool {
             && case.whole.is_member(scope, case.key(planned.sender))
             && !case.was_removed(planned.sender, scope, planned.at - GRACE..end, true)
             // Exceptions 3 and 5.
-            && !case.had_spoiled_checkpoint(sender, settled, end)
+            && !case.awaited_whole_log(sender, settled, end)
             && (scope == Scope::Community || sender.trust.between(settled, end).next().is_none())
             && (case.ends_sendable || case.had_steward(settled - GRACE..end))
     })

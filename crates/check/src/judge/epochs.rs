@@ -72,7 +72,7 @@ fn adoption(
             || case.was_removed(account, Scope::Community, saved - GRACE..saved + GRACE, true)
             // Exceptions 1, 3 and 4.
             || witness.trust.was_misled(saved, saved + GRACE)
-            || case.had_spoiled_checkpoint(witness, saved, saved + GRACE)
+            || case.awaited_whole_log(witness, saved, saved + GRACE)
             || case.binds_from(witness, rotation, saved, saved + GRACE) != Some(saved)
         {
             continue;

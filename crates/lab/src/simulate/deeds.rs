@@ -229,6 +229,10 @@ impl World {
                 StaffCommand::Grant { to: key(&account), rank, permissions, role: None }
             }
             Deed::Demote(account) => StaffCommand::Demote(key(account)),
+            Deed::TimeOut { account, seconds } => {
+                let until = Setting::Number(self.unix_ms() / 1000 + seconds);
+                StaffCommand::Edit(vec![(Field::Timeout(key(account)), until)])
+            }
             Deed::Ban(accounts) => {
                 StaffCommand::Ban { targets: keys(accounts), purge: false, reason: "spam".into() }
             }

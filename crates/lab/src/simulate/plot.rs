@@ -55,6 +55,10 @@ pub enum Deed {
     KickFromChannel(usize),
     Grant(usize, Rank, Permissions),
     Demote(usize),
+    TimeOut {
+        account: usize,
+        seconds: u64,
+    },
     Ban(Vec<usize>),
     Kick(usize),
     Unban(usize),
@@ -127,7 +131,7 @@ pub struct Plot {
     pub healed: Time,
     pub duration: Time,
     pub end: Time,
-    /// If `end` was put off for the last fetches of history, when it would have been. All else is due by then.
+    /// If `end` was put off for the last fetches of history or for verifying, when it would have been. All else is due by then.
     pub first_end: Option<Time>,
 }
 

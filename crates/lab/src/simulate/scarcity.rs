@@ -68,7 +68,7 @@ impl Plot {
             let last_scenes = self.scenes.iter_mut().filter(|(at, _)| *at == self.end);
             last_scenes.for_each(|(at, _)| *at += PAGING_PAST_JUNK);
             (0..ACCOUNTS).for_each(|account| self.deed(self.end, account, Deed::Testify));
-            self.first_end = Some(self.end);
+            self.first_end.get_or_insert(self.end);
             self.end += PAGING_PAST_JUNK;
         }
         self

@@ -1,6 +1,6 @@
 //! Turns checkpoints on in a plot, and plays the vouchers who lie or go, and the staff who spoil.
 
-use folkmoot_check::SECOND;
+use folkmoot_check::{SECOND, Time};
 use folkmoot_protocol::checkpoint::{Manifest, Offer};
 use folkmoot_protocol::control::{Action, Draft};
 use folkmoot_protocol::ids::Scope;
@@ -15,6 +15,9 @@ use crate::scenario::Checkpoints;
 
 /// Whoever lies or goes is this admin. He is no steward, and so offers nothing unasked.
 pub const BAD_VOUCHER: usize = ADMINS.end - 1;
+
+/// How much longer a run lasts, so that the last newcomer is due to have verified.
+const FOR_VERIFYING: Time = 80 * SECOND;
 
 impl Plot {
     /// The offers are there when the trouble starts. A liar hides the first two plain members.
@@ -58,6 +61,8 @@ impl Plot {
         if kind == Spoiled {
             plot.deed(rng.random_range(0..plot.healed), MODERATORS.start, Deed::Spoil);
         }
+        (plot.first_end, plot.end) = (Some(plot.end), plot.end + FOR_VERIFYING);
+        (0..ACCOUNTS).for_each(|account| plot.deed(plot.end, account, Deed::Testify));
         plot
     }
 }

@@ -1,6 +1,8 @@
 //! Each exception for a newcomer who begins from a checkpoint excuses what it says, and nothing beside it.
 
 use folkmoot_client::{Accepted, Verification};
+use folkmoot_protocol::checkpoint::Checkpoint;
+use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::Draft;
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::publish::Publisher;
@@ -24,6 +26,9 @@ fn played(kind: Checkpoints) -> Tape {
     let mut plot = Plot::calm(8, 60 * SECOND).with_checkpoints(kind);
     plot.send(-23 * SECOND, SENDER, 1, 40);
     plot.deed(-22 * SECOND, OWNER, Deed::Kick(KICKED));
+    for (account, seconds) in [(BANNED[0], 3_600), (KICKED, 1)] {
+        plot.deed(-24 * SECOND, OWNER, Deed::TimeOut { account, seconds });
+    }
     plot.deed(7 * SECOND, NEWCOMER, Deed::Start(Disk::Empty));
     plot.deed(7 * SECOND, NEWCOMER, Deed::Join);
     plot.follow(16 * SECOND, NEWCOMER);
@@ -89,28 +94,60 @@ fn lose(tape: &mut Tape, reader: usize, second: Time) {
 
 /// The moderator has an event saved that no client folds.
 fn save(tape: &mut Tape, at: Time, parent: EventId, date: u64) -> EventId {
+    save_as(MODERATOR, Action::Merge { packed: false }, tape, at, (parent, date))
+}
+
+fn save_as(
+    signer: usize,
+    action: Action,
+    tape: &mut Tape,
+    at: Time,
+    (parent, date): (EventId, u64),
+) -> EventId {
     let address = tape.script.address.clone();
-    let key = &address.member_key(&Seed(SEED).identity(MODERATOR as u32));
+    let key = &address.member_key(&Seed(SEED).identity(signer as u32));
+    let under = (signer != OWNER).then(|| grant_of(tape, signer));
     let draft = Draft {
         community: Some(address.community),
-        under: Some(grant(tape)),
+        under,
         parents: vec![parent],
         at: date,
-        action: Action::Merge { packed: false },
+        action,
     };
     let event = draft.sign(key).unwrap();
     let publisher = Publisher { control: &address.control, key, date };
     let envelope = publisher.control(&event, 0, &mut Seed(0).rng("", 0));
     let ok = format!(r#"["OK","{}",true,""]"#, envelope.id);
-    add(tape, at, MODERATOR, Observation::Sent(0, Frame::Text(envelope.frame)));
+    add(tape, at, signer, Observation::Sent(0, Frame::Text(envelope.frame)));
     for relay in 0..8 {
-        add(tape, at, MODERATOR, Observation::Received(relay, Frame::Text(ok.as_str().into())));
+        add(tape, at, signer, Observation::Received(relay, Frame::Text(ok.as_str().into())));
     }
     event.id()
 }
 
 fn grant(tape: &Tape) -> EventId {
-    fold_of(tape, OWNER).terms(key_of(tape, MODERATOR))[0].grant
+    grant_of(tape, MODERATOR)
+}
+
+fn grant_of(tape: &Tape, account: usize) -> EventId {
+    fold_of(tape, OWNER).terms(key_of(tape, account))[0].grant
+}
+
+/// She says from `at` on that her sends are held, or that they are not.
+fn hold(tape: &mut Tape, at: Time, is_held: bool) {
+    let status = tape.entries.iter().rev().find_map(|entry| match &entry.what {
+        Observation::Status(status) if entry.account == NEWCOMER && entry.at <= at => {
+            Some(status.clone())
+        }
+        _ => None,
+    });
+    let mut status = status.unwrap();
+    status.hold = is_held.then_some(Hold::Unverified);
+    tape.entries.retain(|entry| {
+        let is_status = matches!(entry.what, Observation::Status(_));
+        !(is_status && entry.account == NEWCOMER && (at..=MIDWAY).contains(&entry.at))
+    });
+    add(tape, at, NEWCOMER, Observation::Status(status));
 }
 
 fn date(tape: &Tape, at: Time) -> u64 {
@@ -203,37 +240,80 @@ fn an_honest_vouchers_newcomer_who_is_wrong_about_one_account() {
 }
 
 #[test]
-fn only_a_spoiled_checkpoint_excuses_a_late_adoption() {
-    let late = |spoiled_at: Option<Time>| {
+fn an_honest_vouchers_newcomer_who_is_wrong_about_a_timeout() {
+    let base = fold_of(&HONEST, NEWCOMER).base().unwrap();
+    let right = fold_of(&HONEST, OWNER).checkpoint(base).unwrap().to_bytes();
+    let [timed_out, other] = [BANNED[0], READER].map(|account| key_of(&HONEST, account).0);
+    let (mut wrong, at) = (right.clone(), right.windows(32).position(|it| it == timed_out));
+    wrong[at.unwrap()..][..32].copy_from_slice(&other);
+    let breaches = [right, wrong].map(|bytes| {
+        let checkpoint = Checkpoint::from_bytes(&bytes).unwrap();
+        let fold = Authority::provisional(&checkpoint.checked_before()).unwrap();
+        let believe =
+            |it: &mut Tape| add(it, 16 * SECOND, NEWCOMER, Observation::Believes(fold.into()));
+        against(NEWCOMER, Promise::Authority, &HONEST, believe)
+    });
+    assert_eq!(breaches, [0, 1]);
+}
+
+#[test]
+fn a_newcomer_who_believes_a_demoted_voucher_whom_the_warrant_still_names() {
+    let believed = |demoted_at: Time| {
+        against(NEWCOMER, Promise::Authority, &LYING.until(MIDWAY), |tape| {
+            let demote = Action::Demote { target: key_of(tape, BAD_VOUCHER) };
+            let place = (grant_of(tape, BAD_VOUCHER), date(tape, demoted_at));
+            save_as(OWNER, demote, tape, demoted_at, place);
+        })
+    };
+    assert_eq!([-5 * SECOND, 5 * SECOND].map(believed), [1, 0]);
+}
+
+#[test]
+fn a_newcomer_who_never_verifies() {
+    let unverified = |end: Time| {
+        against(NEWCOMER, Promise::Convergence, &HONEST, |tape| {
+            let is_pending = |it: &Verification| matches!(it, Verification::Pending { .. });
+            let pending = her_verifications(tape).map(|it| *it).find(is_pending).unwrap();
+            her_verifications(tape).skip_while(|it| !is_pending(it)).for_each(|it| *it = pending);
+            let last = tape.script.end;
+            tape.entries.retain(|entry| entry.at <= end || entry.at == last);
+            shift(tape, end - last, |entry| entry.at == last);
+            tape.script.end = end;
+        })
+    };
+    assert_eq!([125 * SECOND, 200 * SECOND].map(unverified), [0, 1]);
+}
+
+#[test]
+fn only_a_spoiled_checkpoint_that_holds_her_excuses_a_late_adoption() {
+    let late = |spoiled_at: Option<Time>, is_held: bool| {
         against(NEWCOMER, Promise::Adoption, &HONEST, |tape| {
             shift(tape, 11 * SECOND, |entry| {
                 let adopts = matches!(entry.what, Observation::Told(Event::Adopted { .. }));
                 adopts && entry.account == NEWCOMER && entry.at >= 20 * SECOND
             });
+            hold(tape, 19 * SECOND, is_held);
             spoiled_at.into_iter().for_each(|at| spoil(tape, at));
         })
     };
-    assert!(late(None) > 0);
-    assert_eq!([late(Some(19 * SECOND)), late(Some(60 * SECOND))], [0, late(None)]);
+    let unexcused = late(None, true);
+    assert!(unexcused > 0 && late(Some(19 * SECOND), true) < unexcused);
+    assert_eq!([late(Some(19 * SECOND), false), late(Some(60 * SECOND), true)], [unexcused; 2]);
 }
 
 #[test]
-fn she_may_lack_a_later_event_only_while_a_spoiled_checkpoint_holds_her_sends() {
+fn she_may_lack_a_later_event_only_while_a_spoiled_checkpoint_holds_her_and_not_for_long() {
     let (midway, early) = (HONEST.until(MIDWAY), fold_of(&HONEST, NEWCOMER));
-    let behind = |is_spoiled: bool, is_held: bool| {
+    let behind = |is_spoiled: bool, held_from: Option<Time>| {
         against(NEWCOMER, Promise::Convergence, &midway, |tape| {
             add(tape, MIDWAY, NEWCOMER, Observation::Believes(early.clone()));
-            let status = tape.entries.iter().rev().find_map(|entry| match &entry.what {
-                Observation::Status(status) if entry.account == NEWCOMER => Some(status.clone()),
-                _ => None,
-            });
-            let mut status = status.unwrap();
-            status.hold = is_held.then_some(Hold::Unverified);
-            add(tape, MIDWAY, NEWCOMER, Observation::Status(status));
+            hold(tape, held_from.unwrap_or(MIDWAY), held_from.is_some());
             is_spoiled.then(|| spoil(tape, 25 * SECOND));
         })
     };
-    assert_eq!([behind(false, true), behind(true, false), behind(true, true)], [1, 1, 0]);
+    let lately = Some(MIDWAY - 5 * SECOND);
+    assert_eq!([behind(false, lately), behind(true, None), behind(true, lately)], [1, 1, 0]);
+    assert!(behind(true, Some(25 * SECOND)) > 0);
 }
 
 #[test]
