@@ -61,6 +61,7 @@ A date 63 s back is enough for that rate, and NIP-01 subscribers get such copies
 - A decision's remark goes to the readers that the report names. An altered client can name all staff in a report about one of them, who could then read the remark with another altered client.
 - **Sign out can wait for good (open).** It ends the workers, and then waits for the `pushes` lock. A renewal of watches that holds that lock goes on to its next community, and waits for a worker, which waits for the sign-out.
   To show it, switch notifications on with two communities, have a watcher of the first stop answering, and sign out during a renewal. Expect "Closing Folkmoot…" to stay, with nothing erased. Taking `pushes` first should cure it.
+  It did: `ending.spec` holds that lock as a renewal would. A renewal now stops between communities once its tab is ending, and sign-out clears the session storage.
 - Sign out leaves `raids` in the tab's session storage, with the keys that a moderator had ticked.
 
 Not tried: an altered client's reports, a flood of reports, reports after a wipe, and a real stock relay under several communities.

@@ -19,7 +19,10 @@ let line: BroadcastChannel | undefined;
 type Ending = "lock" | "signOut";
 
 function begin(ending: Ending) {
-  if (ending === "signOut") history.replaceState(null, "", location.pathname);
+  if (ending === "signOut") {
+    history.replaceState(null, "", location.pathname);
+    sessionStorage.clear();
+  }
   blank();
 }
 
@@ -63,12 +66,10 @@ async function removeFolder(name: string, [wait, ...later] = REMOVAL_TRIES_MS) {
 
 /** The home goes last, so that a sign-out which is cut short does not look finished. */
 async function erase() {
-  await navigator.locks.request(PUSHES, async () => {
-    const plan = await readPlan();
-    await caches.delete(PUSHES);
-    for (const { watchers } of Object.values(plan)) unwatch(watchers);
-    if (canSubscribe()) await tidy({});
-  });
+  const plan = await readPlan();
+  await caches.delete(PUSHES);
+  for (const { watchers } of Object.values(plan)) unwatch(watchers);
+  if (canSubscribe()) await tidy({});
   await removeFolder(SCRATCH_FOLDER);
   await removeFolder(HOME_FOLDER);
   for (const key of Object.keys(localStorage))
@@ -77,7 +78,9 @@ async function erase() {
 
 export async function signOut() {
   if (useStore.getState().account?.state === "ready") await call("signingOut", {});
-  await endAll("signOut").catch(({ message }) =>
-    useStore.setState({ breakdown: { cause: "signOut", detail: message } }),
-  );
+  begin("signOut");
+  // A renewal of the watches holds this lock and needs a worker, so it must end before they do.
+  await navigator.locks
+    .request(PUSHES, () => endAll("signOut"))
+    .catch(({ message }) => useStore.setState({ breakdown: { cause: "signOut", detail: message } }));
 }

@@ -43,3 +43,30 @@ test("locking and signing out reach every tab, and another account can then be m
   await second.join("Cole");
   await expect(second.page.locator(".me")).toContainText("Cole");
 });
+
+test("signing out lets a renewal of notifications end, which takes the worker", async ({ site }) => {
+  const [, link] = await site.community();
+  const bede = await site.visitor(link);
+  await bede.join("Bede");
+  await bede.page.evaluate(async () => {
+    sessionStorage.setItem("raids", "{}");
+    const renew = async (begun: () => void) => {
+      begun();
+      for (;;) {
+        const isClosing = document.body.textContent.includes("Closing Folkmoot");
+        // By then a sign-out that did not wait has ended the worker.
+        if (isClosing) await new Promise((resolve) => setTimeout(resolve, 1000));
+        const { held = [] } = await navigator.locks.query();
+        if (isClosing && held.some(({ name, mode }) => name === "workers" && mode === "shared")) return;
+        await new Promise((resolve) => setTimeout(resolve, 50));
+      }
+    };
+    await new Promise<void>((begun) => navigator.locks.request("pushes", () => renew(begun)));
+  });
+  await bede.button("Your settings").click();
+  await bede.button("Sign out").click();
+  await bede.text("Delete it anyway").click();
+  await bede.button("Sign out").click();
+  await expect(bede.text("I have a key")).toBeVisible();
+  expect(await bede.page.evaluate(() => sessionStorage.getItem("raids"))).toBeNull();
+});

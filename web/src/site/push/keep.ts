@@ -98,6 +98,7 @@ async function bringUpToDate() {
   }
   for (const id of isReady && isOn() ? account.communities : []) {
     const seat = seats[id];
+    if (useStore.getState().isEnding) return;
     if (seat?.community.membership !== "member") continue;
     const coverage = await renew(plan, id, seat).catch((error) => {
       if (error instanceof OnlyOne) prefer({ oneSubscription: true });
