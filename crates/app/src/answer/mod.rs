@@ -119,7 +119,7 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
             }
             if text.contains('@') {
                 let view = seat.community.latest_view().await?;
-                let accounts = seat.community.mentionable(&view, &text).await?;
+                let accounts = seat.community.mentionable(&view, &text, &mentions).await?;
                 mentions = plan::mentions(&view, &accounts, channel.0, &text, mentions)?;
             }
             let (text, reply_to, mentions) = (&text, reply_to.map(|id| id.0), &mentions);

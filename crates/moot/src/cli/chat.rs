@@ -144,7 +144,20 @@ impl Command {
                 (channel, Body::Delete { of })
             }
         };
-        send_one(session, channel, body).await
+        once_names_are_known(session, async || send_one(session, channel, body.clone()).await).await
+    }
+}
+
+async fn once_names_are_known<T>(
+    session: &Session<'_>,
+    work: impl AsyncFn() -> Result<T>,
+) -> Result<T> {
+    match work().await {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::NameAwaitsLog)) => {
+            super::checkpoints::require_whole_log(session).await?;
+            work().await
+        }
+        done => done,
     }
 }
 
@@ -205,13 +218,12 @@ async fn post(session: &Session<'_>, text: &str, reply_to: Option<MessageId>) ->
     if !text.contains('@') {
         return Ok(Body::Post { text: text.into(), reply_to, mentions: Vec::new() });
     }
-    let view = session.community.latest_view().await?;
-    if view.is_provisional() {
-        note(
-            "warning: until `moot verify` has been run, @name reaches only staff, recent newcomers and those whose messages you have read",
-        );
-    }
-    let accounts = session.community.mentionable(&view, text).await?;
+    let (view, accounts) = once_names_are_known(session, async || {
+        let view = session.community.latest_view().await?;
+        let accounts = session.community.mentionable(&view, text, &[]).await?;
+        Ok((view, accounts))
+    })
+    .await?;
     let accounts = accounts.iter().map(|member| (member.name.as_str(), member.key));
     let is_present =
         |key| view.authority().is_member(folkmoot_protocol::ids::Scope::Community, key);

@@ -2,7 +2,14 @@
 
 use serde_json::json;
 
-use crate::harness::{Kind, World, agree};
+use crate::harness::{Kind, Member, World, agree};
+
+/// The whole log may rightly be there before the checkpoint, as when the relays are slow. Then another newcomer comes.
+fn on_a_checkpoint(world: &World, name: &str) -> Member {
+    let newcomers = (0..20).flat_map(|number| world.admit([&format!("{name}{number}")]));
+    let mut pending = newcomers.filter(|it| it.status()["verification"]["state"] == "pending");
+    pending.next().expect("nobody began from a checkpoint")
+}
 
 #[test]
 fn a_newcomer_joins_from_a_checkpoint_sends_and_verifies() {
@@ -19,10 +26,13 @@ fn a_newcomer_joins_from_a_checkpoint_sends_and_verifies() {
     ana.fails(["checkpoints", "on"], "does not allow");
     assert_eq!(olive.json(["checkpoints", "on"]), json!({ "on": true, "vouchers": [olive.key()] }));
 
-    let [nia] = world.admit(["nia"]);
+    let nia = on_a_checkpoint(&world, "nia");
     let status = nia.status();
     assert_eq!(status["verification"], json!({ "state": "pending", "voucher": olive.key() }));
-    assert_eq!((&status["members"], &status["fingerprint"]), (&json!(3), &json!(null)));
+    assert_eq!(
+        (&status["members"], &status["fingerprint"]),
+        (&json!(olive.roster().len()), &json!(null))
+    );
     nia.say("hello");
     ana.say("welcome");
     assert!(nia.read_partly().ends_with(&["hello".into(), "welcome".into()]));
@@ -32,14 +42,28 @@ fn a_newcomer_joins_from_a_checkpoint_sends_and_verifies() {
     agree(&[olive, &ana, &nia]);
 
     // A list of members waits for the whole log by itself.
-    let [pia] = world.admit(["pia"]);
-    assert_eq!(pia.status()["verification"]["state"], "pending");
+    let pia = on_a_checkpoint(&world, "pia");
     assert_eq!(pia.roster(), olive.roster());
     xan.fails(["send", "general", "let me in"], "banned");
 
     // So does a link to an earlier message.
-    let [qia] = world.admit(["qia"]);
+    let qia = on_a_checkpoint(&world, "qia");
     assert_eq!(qia.list(["thread", &link], "text"), ["long ago"]);
+
+    // So does a name after an @, in a post or an edit, since any earlier member may have it or a longer one.
+    let mentions_ana = |text: &str| {
+        let posts = ana.json(["read", "general"]);
+        let post = posts.as_array().unwrap().iter().find(|post| post["text"] == text);
+        post.unwrap()["mentions_me"] == true
+    };
+    let sia = on_a_checkpoint(&world, "sia");
+    sia.say(&format!("@olive#{:.8} meet me @ noon", olive.key()));
+    assert_eq!(sia.status()["verification"]["state"], "pending");
+    sia.say("hello @ana");
+    assert!(mentions_ana("hello @ana"));
+    let tia = on_a_checkpoint(&world, "tia");
+    tia.ok(["edit", &tia.say("hello all"), "hello to @ana"]);
+    assert_eq!(tia.status()["verification"]["state"], "verified");
 
     olive.ok(["checkpoints", "off"]);
     let [ria] = world.admit(["ria"]);

@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
-use folkmoot_client::{Listing, Member, View};
+use folkmoot_client::{Command, Listing, Member, View};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_session::name_tags::Tag;
+use folkmoot_session::names;
 use folkmoot_session::present::{Roster, Wanted};
 
 use super::Community;
 use crate::limits::ACCOUNTS_FROM_THE_FOLD;
 use crate::store::Reader;
-use crate::{Result, blocking};
+use crate::{Error, Result, blocking};
 
 const ALL: Scope = Scope::Community;
 
@@ -58,10 +59,28 @@ impl Community {
 
     /// At least all the members and former members whom an `@` in `text` may mean. One before the name of a former member does not mean a
     /// member with a shorter one.
-    pub async fn mentionable(&self, view: &View, text: &str) -> Result<Vec<Member>> {
+    ///
+    /// A checkpoint has no names. So until that is verified, it fails with [`Error::NameAwaitsLog`] unless each name is sure, as
+    /// those of the accounts that the writer has `picked` are.
+    pub async fn mentionable(
+        &self,
+        view: &View,
+        text: &str,
+        picked: &[MemberKey],
+    ) -> Result<Vec<Member>> {
         let mut keys = self.bearers(view, Tag::mentioned_in(text)).await?;
         keys.retain(|&key| view.can_be_named(key));
-        self.accounts(view.clone(), |_| keys.into_iter().collect()).await
+        let accounts = self.accounts(view.clone(), |_| keys.into_iter().collect()).await?;
+        if view.is_provisional() {
+            let crowds = names::crowds(view);
+            let crowds = crowds.iter().map(|(name, key)| (name.as_str(), *key));
+            let known = accounts.iter().map(|it| (it.name.as_str(), it.key)).chain(crowds);
+            if names::may_mean_others(known, picked, text) {
+                self.command(Command::Verify).await?;
+                return Err(Error::NameAwaitsLog);
+            }
+        }
+        Ok(accounts)
     }
 
     /// At least all the members, former members and banned accounts that one of `who` may mean. Those among them that a command

@@ -82,7 +82,7 @@ impl Device {
         for account in all.iter().filter(|it| !it.name.is_empty()).step_by(97) {
             let named = Vec::from_iter(all.iter().filter(|it| it.name == account.name));
             let found =
-                community.mentionable(&view, &format!("hi @{}!", account.name)).await.unwrap();
+                community.mentionable(&view, &format!("hi @{}!", account.name), &[]).await.unwrap();
             assert!(named.iter().all(|it| found.contains(it)) && found.len() <= named.len() + 4);
             for who in [account.name.to_uppercase(), format!("{:.5}", account.key)] {
                 assert!(community.candidates(&view, &[who]).await.unwrap().contains(account));
