@@ -140,12 +140,12 @@ blackbox: tools
 	python3 blackbox/suite.py --moot $(TARGET)/release/moot --reports $(TARGET)/blackbox \
 		--seeds '$(or $(SEEDS),0..30)' --at-once $(or $(AT_ONCE),$$(( ($$(nproc) + 3) / 4 )))
 
-# Every promise in blackbox/PROMISES.md, under load and faults, for SEEDS=13000..13030 or SEEDS=4,9. Each takes about three minutes.
+# Every promise in blackbox/PROMISES.md, under load and faults, for SEEDS=16000..16030 or SEEDS=4,9. Each takes about three minutes.
 under-load: tools $(if $(filter kafka,$(FEATURES)),$(KAFKA))
 	@scripts/need python3 python3
 	cargo build --release --locked -p moot $(addprefix --features ,$(FEATURES))
 	python3 blackbox/under_load.py --moot $(TARGET)/release/moot --records $(TARGET)/under-load \
-		--seeds '$(or $(SEEDS),13000..13030)' $(if $(AT_ONCE),--at-once $(AT_ONCE)) \
+		--seeds '$(or $(SEEDS),16000..16030)' $(if $(AT_ONCE),--at-once $(AT_ONCE)) \
 		$(if $(filter kafka,$(FEATURES)),--broker scripts/broker)
 
 # One address tries to stall a relay. These measure time, so they need an idle machine. About four minutes.

@@ -30,6 +30,8 @@ class LostOks:
         self.confirmed: dict[int, list[str]] = {}
 
     def to_relay(self, link: Any, message: str | bytes) -> None:
+        if link.device in self.stage.opaque:
+            return
         if isinstance(message, bytes) and (copies := feeds.copies(message)) is not None:
             for event in copies:
                 self.unanswered.setdefault(link, {}).setdefault(event["id"], self.stage.now())

@@ -13,7 +13,7 @@ import schnorr
 import steps
 import wire
 import ws
-from stories.security.insider import Insider, blob, listed, pad
+from stories.security.insider import Insider, blob, chacha20, encrypt, listed, pad
 
 from . import decode
 from .client import ID, NOTES
@@ -97,15 +97,35 @@ class Rogue(Insider):
                     epoch = message["epoch"]
                     return SimpleNamespace(envelope=envelope, epoch=epochs[epoch].id, secret=secrets[epoch], channel=channel)
 
-    async def say(self, body, pattern, dated=None):
-        """Seals a message as the pattern was sealed. `dated` is the Unix time that it claims."""
+    async def say(self, body, pattern, dated=None, conversation=None):
+        """Seals a message as the pattern was sealed, or in a conversation. `dated` is the Unix time that it claims."""
+        chat_key, channel, address = wire.derive(pattern.secret, "chat"), pattern.channel, pattern.envelope["tags"][0][1]
+        if conversation:
+            chat_key = wire.derive(conversation.secret, "direct-chat", chat_key)
+            channel, address = conversation.channel, conversation.address
         ms, epoch = wire.varint(int(1000 * (dated or time.time()))), bytes.fromhex(pattern.epoch)
-        content = self.key + blob(self.who.encode()) + bytes.fromhex(pattern.channel) + ms + os.urandom(8) + body
+        content = self.key + blob(self.who.encode()) + bytes.fromhex(channel) + ms + os.urandom(8) + body
         sealing, key = content + ms + epoch, epoch[:12] + bytes(12)
         signed = wire.derive(None, "message", self.community, key, bytes.fromhex(front.LIARS_KEY), sealing)
         signature = bytes.fromhex(schnorr.sign(self.secret, signed))
-        sealed = forge.seal(wire.derive(pattern.secret, "chat"), pad(sealing + signature))
+        await self.send(key, forge.seal(chat_key, pad(sealing + signature)), address, pattern)
+
+    async def send(self, key, sealed, address, pattern):
         data = wire.xor(key, wire.derive(self.control_key, "key-mask", sealed[:24])) + sealed
-        tags = [pattern.envelope["tags"][0], ["y", wire.derive(None, "bucket", data)[:1].hex()]]
+        tags = [["z", address], ["y", wire.derive(None, "bucket", data)[:1].hex()]]
         changes = dict(content=base64.b64encode(data).decode(), created_at=int(time.time()), tags=tags)
         await self.offer([front.signed(pattern.envelope, wire.write_secret(pattern.secret), **changes)], recorded=False)
+
+    async def write_to(self, who, text):
+        """Begins a conversation. The note's throwaway key is 1, so the shared point is its recipient's own."""
+        pattern, to, throwaway = self.pattern(), bytes.fromhex(self.w.keys[who]), bytes.fromhex(front.LIARS_KEY)
+        ms = wire.varint(int(1000 * (now := time.time())))
+        await self.say(post(text), pattern, now, decode.Conversation(self.w, self.who, who))
+        signed = wire.derive(None, "direct-note", self.community, to, throwaway, ms)
+        note = pad(self.key + ms + bytes.fromhex(schnorr.sign(self.secret, signed)))
+        stream = chacha20(wire.derive(to, "direct-note", self.community, throwaway, to), 64 + len(note))
+        mask = wire.derive(wire.derive(pattern.secret, "text"), "address-pad")
+        address_secret = wire.xor(self.events[pattern.epoch].wrapped_address, mask)
+        address = wire.base64url(wire.derive(address_secret, "address/mentions", to)[:16])
+        key = bytes.fromhex(pattern.epoch)[:12] + b"\xff" * 12
+        await self.send(key, throwaway + encrypt(stream, note), address, pattern)
