@@ -279,8 +279,12 @@ impl Casebook {
             }
             let is_waiting = is_banned && entries.iter().any(is_open);
             let mut decisions = Vec::from_iter(entries.iter().flat_map(|it| on(it)).cloned());
+            // One decision can come both with its remark and without.
+            let name =
+                |it: &Arc<Filed>| (it.entry.author, it.entry.at_ms, it.ruling().map(|it| it as u8));
+            decisions.sort_by_key(|it| (name(it), it.entry.text.is_empty(), it.order()));
+            decisions.dedup_by_key(|it| name(it));
             decisions.sort_by_key(|decision| decision.order());
-            decisions.dedup_by_key(|it| (it.entry.author, it.entry.at_ms, it.ruling()));
             Case { id, about, entries, decisions, is_waiting }
         };
         entries.into_iter().map(case).collect()

@@ -10,6 +10,7 @@ use folkmoot_protocol::{codec_enum, codec_struct, crypto};
 
 use super::Reports;
 use super::casebook::{Case, may_know_of, may_strike};
+use super::places::{seniors_of, with_author};
 use crate::core::Core;
 use crate::limits::REPORTED_VERSIONS;
 use crate::log::fold::Fold;
@@ -70,13 +71,13 @@ impl Reports {
             Filing::Report(mut reported) => {
                 reported.versions.truncate(REPORTED_VERSIONS);
                 require(!reported.versions.is_empty(), "a report needs the date of its post")?;
-                vec![Matter::Report(reported)]
+                vec![(Matter::Report(reported), text)]
             }
             Filing::Appeal => {
                 let own = self.book.own_appeal(authority, me);
                 let own = own.ok_or_else(|| Refusal::Invalid("you are not banned".into()))?;
                 require(own.case.is_none(), "you have appealed this ban already")?;
-                vec![Matter::Appeal(own.ban.id())]
+                vec![(Matter::Appeal(own.ban.id()), text)]
             }
             Filing::Decide { .. } if !authority.has_powers(me) => {
                 return Err(Refusal::NotPermitted);
@@ -93,9 +94,9 @@ impl Reports {
                 require(!cases.is_empty(), "no case was given")?;
                 let earlier = cases.iter().flat_map(|case| &case.decisions);
                 at_ms = earlier.fold(at_ms, |at_ms, it| at_ms.max(it.at_ms().saturating_add(1)));
-                decisions(&cases, ruling)
+                decisions((authority, me), &cases, ruling, text)
             }
-            Filing::Note(about) => vec![Matter::Note(about)],
+            Filing::Note(about) => vec![(Matter::Note(about), text)],
             Filing::Strike { about, note } => {
                 let notes = self.book.notes(authority, me, about);
                 let found = notes.iter().find(|it| it.id == note);
@@ -104,14 +105,14 @@ impl Reports {
                 if !may_strike(authority, me, found.entry.author) {
                     return Err(Refusal::Outranked(found.entry.author));
                 }
-                vec![Matter::Strike(about, note)]
+                vec![(Matter::Strike(about, note), text)]
             }
         };
         // Until then, what we would refuse it for may no longer be so.
         if fold.is_settled() {
-            matters.iter().try_for_each(|matter| check(authority, me, matter))?;
+            matters.iter().try_for_each(|(matter, _)| check(authority, me, matter))?;
         }
-        let draft = |matter| Draft {
+        let draft = |(matter, text): (Matter, &str)| Draft {
             nonce: crypto::random(&mut core.io.rng),
             at_ms,
             text: text.into(),
@@ -121,24 +122,40 @@ impl Reports {
     }
 }
 
-/// A decision goes to those who can read what it is on.
-fn decisions(cases: &[&Case], ruling: Ruling) -> Vec<Matter> {
+/// A ruling goes to those who can read what it is on, or the case would wait for them for ever. But a reporter chooses those, so
+/// the remark on one of the staff goes only to the ones whom our log ranks above them.
+fn decisions<'a>(
+    (authority, me): (&Authority, MemberKey),
+    cases: &[&Case],
+    ruling: Ruling,
+    remark: &'a str,
+) -> Vec<(Matter, &'a str)> {
     let mut by_readers = BTreeMap::<_, Vec<EntryId>>::new();
     for case in cases {
         let appellant = case.is_appeal().then_some(case.about);
+        let seniors = with_author(seniors_of(authority, case.about), me);
         for filed in &case.entries {
-            let mut readers = filed.entry.readers.clone();
-            readers.retain(|&reader| reader != case.about);
-            let on = by_readers.entry((readers, appellant)).or_default();
-            on.extend((on.last() != Some(&filed.id)).then_some(filed.id));
+            let mut named = filed.entry.readers.clone();
+            named.retain(|&reader| reader != case.about);
+            let mut trusted = if named.is_empty() { seniors.clone() } else { named.clone() };
+            if authority.has_powers(case.about) {
+                trusted.retain(|&reader| may_know_of(authority, reader, case.about));
+                // None would mean all.
+                trusted.extend(trusted.is_empty().then_some(me));
+            }
+            let bare = (trusted != named).then_some((named, ""));
+            let needs_remark = bare.is_none() || !remark.is_empty();
+            for (readers, text) in bare.into_iter().chain(needs_remark.then_some((trusted, remark)))
+            {
+                let on = by_readers.entry((readers, appellant, text)).or_default();
+                on.extend((on.last() != Some(&filed.id)).then_some(filed.id));
+            }
         }
     }
-    let split = by_readers.iter().flat_map(|((readers, appellant), on)| {
-        on.chunks(MAX_DECIDED).map(|on| Matter::Decision {
-            ruling,
-            on: on.to_vec(),
-            readers: readers.clone(),
-            appellant: *appellant,
+    let split = by_readers.iter().flat_map(|((readers, appellant, text), on)| {
+        on.chunks(MAX_DECIDED).map(|on| {
+            let (on, readers, appellant) = (on.to_vec(), readers.clone(), *appellant);
+            (Matter::Decision { ruling, on, readers, appellant }, *text)
         })
     });
     split.collect()

@@ -37,6 +37,14 @@ pub fn seniors_of(authority: &Authority, about: MemberKey) -> Vec<MemberKey> {
     seniors.map(|(key, _)| key).take(MAX_REPORT_READERS).collect()
 }
 
+/// Whoever writes a note or a remark can read it, even if too many others rank above its subject.
+pub fn with_author(mut seniors: Vec<MemberKey>, author: MemberKey) -> Vec<MemberKey> {
+    if !seniors.contains(&author) && seniors.pop().is_some() {
+        seniors.push(author);
+    }
+    seniors
+}
+
 fn first_request_key<'a>(fold: &Fold, keys: &'a Keys) -> Option<Opener<'a>> {
     Some(keys.keyring.request_key(fold.authority.first_request_key()?)?.into())
 }

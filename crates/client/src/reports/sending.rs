@@ -10,7 +10,7 @@ use folkmoot_protocol::wire::NostrId;
 
 use super::drafts;
 use super::evidence::Evidence;
-use super::places::{self, Destination};
+use super::places::{self, Destination, with_author};
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::{FILING_LIFETIME, FILINGS_AT_ONCE};
@@ -232,12 +232,4 @@ impl Job {
         };
         kinds.into_iter().map(entry).collect()
     }
-}
-
-/// Whoever writes a note can read it, even if too many others rank above its subject.
-fn with_author(mut seniors: Vec<MemberKey>, author: MemberKey) -> Vec<MemberKey> {
-    if !seniors.contains(&author) && seniors.pop().is_some() {
-        seniors.push(author);
-    }
-    seniors
 }

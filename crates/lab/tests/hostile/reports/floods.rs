@@ -60,7 +60,8 @@ fn junk_from_strangers_or_under_a_members_own_key_is_left_on_the_relays() {
             let own = report::signer(&moot.secret_key(XAN), reader).unwrap();
             for number in 0..2_000 {
                 let key = if is_own { own.clone() } else { SecretKey::random(&mut moot.rng) };
-                force_sealed(moot, &key, vec![0; 4_000].into());
+                let reader = moot.fold(OWNER).request_key().unwrap();
+                force_sealed(moot, (&key, reader), vec![0; 4_000].into());
                 if number % 20 == 0 {
                     moot.tick();
                 }

@@ -12,7 +12,7 @@ use folkmoot_client::{
     Work,
 };
 use folkmoot_protocol::crypto::{self, SecretKey};
-use folkmoot_protocol::ids::{ChannelId, MessageId};
+use folkmoot_protocol::ids::{ChannelId, MessageId, PublicKey};
 use folkmoot_protocol::limits::{MAX_MESSAGE_BYTES, MAX_REPORT_TEXT_BYTES};
 use folkmoot_protocol::message::{Body, Message};
 use folkmoot_protocol::publish::Publisher;
@@ -201,15 +201,17 @@ fn made_up(moot: &mut Moot) -> Kind {
 
 /// Gives the relays an entry for all the staff, without the checks of its author's client.
 fn force(moot: &mut Moot, author: &SecretKey, entry: &Entry) {
-    let reader = moot.fold(OWNER).request_key().unwrap();
-    let (key, community) = (report::signer(author, reader).unwrap(), moot.address.community);
-    let sealed = entry.seal(author, community, (key.public(), reader), &mut moot.rng).unwrap();
-    force_sealed(moot, &key, sealed);
+    force_for(moot, author, entry, moot.fold(OWNER).request_key().unwrap());
 }
 
-fn force_sealed(moot: &mut Moot, key: &SecretKey, sealed: Box<[u8]>) {
-    let place = Place::Reports(moot.fold(OWNER).request_key().unwrap().0);
-    let payload = Payload::Entry { epoch: [0; _], sealed };
+fn force_for(moot: &mut Moot, author: &SecretKey, entry: &Entry, reader: PublicKey) {
+    let (key, community) = (report::signer(author, reader).unwrap(), moot.address.community);
+    let sealed = entry.seal(author, community, (key.public(), reader), &mut moot.rng).unwrap();
+    force_sealed(moot, (&key, reader), sealed);
+}
+
+fn force_sealed(moot: &mut Moot, (key, reader): (&SecretKey, PublicKey), sealed: Box<[u8]>) {
+    let (place, payload) = (Place::Reports(reader.0), Payload::Entry { epoch: [0; _], sealed });
     moot.publish(OWNER, |by, rng| Publisher { key, ..by }.payload(&payload, &[place], rng));
 }
 

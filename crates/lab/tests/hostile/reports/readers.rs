@@ -2,7 +2,7 @@
 
 use folkmoot_client::{Setting, Succession, Theft, Wants};
 use folkmoot_protocol::control::{Field, Permissions, Rank};
-use folkmoot_protocol::ids::{PublicKey, Scope};
+use folkmoot_protocol::ids::Scope;
 
 use super::*;
 use crate::member_roles::{channel, give, role};
@@ -92,6 +92,35 @@ fn what_is_filed_about_staff_is_for_their_seniors_alone() {
     say(&mut moot, OWNER, "by the owner");
     let filing = reported(&moot, YUL, &["by the owner"]);
     assert!(matches!(file(&mut moot, YUL, filing, ""), Err(Refusal::Invalid(_))));
+}
+
+#[test]
+fn a_remark_on_one_of_the_staff_reaches_only_their_seniors_whoever_a_report_names() {
+    for named in [&[][..], &[OWNER, ANN, MEG, XAN]] {
+        let mut moot = audited(3, true);
+        appoint(&mut moot, XAN, Rank::MODERATOR, Permissions::MODERATOR);
+        let (yul, post) = (moot.secret_key(YUL), MessageId([7; _]));
+        let kind = Kind::Report { about: moot.key(MEG), post, version: post, proof: None };
+        let readers = Vec::from_iter(named.iter().map(|&member| moot.key(member)));
+        let forged = Entry { readers: readers.clone(), ..entry(&mut moot, &yul, kind) };
+        readers.iter().for_each(|&reader| force_for(&mut moot, &yul, &forged, reader));
+        if readers.is_empty() {
+            force(&mut moot, &yul, &forged);
+        }
+        decide(&mut moot, ANN, "", Ruling::Resolved, "watch her");
+        let remarks = |moot: &Moot, member| {
+            opened_by(moot, member).iter().filter(|entry| entry.text == "watch her").count()
+        };
+        assert_eq!([OWNER, ANN, MEG, XAN].map(|member| remarks(&moot, member)), [1, 1, 0, 0]);
+
+        // Whoever has the report sees that it is closed, once they are shown it.
+        demote(&mut moot, MEG);
+        for (member, remark) in [(OWNER, "watch her"), (ANN, "watch her"), (XAN, "")] {
+            let case = cases(&mut moot, member).remove(0);
+            let shown = Vec::from_iter(case.decisions.iter().map(|it| it.text.as_str()));
+            assert_eq!((case.waiting, shown), (false, vec![remark]), "{member}, {named:?}");
+        }
+    }
 }
 
 #[test]
