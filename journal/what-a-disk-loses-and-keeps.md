@@ -35,6 +35,24 @@ Later it was also emptied before answering online, at most twice a second. That 
 
 What is left takes a burst or a slow disk, a kill in that half second, and then damage to the log. A flipped bit in the database's own row of work is reported as damage, as before.
 
+### A second copy after all
+
+That rest was `damaged-log-drops-queued-posts`. The objection to a second file was wrong: a stale copy brings nothing back if each commit that touches work has a number, which the database stores with it.
+Such a commit is now appended to `state.db-work` before it is answered, deletions included. A start commits again whatever has a later number than the database. The file is emptied when no work is left in the log alone.
+
+| Syncs before "queued" | Before | After |
+| --- | --- | --- |
+| A lone post, or any post offline | 4 | 2 |
+| In a burst, or after a commit of over 100 ms | 1, and the post could be lost | 2 |
+
+Those are counted from the code, and were not timed. Sending waits for neither. The rules about being offline, resting and slow commits have gone.
+
+- Only work is copied. A whole commit can say how far the relays have been read, which would be false without the commits before it.
+- The number was first a row among the client's records, to spare a new format. Two tests that count those failed, rightly, and it got a table.
+- A commit that has a recovery key is not copied, since its deletion must leave no trace. It empties the log at once, as does one whose copy fails.
+
+The tests are in `store::tests::logged_work`. One flips a bit in each frame of the log in turn.
+
 ## A kill
 
 A deletion blanks its row in the transaction that stores it, but the log was emptied up to 10 s later. It is now emptied straight after the commit. The next emptying waits 100 times as long as the last took, and at most 10 s, so new messages are held up for about 1% of the time.
