@@ -67,7 +67,7 @@ A relay also sees when a member withdraws queued work, under the key of that mem
 | Keep news of a channel back, or invent it | Every relay has its own alerts, and a channel is marked only for what the client has then fetched. A relay that cries wolf costs about what polling it would |
 | Send bytes that nobody asked for | Beyond 1 MB and then 1 KB a second, the client disconnects until that is paid off. Events for a subscription that it has closed have another 2 MB and 1 KB a second |
 | Serve an old view, to keep a client on an old key | A client sends only while caught up with a majority |
-| Come back empty, and be given an old rotation | It is no witness that nothing is newer until a steward has refilled it. Our relay names and dates its store, so every device sees the wipe, whatever is replayed there, and wants the owner's voucher or enough other answers. A sender needs four witnesses of eight. If fewer are left, the owner alone goes on, from what she knows, and the rest wait until she has refilled them. She is asked first, unless her device was running and lost sight of those relays for at most 30 s. We assume that it then has every removal, or that she makes it again |
+| Come back empty, and be given an old rotation | It is no witness that nothing is newer until a steward has refilled it. Our relay names and dates its store, so every device sees the wipe, whatever is replayed there, and wants the owner's voucher or enough other answers. A sender needs four witnesses of eight. If fewer are left, the owner alone goes on, from what she knows, and the rest wait until she has refilled them. She is asked first. We assume that her device then has every removal, or that she makes it again |
 
 **No quorum can reveal a rotation that every relay within reach hides.** Two majorities of eight share two relays, so
 adoption is certain against crashes, partitions and one liar. It is certain against three liars once seven relays have

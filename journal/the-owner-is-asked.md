@@ -33,3 +33,20 @@ So a needless question still fails them.
 
 The first has no cure that leaves a steward unattended. A connection that is cut looks like a relay that is killed, and the new stores know nothing of the seconds between. A close frame proves nothing either, since a proxy sends one, and a relay can serve again before its wipe.
 So the choice is between this leak and asking after every loss of most relays. `going_on::so_is_one_who_was_cut_off_for_only_a_moment` expects to fail.
+
+## She is always asked
+
+We took the other side of that choice, and the second row of the first table has gone. It was worse than a cut of 30 s: relays gather events before they push them, so a ban can be saved just before a kill and never reach a device whose line is sound.
+
+| Option | Verdict |
+| --- | --- |
+| Go on if there are no other staff, and no event of the owner's that this device did not sign | A laptop beside her steward leaves no sign until its first ban, which can be the one that is missed. Commands write no record of their device |
+| Have a new store tell, from its notes, where the last one ended | It proves something only for a relay that had been quiet, and stock relays and new machines have no notes |
+| Have a new device wait 30 s before its first removal | A healthy community would wait |
+| **Ask** | Chosen. It deletes `seen_until`, `WATCHED_LOSS` and the count of long absences |
+
+**Price.** A steward no longer gets over the loss of most relays at once unattended, and so not over any loss of a community's only relay. Relays that are replaced in turn, and the loss of half, need no word, as before.
+A relay that takes a new name by mistake (`healthy-store-is-renamed`) now holds a community that has no other, though the owner's app is open.
+
+**Tests.** `going_on::so_is_one_who_was_cut_off_for_only_a_moment` now holds. `an_owner_who_watched_the_loss_is_not_asked` asked for the opposite in a run that the device cannot tell from that one.
+It now asks that she is asked, and that one word is enough.

@@ -10,7 +10,7 @@ use folkmoot_protocol::wire::ShortId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::limits::{ABSENCE, CLOCK_JUMP_MS, CLOCK_SPREAD_MS, LONG_ABSENCE, PAUSE};
+use crate::limits::{ABSENCE, CLOCK_JUMP_MS, CLOCK_SPREAD_MS, PAUSE};
 use crate::record::Key;
 use crate::wake::{Agenda, Change};
 use crate::{Event, Now, Output, Write};
@@ -122,8 +122,6 @@ pub struct Io {
     pub suspected_correction_ms: i64,
     /// When the client last ran again after being suspended, or starved of processor time.
     pub resumed: Option<Duration>,
-    /// The same, after an absence of [`LONG_ABSENCE`] or more.
-    pub slept: Option<Duration>,
     pub agenda: Agenda,
     pub notices: VecDeque<Notice>,
     local_ms: u64,
@@ -139,7 +137,6 @@ impl Io {
             correction_ms: 0,
             suspected_correction_ms: 0,
             resumed: None,
-            slept: None,
             notices: VecDeque::new(),
             local_ms: now.unix_ms,
             agenda: Agenda::new(now.elapsed),
@@ -153,7 +150,6 @@ impl Io {
         let jump_ms = now.unix_ms as i64 - self.local_ms as i64 - passed.as_millis() as i64;
         if now.elapsed >= due + ABSENCE {
             self.resumed = Some(now.elapsed);
-            self.slept = self.resumed.filter(|&at| at >= due + LONG_ABSENCE).or(self.slept);
         }
         (self.now, self.local_ms) = (self.now + passed, now.unix_ms);
         self.paused &= passed.is_zero();

@@ -1,11 +1,10 @@
 //! Deciding what a community goes on from, once most of its relays have lost their data.
 //!
 //! No answer of theirs then rules out a removal that they had saved. Only the owner can go on, when every relay has answered. Her
-//! device may have missed that removal too, so it goes on unasked only if it has seen all that those relays had.
+//! device may have missed that removal too, even if it was running: a line that is cut looks like a relay that is killed. So she is asked.
 
-use super::{Net, Relay, RelayId, RelaySet};
+use super::{Net, Relay, RelaySet};
 use crate::io::Io;
-use crate::limits::{RECENTLY, WATCHED_LOSS};
 use crate::record::Key;
 use crate::wake::Change;
 
@@ -80,7 +79,7 @@ impl Net {
 
     /// The relays that have lost nothing which we lack, as far as the owner cares.
     fn accounted_for(&self) -> RelaySet {
-        self.sound() | self.select(|relay| relay.seen_until.is_some()) | self.last_word.accepted
+        self.sound() | self.last_word.accepted
     }
 
     /// The witnesses, and the stores that we trust though they have yet to be filled.
@@ -91,37 +90,12 @@ impl Net {
         self.witnesses() | (self.select(is_kept) & self.with_trusted_stores())
     }
 
-    /// To be called as a connection ends, before what it has shown is forgotten.
-    pub(super) fn note_parting(&mut self, id: RelayId, io: &Io) {
-        if self.last_word.is_ours && self.has_answered(id) {
-            let is_seen = self.sound().contains(id) || self.relays[&id].seen_until.is_some();
-            let seen_until = is_seen.then_some(io.now);
-            self.relays.entry(id).and_modify(|relay| relay.seen_until = seen_until);
-        }
-    }
-
-    /// After a long gap we cannot tell whether the relay was away, or we were.
-    pub(super) fn note_meeting(&mut self, id: RelayId, io: &Io) {
-        let was_watched = |&until: &_| {
-            io.now <= until + WATCHED_LOSS && io.slept.is_none_or(|at| at + RECENTLY < until)
-        };
-        self.relays.entry(id).and_modify(|it| it.seen_until = it.seen_until.filter(was_watched));
-    }
-
-    /// An acceptance must not cover a relay's next loss. And a stock relay names no store, so a restart before it is refilled
-    /// would have the owner asked about a loss that we have watched.
+    /// An acceptance must not cover a relay's next loss.
     pub(super) fn watch_accepted(&mut self, io: &mut Io) {
-        let read = self.read();
-        let done = self.last_word.accepted & read & self.sound();
+        let done = self.last_word.accepted & self.read() & self.sound();
         if !done.is_empty() {
             let (done, mut urls) = (self.urls_of(done), self.last_word.accepted_urls.clone());
             urls.retain(|url| !done.contains(url));
-            self.keep_accepted(urls, io);
-        }
-        let watched = self.emptied() - self.with_feeds() - self.last_word.accepted;
-        if !watched.is_empty() && self.has_last_word(read) && !self.has_enough_witnesses_among(read)
-        {
-            let urls = [self.last_word.accepted_urls.clone(), self.urls_of(watched)].concat();
             self.keep_accepted(urls, io);
         }
     }

@@ -1,11 +1,10 @@
-//! After most relays have lost data, the owner's device goes on unasked only if it has seen all that they had.
+//! After most relays have lost data, the owner is asked before her device goes on.
 
 use std::time::Duration;
 
 use folkmoot_client::{Command, Hold, Refusal, StaffCommand};
 use folkmoot_protocol::ids::Scope;
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{self, Move, NEW, OLD};
 use crate::traffic::BOTH_KINDS;
@@ -76,18 +75,17 @@ fn an_owner_who_was_away_is_asked_however_she_was_away() {
 
 #[test]
 fn so_is_one_who_was_cut_off_for_only_a_moment() {
-    let mut moot = unattended(3, true);
-    moves::stop(&mut moot, [MEG, XAN, YUL]);
-    let old = moot.epoch();
-    moot.part(OWNER, 0..3);
-    lock_xan_out(&mut moot, ANN);
-    moves::stop(&mut moot, [ANN]);
-    wipe(&mut moot, 0..3);
-    moot.part(OWNER, []);
-    moot.wait(60);
-    say(&mut moot, OWNER);
-    moot.wait(30);
-    known_bug("stale-owner-vouches", !sealed_under(&moot, OWNER).contains(&old));
+    for (feeds, relays) in [(true, 1), (true, 3), (false, 3), (true, 8)] {
+        let mut moot = unattended(relays, feeds);
+        moves::stop(&mut moot, [MEG, XAN, YUL]);
+        moot.part(OWNER, 0..relays);
+        lock_xan_out(&mut moot, ANN);
+        moves::stop(&mut moot, [ANN]);
+        wipe(&mut moot, 0..relays);
+        moot.part(OWNER, []);
+        moot.wait(60);
+        assert_all_wait_for_her_word(&mut moot, &format!("{feeds}, {relays}"));
+    }
 }
 
 #[test]
@@ -176,8 +174,9 @@ fn she_has_vouched_when_she_is_no_longer_busy_however_long_she_was_asked() {
     }
 }
 
+/// Her device cannot tell this from a moment in which it was cut off.
 #[test]
-fn an_owner_who_watched_the_loss_is_not_asked() {
+fn an_owner_who_watched_the_loss_is_asked_once() {
     for feeds in BOTH_KINDS {
         for (relays, down_s) in [(1, 0), (3, 10), (8, 10)] {
             let mut moot = unattended(relays, feeds);
@@ -187,7 +186,10 @@ fn an_owner_who_watched_the_loss_is_not_asked() {
             let down = stop(&mut moot, 0..relays);
             moot.wait(down_s);
             start(&mut moot, down);
-            moot.wait(60);
+            moot.wait(30);
+            assert_eq!(hold(&moot, OWNER), Some(Hold::Unconfirmed), "{feeds}, {relays} relays");
+            moot.command(OWNER, Command::GoOn);
+            moot.wait(30);
             moot.restart_with_records(YUL);
             say(&mut moot, YUL);
             moot.wait(15);
@@ -197,7 +199,7 @@ fn an_owner_who_watched_the_loss_is_not_asked() {
 }
 
 #[test]
-fn nor_is_one_whose_relays_were_only_off_or_have_mostly_kept_their_data() {
+fn she_is_not_asked_if_the_relays_were_only_off_or_have_mostly_kept_their_data() {
     for feeds in BOTH_KINDS {
         for (wiped, dead) in [(0..0, 0), (0..0, 3), (0..4, 0), (3..4, 3)] {
             let mut moot = unattended(8, feeds);

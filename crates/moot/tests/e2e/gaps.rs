@@ -131,6 +131,7 @@ fn what_was_read_while_the_relays_ran_on_temporary_folders_is_read_again() {
     std::fs::remove_dir_all(&folder).unwrap();
     std::fs::rename(aside, folder).unwrap();
     world.only([0]);
+    olive.ok(["relays", "go-on"]);
     until("the relay is trusted", || bo.start(["members"]).wait().success());
     // What was said on the temporary folder has gone with it.
     assert_eq!(bo.list_partly(["search", "kraken", "--all"], "text"), ["a kraken"]);
