@@ -27,3 +27,14 @@ Seen once and not traced: 100 junk envelopes of 10 KB under an invite's write ke
 The unread span is now stored, with the retractions that have been read. The objection to that was wrong: a running device already kept only the newest 20,000 retractions, so storing those is no weaker, and takes at most 0.8 MB until the span is read.
 A later run goes on with 8 MiB, so that short commands get through a flood between them. Until then `applicants` exits with 4. A first version cut that round off in the middle of a page, and lost the span when one page was larger.
 Picks of roles in the span are passed over, since a later drop may have been forgotten; their members repeat them. The tests are `nor_does_it_for_a_device_that_stops` and `short_runs_read_a_flood`. The 60 s case is still not traced.
+
+## The 60 s case, traced
+
+It happens every time on our relays, and was worse than 60 s. Once 64 KB of junk has come under an invite's key, the keyed stream leaves that key out. Its requests then come only by the open stream, at 1.5 KB a second from each relay.
+But the keyed stream alone said that the requests had been read. So a command listed no applicant and called that whole, and each run began at the newest junk again.
+
+A key that is left out is now paged once, from the checkpoint, in the backlog's own rounds (`steward/backlog.rs`). Until then the requests are unread. Paging the whole address would have been simpler,
+but a member who floods under each new epoch's key could then have had staff download a quarter of an hour of junk at every rotation.
+
+**Cost.** Staff download the junk that is under that key when they notice it. A flood that goes on afterwards still costs only the budget, and still delays that invite's later users, as the threat model says.
+The test is `nor_does_junk_under_the_key_of_her_own_invite`.

@@ -2,10 +2,12 @@
 //!
 //! The stream gives the newest [`REQUESTS_BACKLOG`] of the last week. A device pages back from there to its [`Checkpoint`], which holds
 //! the requests that were unanswered when it last read them all. It reads a flood in rounds, and works as usual in between.
+//! It also pages what is under a write key that the stream has left out for its junk.
 //! What it has yet to read of one is stored too, with the retractions that may end requests in there.
 
 use std::time::Duration;
 
+use folkmoot_feeds::WriteKey;
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::request::Request;
@@ -14,7 +16,7 @@ use folkmoot_protocol::wire::Place;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::net::{Incoming, Need, Purpose, Search, SearchId};
+use crate::net::{Incoming, Need, Purpose, Search, SearchId, WriteKeys};
 use crate::record::Key;
 
 #[derive(Debug, Default)]
@@ -54,6 +56,8 @@ pub struct Backlog {
     has_news: bool,
     /// The time between the checkpoint and the start of the stream has been read.
     is_joined: bool,
+    /// The write keys that the stream has left out, and that have yet to be paged.
+    pub left_out: Vec<folkmoot_feeds::Key>,
     paging: Option<Paging>,
     /// What is left of a paging that has used up a round.
     resting: Option<Paging>,
@@ -65,6 +69,8 @@ struct Paging {
     since: u64,
     /// Where the next page begins.
     until: Option<u64>,
+    /// With none, it reads what is under any key.
+    under: WriteKeys,
     began: Duration,
     is_later_round: bool,
     /// It ends with the page that passes [`RESUMED_REQUEST_BYTES`].
@@ -85,6 +91,7 @@ impl Paging {
         (self.is_real || self.pages == 0 && !self.is_later_round).then(|| Self {
             since,
             until,
+            under: self.under.clone(),
             began,
             is_later_round: true,
             ..Self::default()
@@ -128,7 +135,7 @@ impl Backlog {
 
     /// For once the stream has been read.
     pub fn is_read(&self) -> bool {
-        self.is_joined && self.paging.is_none() && !self.may_be_cut()
+        self.is_joined && self.paging.is_none() && !self.may_be_cut() && self.left_out.is_empty()
     }
 
     /// Relays differ in what they hold, and some of what they send is dropped unseen.
@@ -166,13 +173,18 @@ impl Backlog {
     }
 
     fn page(&mut self, core: &mut Core, founded: u64) {
-        if self.paging.is_none() && !self.is_read() {
+        if self.paging.is_none() && (!self.is_joined || self.may_be_cut()) {
             let streamed_since = super::oldest_request(core);
             let until = (!self.may_be_cut()).then_some(streamed_since);
             let has_gap = until.is_none() || self.checkpoint.until.max(founded) < streamed_since;
             let (since, began) = (self.checkpoint.until, core.io.now);
             self.paging = has_gap.then(|| Paging { since, until, began, ..Paging::default() });
             (self.is_joined, self.streamed) = (true, 0);
+        }
+        if self.paging.is_none() && !self.left_out.is_empty() {
+            let under = self.left_out.drain(..).map(|key| (key, WriteKey::Open)).collect();
+            let (since, began) = (self.checkpoint.until, core.io.now);
+            self.paging = Some(Paging { since, under, began, ..Paging::default() });
         }
         if self.paging.is_none() {
             self.paging = self.resting.take_if(|next| core.io.due(next.began));
@@ -198,7 +210,7 @@ impl Backlog {
         }
         if core.io.due(paging.retry_at) {
             let search = Search::new(Purpose::Requests, vec![core.at(Place::Requests)]);
-            let search = search.since(paging.since).until(paging.until);
+            let search = search.under(paging.under.clone()).since(paging.since).until(paging.until);
             let size = if paging.is_later_round { LATER_REQUEST_PAGE } else { REQUESTS_BACKLOG };
             let search = search.page(size as usize).enough(core.net.quorum());
             paging.search = Some(core.net.search(search, &core.io));
@@ -207,8 +219,12 @@ impl Backlog {
 
     fn end_round(&mut self, core: &mut Core) {
         if let Some(paging) = &mut self.paging {
-            let owed = self.resting.as_ref().map_or(u64::MAX, |earlier| earlier.since);
-            paging.since = paging.since.min(owed);
+            if let Some(earlier) = &self.resting {
+                paging.since = paging.since.min(earlier.since);
+                if !std::mem::take(&mut paging.under).is_empty() {
+                    paging.until = paging.until.zip(earlier.until).map(|(a, b)| a.max(b));
+                }
+            }
             self.resting = paging.next_round(core.io.now).or(self.resting.take());
         }
         self.abandon(core);

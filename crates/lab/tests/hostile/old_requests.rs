@@ -5,6 +5,7 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::Place;
 
+use crate::flooder::Flooder;
 use crate::member_roles::{give, role, view};
 use crate::moot::*;
 use crate::moves::{Move, stop};
@@ -52,6 +53,33 @@ fn a_raid_buries_no_applicant() {
             moot.tick();
         }
         assert_listed_and_approved(&mut moot, nina);
+    }
+}
+
+#[test]
+fn nor_does_junk_under_the_key_of_her_own_invite() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let terms = InviteTerms { needs_approval: true, ..InviteTerms::default() };
+        let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else {
+            panic!()
+        };
+        stop(&mut moot, OWNER..=YUL);
+        let addresses = vec![moot.address.control.address(Place::Requests); 50];
+        let flooder = Flooder::at(&mut moot, addresses, Some(invite.key()));
+        let flooder = Flooder { bytes: 10_000, ..flooder };
+        flooder.strike(&mut moot);
+        moot.wait(2);
+        let nina = moot.arrive(&invite);
+        moot.wait(5);
+        stop(&mut moot, [nina]);
+        flooder.strike(&mut moot);
+        moot.wait(3_600);
+        for run in 0..2 {
+            moot.restart_with_records(OWNER);
+            moot.wait(5);
+            assert!(lists_only(&moot, nina), "run {run}, feeds: {feeds}");
+        }
     }
 }
 
