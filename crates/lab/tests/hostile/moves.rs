@@ -54,11 +54,15 @@ impl<'a> Move<'a> {
     }
 
     pub fn finish(&mut self, command: Command) -> Outcome {
+        self.attempt(command).unwrap()
+    }
+
+    fn attempt(&mut self, command: Command) -> Result<Outcome, folkmoot_client::Refusal> {
         let from = self.moot.members[OWNER].events.len();
         self.moot.command(OWNER, command);
         self.until(|moot| {
             moot.members[OWNER].events[from..].iter().find_map(|event| match event {
-                Event::Finished { result, .. } => Some(result.clone().unwrap()),
+                Event::Finished { result, .. } => Some(result.clone()),
                 _ => None,
             })
         })
@@ -252,6 +256,31 @@ fn an_old_relay_that_is_down_is_owed_until_it_has_been_copied() {
     assert_eq!(Move::new(&mut moot).retire(), []);
     let general = moot.general();
     assert_eq!(read_afresh(&mut moot, general), (["on one honest relay".into()].into(), 0));
+}
+
+#[test]
+fn the_old_relays_stay_while_most_new_ones_acknowledge_copies_and_drop_them() {
+    for (feeds, liars) in [(true, 1), (true, 2), (true, 3), (false, 1), (false, 3)] {
+        let mut moot = Moot::on(OLD.end, feeds);
+        (0..120).for_each(|number| moot.post(XAN, &number.to_string(), moot.now().unix_ms));
+        moot.wait(5);
+        let plot = RelayPlot { feeds, page: 500, tricks: Vec::new() };
+        moot.relays.resize_with(NEW.end, || Some(Relay::new(&plot)));
+        let general = moot.general();
+        moot.discarding = NEW.take(liars).collect();
+        moot.discarding_only = Some(moot.key(XAN));
+        let mut change = Move::new(&mut moot);
+        change.list(OLD.start..NEW.end, 0..0);
+        assert_eq!(change.attempt(Command::Fill(urls(NEW))).is_ok(), liars == 1);
+        change.list(NEW, OLD);
+        let owed = change.retire();
+        assert_eq!(owed.is_empty(), liars == 1, "{liars} liars, feeds: {feeds}");
+        if !owed.is_empty() {
+            moot.discarding.clear();
+            assert_eq!(Move::new(&mut moot).retire(), []);
+        }
+        assert_eq!(read_afresh(&mut moot, general).0.len(), 120);
+    }
 }
 
 #[test]

@@ -192,6 +192,9 @@ impl Pass {
             return event.authenticate().map(|it| refill_chat::post(core, &it, relays)).is_ok();
         } else if job.terms.subject != Subject::Log {
             let is_fit = self.chat.copy(core, fold, keys, relays, event);
+            if is_fit && job.terms.is_requested {
+                job.samples.note(event, relays);
+            }
             if is_fit && job.terms.reach == Reach::Whole {
                 for epoch in job.terms.subject.epochs_of(core, fold, event) {
                     self.chat.attest(core, fold, keys, relays, epoch);

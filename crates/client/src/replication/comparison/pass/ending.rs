@@ -149,7 +149,11 @@ impl Pass {
             }
             if is_drained(core) {
                 if is_whole && job.markers.get(&target).is_none_or(Vec::is_empty) {
-                    job.credit(target, sources);
+                    match self.read_back(core, job, target) {
+                        Some(true) => job.credit(target, sources),
+                        Some(false) => _ = job.copied.whole.remove(&target),
+                        None => continue,
+                    }
                 }
                 self.share.targets = self.share.targets - target.into();
             }

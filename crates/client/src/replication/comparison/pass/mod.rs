@@ -5,6 +5,7 @@
 
 mod batches;
 mod ending;
+mod read_back;
 mod tallied;
 mod trimming;
 
@@ -16,6 +17,8 @@ use folkmoot_pool::Budget;
 use folkmoot_protocol::wire::Received;
 use tracing::{debug, trace};
 
+use self::read_back::ReadBack;
+pub use self::read_back::Samples;
 use self::tallied::Tallied;
 use self::trimming::Trim;
 use super::authors::{Authors, Round};
@@ -134,6 +137,7 @@ pub struct Pass {
     attested: RelaySet,
     traced: TracedSpans,
     lists_due: Duration,
+    read_backs: BTreeMap<RelayId, ReadBack>,
     /// Shares that it has handed over, for which passes have yet to be begun.
     pub split_off: Vec<Share>,
 }
@@ -186,6 +190,7 @@ impl Pass {
             attested: RelaySet::default(),
             traced: TracedSpans::default(),
             lists_due: now + LISTS_WAIT,
+            read_backs: BTreeMap::new(),
             split_off: Vec::new(),
         }
     }
@@ -212,6 +217,8 @@ impl Pass {
             core.net.cancel(search);
         }
         self.evidence.drain(..).for_each(|copy| copy.end(core));
+        let read_backs = std::mem::take(&mut self.read_backs).into_values();
+        read_backs.for_each(|each| core.net.cancel(each.search));
     }
 
     pub fn receive_evidence(&self, core: &mut Core, incoming: &Incoming) {
@@ -222,6 +229,7 @@ impl Pass {
         match self.stage {
             Stage::Listing(_) => self.page.list_slice(listed),
             Stage::Trimming(_) => self.trim.listed(&self.page, listed),
+            Stage::Draining => self.note_read_back(listed.relay, listed.ids),
             _ => {}
         }
     }
@@ -258,6 +266,7 @@ impl Pass {
                 self.page.envelopes.insert(id, event);
             }
             Stage::FetchingTallied(_) => self.tallied.receive(event),
+            Stage::Draining => self.note_read_back(relay, [id]),
             Stage::Fetching(_) if self.batch.contains_key(&id) => {
                 self.page.envelopes.insert(id, event);
                 self.arrived.push(id);
