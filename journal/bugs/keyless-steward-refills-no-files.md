@@ -21,3 +21,11 @@ Found by a model that tested the owner's tools from outside.
 
 **Later.** An author's device notes her earlier files once (`runtime/community/file_noting.rs`). Staff cannot do it for her: a note names her uploader's key, which only she can derive, and without it she could neither delete a copy nor end the note.
 What is left is the earlier files of authors who do not return.
+
+**Later still.** Staff can do it after all. A copier already has a key in common with each author, and a note can name the uploader that follows from that. If any steward might, an author would have to try every pair of noter and copier.
+So only the owner does, as she switches the format: no earlier release posts after that, and the log says who she was. An author who deletes an earlier post ends that note too, and tries one more key for each copier.
+
+The switch reads all history once more for it. The test is the last step of `blackbox/stories/stored/play.py`, on the files that formats 3 and 4 stored.
+
+What is left is an earlier file that nobody who can read its post has noted: before the switch, or in a private channel without the owner, while its author stays away. It is lost only if every server loses it while no such reader is a running steward.
+Whoever is online then holds nothing that names the file, and cannot keep a server from being wiped. So there is nothing to wait for or to refuse.

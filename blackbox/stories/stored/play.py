@@ -134,15 +134,42 @@ async def the_owner_switches_the_format(stage):
     assert await ana.texts() == [*before, "after the switch"]
 
 
+async def a_steward_without_the_keys_refills_a_file_whose_author_is_away(stage, facts):
+    def copies():
+        return len(list(stage.path.glob("relays/0/files/??/*/*")))
+
+    olive, before = stage.member("olive"), copies()
+    await stage.start_relays()
+    await olive.do("format", "switch", "--timeout", "60s")
+    invite = await olive.do("invite", "--no-history")
+    await olive.steward()
+    ada = await stage.join("ada", invite["link"])
+    await olive.stop()
+    await olive.do("grant", ada.key, "admin")
+    await ada.steward()
+    await stage.stop_relays()
+    shutil.rmtree(stage.path / "relays" / "0")
+    await stage.start_relays()
+    assert before and await until(lambda: copies() == before, 90), "the file was not refilled"
+    await stage.member("ana").do("delete", facts["file"], "--timeout", "60s")
+    await stage.member("ana").app()
+    assert await until(lambda: copies() == 0, 60), "the file's author could not delete the copy"
+
+
+def unpack(stage):
+    with tarfile.open(stage.archive) as archive:
+        archive.extractall(stage.path)
+    homes = stage.path / "homes"
+    shutil.copytree(homes / "ana", homes / "copy")
+    make_original(homes)
+    for journal in stage.path.rglob("*.jnl"):
+        journal.touch()  # As if the relays had served from these files. They would take copies for restored ones.
+    return json.loads((stage.path / "facts.json").read_text())
+
+
 async def play(moot, number):
     async with release(moot, number) as stage, asyncio.timeout(300):
-        with tarfile.open(stage.archive) as archive:
-            archive.extractall(stage.path)
-        facts, homes = json.loads((stage.path / "facts.json").read_text()), stage.path / "homes"
-        shutil.copytree(homes / "ana", homes / "copy")
-        make_original(homes)
-        for journal in stage.path.rglob("*.jnl"):
-            journal.touch()  # As if the relays had served from these files. They would take copies for restored ones.
+        facts = unpack(stage)
         stage.questions = list(facts["shown"]["meg"])
 
         await homes_open_without_the_relays(stage, facts)
@@ -155,6 +182,9 @@ async def play(moot, number):
         await what_was_queued_under_a_passphrase_is_sent(stage, facts)
         await the_invite_admits_all_but_the_banned(stage, facts)
         await the_owner_switches_the_format(stage)
+    if "file" in facts:
+        async with release(moot, number) as stage, asyncio.timeout(300):
+            await a_steward_without_the_keys_refills_a_file_whose_author_is_away(stage, unpack(stage))
 
 
 if __name__ == "__main__":

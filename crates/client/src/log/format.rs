@@ -185,6 +185,10 @@ impl View {
         switch(self.authority()).map(|edit| edit.at())
     }
 
+    pub fn switched_by(&self) -> Option<MemberKey> {
+        switch(self.authority()).map(|edit| edit.signer())
+    }
+
     /// See [`reset_at`].
     pub fn reset_at(&self, url: &str) -> u64 {
         reset_at(self.authority(), url)

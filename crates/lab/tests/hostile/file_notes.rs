@@ -47,8 +47,14 @@ fn notes_outlast_a_wipe_of_each_relay_and_only_the_author_ends_one() {
         let mut moot = Moot::on(3, feeds);
         let (general, scope) = (moot.general(), Scope::Community);
         (1..=3).for_each(|byte| post(&mut moot, XAN, general, byte));
-        moot.command(XAN, Command::NoteDeletedFiles { scope, blobs: vec![blob(1)] });
-        moot.command(YUL, Command::NoteDeletedFiles { scope, blobs: vec![blob(2)] });
+        moot.command(
+            XAN,
+            Command::NoteDeletedFiles { scope, noter: moot.key(XAN), blobs: vec![blob(1)] },
+        );
+        moot.command(
+            YUL,
+            Command::NoteDeletedFiles { scope, noter: moot.key(YUL), blobs: vec![blob(2)] },
+        );
         moot.wait(3);
         for relay in 0..3 {
             wipe(&mut moot, relay);

@@ -11,7 +11,7 @@ pub use token::{Verb, authorization};
 use crate::codec::Codec;
 use crate::codec_struct;
 use crate::crypto::{self, Secret, SecretKey};
-use crate::ids::id;
+use crate::ids::{MemberKey, id};
 use crate::limits::{
     MAX_FILE_BYTES, MAX_FILE_NAME_BYTES, MAX_MEDIA_TYPE_BYTES, MAX_THUMBNAIL_BYTES,
 };
@@ -22,6 +22,13 @@ id!(
     FileHash,
     32
 );
+
+/// What stands in for a member's key in all that she does with the files of `other`, who can derive it too. For her own, it is her key.
+pub fn key_shared_with(member: &SecretKey, other: MemberKey) -> SecretKey {
+    let shared = member.agree(&other).ok().filter(|_| other != member.public());
+    let key = shared.map(|it| SecretKey::from_seed(&it.derive("folkmoot/1/copier", &[])));
+    key.unwrap_or_else(|| member.clone())
+}
 
 /// All that it takes to fetch some bytes and open them. It has no URL, by which an author could log readers' addresses.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -8,6 +8,7 @@ use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, Scope};
 use futures_util::future::{join, join_all};
 
 use super::Community;
+use super::file_noting::noters;
 use super::file_redeletions::in_use;
 use crate::files::{
     COPIERS_TRIED, Deletion, Owned, SERVER_PATIENCE, Server, Signer, TIDYING_PATIENCE,
@@ -21,15 +22,15 @@ use crate::{Error, Result, lock};
 enum Uploader {
     /// Under the key that we have with this member, who may be ourselves.
     Shared(MemberKey),
-    /// By this member, from our note of the file.
-    Noted(MemberKey),
+    /// By `copier`, from the note of the file that we made, or that `noter` made for us.
+    Noted { noter: MemberKey, copier: MemberKey },
 }
 
 impl Uploader {
     fn copy(self, signer: &Signer, blob: &Blob) -> Owned {
         match self {
             Self::Shared(member) => signer.shared_with(member).owning(blob),
-            Self::Noted(member) => signer.owning_noted(blob, member),
+            Self::Noted { noter, copier } => signer.shared_with(noter).owning_noted(blob, copier),
         }
     }
 }
@@ -46,12 +47,13 @@ impl Community {
     /// A server that has not answered is asked again by the next call. One that has refused is not.
     pub async fn discard_deleted_files(&self) -> Result<bool> {
         let mut is_done = true;
-        for DeletedPost { id, channel, author, files } in
+        for DeletedPost { id, channel, author, at_ms, files } in
             self.read_stored(Reader::own_deleted_files).await?
         {
             let (is_own, view) = (author == self.me(), self.latest_view().await?);
+            let noters = noters(&view, channel, at_ms);
             let sharers = match is_own {
-                true => copiers(&view, channel),
+                true => copiers(&view, channel, &noters),
                 false => [author, self.me()].map(Uploader::Shared).into(),
             };
             let noted = match is_own && view.conversation(channel).is_none() {
@@ -59,7 +61,7 @@ impl Community {
                 false => Vec::new(),
             };
             files.iter().for_each(|file| self.0.dispatch.parcels.drop_from_hand(file));
-            let noting = self.note_deleted(channel.scope(), noted);
+            let noting = self.note_deleted(channel.scope(), &noters, noted);
             let worst = join(self.delete_all(&files, &sharers), noting).await.0?;
             if worst != Deletion::Unanswered {
                 self.0.dispatch.store.message_writer.store(Job::FilesDiscarded(id)).await?;
@@ -82,10 +84,12 @@ impl Community {
     }
 
     /// Without this a copier only looks for them in vain, so it holds nothing up for long.
-    async fn note_deleted(&self, scope: Scope, blobs: Vec<Blob>) {
+    async fn note_deleted(&self, scope: Scope, noters: &[MemberKey], blobs: Vec<Blob>) {
         if !blobs.is_empty() {
-            _ = timeout(TIDYING_PATIENCE, self.task(Command::NoteDeletedFiles { scope, blobs }))
-                .await;
+            let note = |&noter| {
+                self.task(Command::NoteDeletedFiles { scope, noter, blobs: blobs.clone() })
+            };
+            _ = timeout(TIDYING_PATIENCE, join_all(Vec::from_iter(noters.iter().map(note)))).await;
         }
     }
 
@@ -206,7 +210,7 @@ impl Community {
 }
 
 /// The member, and then those who are likeliest to have copied a file of theirs in this channel.
-fn copiers(view: &View, channel: ChannelId) -> Vec<Uploader> {
+fn copiers(view: &View, channel: ChannelId, noters: &[MemberKey]) -> Vec<Uploader> {
     if let Some(conversation) = view.conversation(channel) {
         return [view.me(), conversation.peer].map(Uploader::Shared).into();
     }
@@ -214,7 +218,8 @@ fn copiers(view: &View, channel: ChannelId) -> Vec<Uploader> {
     let staff = log.staff().into_iter().map(|(key, _)| key).filter(|&key| view.is_in(channel, key));
     let present = log.owner().into_iter().chain(log.founder()).chain(staff).take(COPIERS_TRIED);
     let former = view.former_copiers(Scope::Community).into_iter().take(COPIERS_TRIED);
-    let keyless = present.chain(former).map(Uploader::Noted);
+    let by = |copier| noters.iter().map(move |&noter| Uploader::Noted { noter, copier });
+    let keyless = present.chain(former).flat_map(by);
     let readers = reading_copiers(view, channel).into_iter().map(Uploader::Shared);
     // The likeliest of both kinds come first.
     let mut ranked = Vec::from_iter(readers.enumerate().chain(keyless.enumerate()));

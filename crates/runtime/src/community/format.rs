@@ -15,6 +15,7 @@ impl Community {
             }
             // From then on readers believe no store that has replaced another, unless a tally bears it out.
             self.task(Command::Tally).await?;
+            self.note_everyones_earlier_files(&view).await?;
             self.staff(StaffCommand::switch_format()).await?;
         }
         Ok(())

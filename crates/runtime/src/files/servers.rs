@@ -43,9 +43,10 @@ pub(crate) struct Signer {
 impl Signer {
     /// The one that `other` has too. Copies of their files are made by it, so that either can delete those.
     pub fn shared_with(&self, other: MemberKey) -> Self {
-        let shared = self.member.agree(&other).ok().filter(|_| other != self.member.public());
-        let key = shared.map(|it| SecretKey::from_seed(&it.derive("folkmoot/1/copier", &[])));
-        Self { member: key.unwrap_or_else(|| self.member.clone()), ..self.clone() }
+        Self {
+            member: folkmoot_protocol::file::key_shared_with(&self.member, other),
+            ..self.clone()
+        }
     }
 
     pub fn owning(&self, blob: &impl Ciphertext) -> Owned {

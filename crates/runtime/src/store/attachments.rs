@@ -33,6 +33,7 @@ pub(crate) struct DeletedPost {
     pub id: MessageId,
     pub channel: ChannelId,
     pub author: MemberKey,
+    pub at_ms: u64,
     pub files: Vec<Attachment>,
 }
 
@@ -128,11 +129,10 @@ impl Reader {
     }
 
     pub fn own_deleted_files(&self) -> Result<Vec<DeletedPost>> {
-        let sql =
-            "SELECT id, channel, author, files FROM posts WHERE files NOT NULL AND deleted = 1";
-        let post = |(id, channel, author, files)| {
+        let sql = "SELECT id, channel, author, at_ms, files FROM posts WHERE files NOT NULL AND deleted = 1";
+        let post = |(id, channel, author, at_ms, files)| {
             let (id, channel, author) = (MessageId(id), ChannelId(channel), PublicKey(author));
-            Ok(DeletedPost { id, channel, author, files: decode(files)? })
+            Ok(DeletedPost { id, channel, author, at_ms, files: decode(files)? })
         };
         self.rows(sql, [], |row| row.try_into())?.into_iter().map(post).collect()
     }
