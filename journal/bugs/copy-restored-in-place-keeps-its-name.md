@@ -32,3 +32,18 @@ A note beside the folder would be exact, but the service may write nothing there
 **Test.** `e2e::a_former_store_is_not_trusted_again`, and the tests of names at the end of `crates/relay/src/store/tests.rs`.
 
 **Cost.** Moving the folder, `chown -R` or `chmod -R` also gives it a new name. So does the upgrade of a folder that was ever copied or given another owner.
+
+## Format 1, and what is left
+
+Format 1 dated no store, but its files have dates. So the two signs that need none of the store's now count for it too: a `version` that changed after the journal's last write, and a journal whose date was put back.
+That finds copies by `cp -a`, `rsync -a` and `tar`. The test of formats 1 and 2 is `a_copy_from_before_the_upgrade_does_not_keep_its_name_and_the_original_does`.
+
+What is left is a folder of 0fc936e or earlier whose journal came back with a new date, just before its one upgrade. In format 2 its `version` must also have been left alone.
+
+| Option | Why not |
+| --- | --- |
+| Give every such folder a new name, or refuse it until its operator has spoken | Nearly all of them are whole. A healthy community on one relay would wait for its owner or its operator, though earlier folders must open unattended |
+| Take a journal for a copy if it was born after its last envelope came | A copy that is written in place keeps its birth. And the test of stored formats unpacks its folders, gives each journal a new date, and needs them to keep their names. Those are this bug's very bytes |
+| Have clients doubt an upgraded store once | They would wait in the same healthy case |
+
+So the first would close it, at a price that we may not pay, and no rule on the folder alone can. It is the threat model's relay that is rolled back without a sign, with the same remedy. The earlier release would have kept the name on that copy too.

@@ -171,11 +171,11 @@ impl Tables {
     }
 
     /// In the second format, a backup that had never been started had one incarnation and no date. The formats before it
-    /// dated no store, and keep their names wherever they lie.
+    /// dated no store, so only their files' dates can show a copy.
     pub(super) fn served_an_earlier_release(&self, traces: Traces) -> Result<bool, Error> {
         let (starts, birth) = (self.incarnations()?.len(), self.birth()?);
         if self.format()? != 2 {
-            return Ok(starts > 0);
+            return Ok(starts > 0 && !traces.is_a_copy);
         }
         let existed_at = match birth {
             Some(birth) => Some(birth.created_at),

@@ -371,8 +371,11 @@ fn a_copy_of_which_only_the_changed_files_are_put_back_does_not_keep_its_name() 
 #[test]
 fn a_copy_from_before_the_upgrade_does_not_keep_its_name_and_the_original_does() {
     let name = Incarnation([7; _]);
-    for (is_a_copy, is_read_first) in [(false, false), (false, true), (true, false), (true, true)] {
-        let data = of_the_second_format(name);
+    let cases = [(false, false), (false, true), (true, false), (true, true)];
+    for (format, (is_a_copy, is_read_first)) in
+        [1, 2].into_iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
+        let data = of_an_earlier_format(format, name);
         if is_a_copy {
             // A copy keeps its old dates, and rsync puts back only the files that have changed.
             let journal = File::options().write(true).open(data.path().join("0.jnl")).unwrap();
@@ -389,13 +392,14 @@ fn a_copy_from_before_the_upgrade_does_not_keep_its_name_and_the_original_does()
     }
 }
 
-fn of_the_second_format(name: Incarnation) -> TempDir {
+fn of_an_earlier_format(format: u8, name: Incarnation) -> TempDir {
     let data = tempfile::tempdir().unwrap();
     let old = Database::builder(data.path()).open().unwrap();
     let [marks, ..] =
         TABLES.map(|name| old.keyspace(name, KeyspaceCreateOptions::default).unwrap());
     let starts = vec![folkmoot_feeds::Position { incarnation: name, offset: 0 }];
-    for (key, value) in [("v", vec![2]), ("b", encoded(&unix_now())), ("i", encoded(&starts))] {
+    for (key, value) in [("v", vec![format]), ("b", encoded(&unix_now())), ("i", encoded(&starts))]
+    {
         marks.insert(key, value).unwrap();
     }
     drop((marks, old));
@@ -415,7 +419,7 @@ fn nor_does_one_of_which_only_the_journal_was_put_back() {
 }
 
 fn name_of_an_earlier_store_with_copies_of(files: &[&str]) -> Option<Incarnation> {
-    let data = of_the_second_format(Incarnation([7; _]));
+    let data = of_an_earlier_format(2, Incarnation([7; _]));
     // A store is dated to the second.
     std::thread::sleep(Duration::from_millis(1_100));
     for path in files.iter().map(|name| data.path().join(name)) {
