@@ -53,4 +53,13 @@ Putting the community's epoch under the channel's current key would save traces,
 - A member's first message under a key of the community follows their attestation of that key. Whoever has had an invite and reads everything on a relay can match the two by their times.
   To hide that, every member would have to attest to every rotation.
 
+Two more ways were weighed for the cases without standing traces, and neither was built:
+
+| Option | Why not |
+| --- | --- |
+| A trace that holds only the rotation, under a throwaway key | It names nobody. But a reader who has met junk asks only for the members' keys, and could not ask for these. So any former member could leave every page of that time incomplete for good |
+| Every member who is online leaves a trace each ten minutes | It shows who is online in place of who writes, and each page of a quiet channel would read all of them |
+
+A reader who lacks the rotation knows no more than a former member does, apart from her own key. So whatever keys she can ask for, he can too. What might do is a throwaway key that each member registers in the channel, unnamed, before anyone has left. That is a new format.
+
 The tests are in `hostile::traces`, from `a_post_in_a_private_channel` on.

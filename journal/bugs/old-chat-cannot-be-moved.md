@@ -13,3 +13,6 @@ That is a new format, and was not built. The relay's operator can raise `rejectE
 
 **Since the switch of format** older readers are no obstacle, and wrappers at an address for each month would work. But pages, searches for edits, threads and mentions, tallies, file notes and comparisons each ask by an envelope's own date and address, and each would need the second way. A reader that lacked it would call an empty page whole.
 That would trade an open refusal for seven chances of a silent loss, so it is still not built.
+
+**Whether it is a loss.** A move loses nothing unasked. It is refused while the old relays still have everything, and `--anyway` is the owner's word, after which reads say what is gone. `history_that_a_forced_move_leaves_behind_is_said_to_be_gone` shows that.
+It is a limit on the choice of relays. One loss does remain: a community that has been on default strfry for over three years cannot refill a wiped relay with its oldest chat, so wipes of all in turn lose that. Only the relays' operators can prevent it.

@@ -25,3 +25,16 @@ A list of relays or servers is not set again, since what they hold has to move w
 `hostile::old_decisions::a_signed_action_that_is_set_aside` shows that.
 In that story the action was a grant, which brought back an account that an admin had banned since. So whoever discards such a grant also kicks its holder, which ends that term if it turns up
 (`a_grant_that_was_set_aside_and_turns_up`). The ban is then shielded, so the account is out but not banned.
+
+## Whether waiting would do
+
+The older event may be on a relay that is out of reach, and nothing in reach shows it. So the signer of the newer one sees just what she would if that relay were merely down.
+
+| Option | Why not |
+| --- | --- |
+| Sign no decision while any relay is out of reach | Three dead relays must stop nothing |
+| Announce each decision to a majority before it is published, and have a later one wait for it or cancel it | Every ban would take a round trip more. A cancellation is a new rule of the fold all the same, and without one the later decision waits for a relay that may never return |
+| Have relays or readers drop a late event | Clients with the same events must agree, whenever those came |
+| [A signed word that the newer one was saved](../bugs-said-to-have-no-fix-again.md#old-decision-on-one-relay) | It would close the case of one signer. It changes verdicts, so it needs another switch of format, and the same rule in checkpoints, the saved fold and the checker. It was not built |
+
+So a fix exists for one signer's decisions, and the bug stays listed. Another person's old demotion or ban is simply concurrent, and stands by the rule that settles every race between staff.
