@@ -17,10 +17,25 @@ The first guess at the second was that links between text keys led past the base
 
 ## Open
 
+All three have since been fixed.
+
 - **After a change of relays, newcomers may read the whole log for a while.** Run a steward, give `checkpoints on` and then `relays add URL`, and join once a minute. None of the 13 who joined in the next 12 minutes began from a checkpoint, though the one before did.
   The warrant names the new list, so newcomers refuse the old offer. By the code, the steward then keeps to its hour between two offers. After `relays set` a new one came within 25 s in one run, and not within 75 s in another. `moot checkpoints on` makes one at once.
 - **The app does not say why a link to an earlier post fails.** The API's `post` drops the reason, and the screen says "That message is hidden, or could not be fetched". This was read in the code, and not played.
 - **`@name` mentions nobody** if that member joined before the base and none of her posts is stored. The command warns, and sends all the same. The reference says so, but the command could verify first, as `dm` does.
+
+### How these ended
+
+| Name | Cause | Fix | Not chosen |
+| --- | --- | --- | --- |
+| `mention-before-verifying` | A checkpoint has no names, so any typed name may be an earlier member's, or the start of one | `Community::mentionable`, which posts, edits and deletions all ask, fails unless each name was picked, has a key or is a role's. It begins to verify. A command waits and tries again, and the app gives the text back | Waiting only for unknown names: `@Ana Maria` would mention a known Ana. Sending at once and mentioning later by an edit: it needs a record, and a command that has exited never gets to it |
+| `no-checkpoint-after-a-move` | Three waits. The hour between two offers, the hour between two rotations for a base, and ten minutes after a round that met the move | Only the owner can rule a base out, so that ends both hours. The end of a move begins a round | |
+| `app-link-before-the-base` | `post` answered null | It fails with the reason and begins to verify, and the screen follows the link again. Pins and a thread's root no longer pass for hidden | |
+| `verified-window-lacks-earlier-posts` | The screen fetched once, on the change of a flag, and only at the bottom with no page on its way. After an unasked check that flag changes up to a minute after the log has come | The window keeps such a gap until it has fetched it, wherever the reader is, as soon as `provisional` is false | The client filling the gap unasked, which is all of the channel's past |
+
+The last did not recur in 14 tries of the old browser test, on a build that had the fix for the first row of [what broke](#what-broke). So the 6 failures in 11 may have been that fault. The other ways were found by reading, and `feed.spec` plays them.
+
+A newcomer whose whole log comes before the checkpoint is rightly verified at once. That is the likely cause of one failure of `e2e::checkpoints` on a busy machine. Both tests on real processes now let another come.
 
 ## What held
 

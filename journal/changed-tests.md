@@ -755,6 +755,17 @@ Three tests were changed against races.
 | It lets up to five newcomers come, until one begins from the checkpoint | **Weaker** | In one run she was not shown as unverified. Probably the log came first, which is allowed, but that was not traced |
 | It presses "Try again" if the app offers that after verifying | **Weaker: it steps round a fault** | In 6 of 11 runs the earlier post did not come by itself. The app said that messages may be missing, and the button brought the post in all three runs that tried it. `GapNote` fetches once when verifying ends, probably before the earlier keys are there. These runs were on a build without 3b1a8b20. Fix that, and take the press out |
 
+The four gaps of the checker were closed later, each with a doctored tape, and nobody else has read that.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| A spoiled checkpoint excuses only a device that is held, for 15 s and the log's time at 100 KB/s. Two doctored tests now hold her | Stricter | |
+| Timeouts, pins, refusals and removed stretches that are in force are compared | Stricter | Private epochs and edits about one earlier message are in no checkpoint, by design |
+| She must verify within 130 s and the paced log's time. `simulate --checkpoints` runs 80 s longer, and is judged at both ends | Stricter | |
+| A saved demotion or removal of a voucher counts as a later warrant does | Stricter | |
+| `checkpoints.spec` presses no "Try again", and adds a link and a mention | Stricter | |
+| It and `e2e::checkpoints` let another newcomer come if one's client says that it has the whole log | **Weaker** than one newcomer | The product allows that, and the simulator's tests require a checkpoint where no race is |
+
 These changed after that check, and nobody else has read them.
 
 | Change | Verdict | Reason |

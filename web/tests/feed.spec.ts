@@ -2,7 +2,7 @@
 
 import { EventEmitter, once } from "node:events";
 import { expect, test } from "@playwright/test";
-import type { Anchor, Page, Post, Push } from "../src/api/types";
+import type { Anchor, Gap, Page, Post, Push } from "../src/api/types";
 import type { Ask } from "../src/state/community";
 
 const post = (at: number) => ({ id: `p${at}`, at }) as Post;
@@ -123,4 +123,52 @@ test("woken-tab-shows-a-deleted-post and woken-tab-hides-a-hole", async () => {
   expect(shown()).toEqual(range(950, 1000));
   expect(feed.store.getState().hasOlder).toBe(true);
   expect(feed.store.getState().posts.filter(({ text }) => text)).toEqual([]);
+});
+
+/** Over 1,000 posts, of which those before 990 wait for the whole log. The device's own pages then call them unfetched. */
+async function onCheckpoint() {
+  await open();
+  const { Feed } = await import("../src/chat/feed.ts");
+  const device = { hasLog: false, has: 990 };
+  const ask = async (_: string, { anchor, fetch }: { anchor: Anchor; fetch: boolean }): Promise<Page> => {
+    const { hasLog } = device;
+    await settle();
+    const [first, end] = [firstOf(anchor), Math.min(firstOf(anchor) + 50, 1000)];
+    if (fetch && hasLog) device.has = Math.min(device.has, first);
+    const gap = { cause: hasLog ? "unfetched" : "unverified", firm: true, from: 0, until: device.has - 1 } as Gap;
+    const gaps = first < device.has ? [gap] : [];
+    const posts = range(Math.max(first, device.has), end).map(post);
+    const more = typeof anchor === "object" && "from" in anchor ? end < 1000 : gaps.length === 0;
+    return { posts, more, locked: 0, partial: gaps.length > 0 && !hasLog, gaps };
+  };
+  const feed = new Feed(ask as Ask, "log");
+  const ends = async (first: number) => {
+    await expect.poll(() => feed.store.getState().posts.map(({ at }) => at)).toEqual(range(first, 1000));
+    await expect.poll(() => feed.store.getState()).toMatchObject({ partial: false, gaps: [], hasOlder: true });
+  };
+  return { feed, device, ends };
+}
+
+for (const isReadAgainFirst of [false, true])
+  for (const pinned of [true, false])
+    test(`what waited for the whole log comes unasked: ${JSON.stringify({ pinned, isReadAgainFirst })}`, async () => {
+      const { feed, device, ends } = await onCheckpoint();
+      await feed.showNewest();
+      [feed.pinned, device.hasLog] = [pinned, true];
+      if (isReadAgainFirst) feed.handle({ event: "stale", community: "" });
+      for (let turn = 0; turn < 3; turn++) await settle();
+      expect(feed.store.getState().gaps.map(({ cause }) => cause)).toEqual(["unverified"]);
+      feed.noteLog(true);
+      await ends(pinned ? 950 : 940);
+      expect(feed.pinned).toBe(pinned);
+    });
+
+test("so it does if the log comes while a page is on its way", async () => {
+  const { feed, device, ends } = await onCheckpoint();
+  const shown = feed.showNewest();
+  await settle();
+  device.hasLog = true;
+  feed.noteLog(true);
+  await shown;
+  await ends(950);
 });

@@ -470,7 +470,11 @@ export type Checkpoint = { voucher: Person,
 /**
  * The whole log has shown it to be false, and is what the device now goes by.
  */
-refuted: boolean, };
+refuted: boolean, 
+/**
+ * The whole log has yet to be read, and earlier posts wait for that. The check goes on for a while afterwards.
+ */
+provisional: boolean, };
 
 export type Member = { present: boolean, 
 /**

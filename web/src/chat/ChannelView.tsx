@@ -3,6 +3,7 @@ import { use, useCallback, useEffect, useRef, useState } from "react";
 import { onPush } from "../api/connection";
 import type { Channel, Cursor, Post } from "../api/types";
 import { ChannelDialog } from "../manage/ChannelDialog";
+import { useHasWholeLog } from "../manage/Checkpoints";
 import { MemberPanel } from "../people/MemberPanel";
 import { Banner } from "../shell/Banner";
 import { channelIcon } from "../shell/ChannelList";
@@ -47,22 +48,27 @@ function useFeed(channel: string, thread?: string): Feed {
       if (useStore.getState().link === "open") ask("unfollow", { channel }).catch(() => {});
     };
   }, [ask, channel, linked, member]);
+  const hasWholeLog = useHasWholeLog();
+  useEffect(() => feed.noteLog(hasWholeLog), [feed, hasWholeLog]);
+  const mayLackPost = sought !== undefined && !hasWholeLog;
   const ledTo = useRef<Cursor | undefined | null>(null);
   useEffect(() => {
     if (!linked) return;
     // A new link says that the posts are stale, which renews them where the reader is.
     if (ledTo.current === sought && !feed.pinned && !feed.store.getState().error) return;
-    ledTo.current = sought;
+    // A link to a post from before a checkpoint is followed again, once the whole log is there.
+    ledTo.current = mayLackPost ? null : sought;
     threadMarked.then(() => (sought ? feed.show(sought) : feed.showNewest()));
     if (!sought) return;
     // Whatever names a post need not know whether it is in a thread.
     const leadOn = (post: Post | null) => {
       if (useRoute.getState().post !== sought) return;
+      ledTo.current = sought;
       if (!post) toast("That message is hidden, or could not be fetched.", "trouble");
       else if (post.thread && !feed.holds(post)) redirect(threadHref(community, channel, post.thread, post));
     };
     ask("post", { channel, post: { at: sought.at, id: sought.id } }).then(leadOn, complain);
-  }, [ask, community, channel, feed, linked, sought]);
+  }, [ask, community, channel, feed, linked, sought, mayLackPost]);
   // Once the reader has gone on to the newest, a reload must not take them back to a link.
   useEffect(
     () =>

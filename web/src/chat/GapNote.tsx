@@ -1,16 +1,15 @@
 // Says what the window over a channel may lack, for as long as it does.
 
-import { useEffect, useRef } from "react";
 import { create } from "zustand";
 import type { Gap, GapCause } from "../api/types";
-import { isUnverified, useVerify } from "../manage/Checkpoints";
+import { useVerify } from "../manage/Checkpoints";
 import { AcceptLossDialog } from "../manage/Format";
 import { OWNER_RANK } from "../manage/permissions";
 import { useSeat } from "../state/community";
 import { openDialog } from "../state/overlays";
 import { Button } from "../ui/Button";
 import { count, day } from "../ui/format";
-import { type Feed, type FeedState, mayLackReactions, mayYetCome } from "./feed";
+import { awaitsLog, type Feed, type FeedState, mayLackReactions, mayYetCome } from "./feed";
 
 const REASONS: Partial<Record<GapCause, string>> = {
   noKey: "A key has not reached your app yet",
@@ -50,17 +49,9 @@ export function GapNote({ feed, state }: { feed: Feed; state: Omit<FeedState, "m
   const mayAccept = useSeat(({ community }) => community.me.rank === OWNER_RANK && !community.oldFormat);
   const { notes } = useDismissed();
   const verify = useVerify();
-  const isPending = useSeat(({ community }) => isUnverified(community));
-  const awaitsLog = state.gaps.some(({ cause }) => cause === "unverified");
-  const wasPending = useRef(isPending);
-  useEffect(() => {
-    // The window may have been read again first, and its gap then has another cause.
-    if (!isPending && (awaitsLog || wasPending.current)) feed.mend();
-    wasPending.current = isPending;
-  }, [feed, awaitsLog, isPending]);
   // The banner says so then, and trying again would not help.
   if (isOffline || !mayFetch) return null;
-  if (awaitsLog && isPending && state.gaps.every(({ cause, firm }) => cause === "unverified" || !firm)) {
+  if (awaitsLog(state) && state.gaps.every(({ cause, firm }) => cause === "unverified" || !firm)) {
     if (notes.includes(UNVERIFIED)) return null;
     return (
       <p className="note waiting holes" role="status">

@@ -4,6 +4,7 @@ import { ArrowLeft, MessagesSquare, Pin } from "lucide-react";
 import { type ReactNode, use, useEffect, useEffectEvent, useState } from "react";
 import { onPush } from "../api/connection";
 import type { Channel, Post, Push, Replies } from "../api/types";
+import { useHasWholeLog } from "../manage/Checkpoints";
 import { CommunityId, useQuery } from "../state/community";
 import { go, goTo, threadHref } from "../state/route";
 import { Boundary } from "../ui/Boundary";
@@ -112,10 +113,11 @@ function Threads({ channel }: { channel: Channel }) {
   );
 }
 
-function Pins({ channel }: { channel: Channel }) {
+function Pins({ channel, hasWholeLog }: { channel: Channel; hasWholeLog: boolean }) {
   const community = use(CommunityId);
   const query = useQuery("pins", { channel: channel.id });
   useRereading(channel, query.retry, ({ pinned }) => pinned);
+  const absence = hasWholeLog ? "could not be fetched" : "your app can fetch only once it has checked the history";
   return (
     <Loaded query={query}>
       {({ posts, missing }) => (
@@ -130,7 +132,7 @@ function Pins({ channel }: { channel: Channel }) {
           ))}
           {missing > 0 && (
             <p className="help">
-              Not shown: {count(missing, "message")} that staff have hidden, or that could not be fetched.
+              Not shown: {count(missing, "message")} that staff have hidden, or that {absence}.
             </p>
           )}
         </div>
@@ -145,12 +147,17 @@ export function PinsAndThreads({ channel }: { channel: Channel }) {
     ["pins", "Pinned"],
     ["threads", "Threads"],
   ] as const;
+  const hasWholeLog = useHasWholeLog();
   return (
     <aside className="panel wide" aria-label="Pins and threads">
       <div className="panel-head">
         <Segments label="What to list" options={lists} value={list} onChange={setList} />
       </div>
-      {list === "pins" ? <Pins channel={channel} /> : <Threads channel={channel} />}
+      {list === "pins" ? (
+        <Pins key={String(hasWholeLog)} channel={channel} hasWholeLog={hasWholeLog} />
+      ) : (
+        <Threads channel={channel} />
+      )}
     </aside>
   );
 }

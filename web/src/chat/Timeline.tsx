@@ -13,7 +13,7 @@ import { Button } from "../ui/Button";
 import { count, day, sameDay } from "../ui/format";
 import { Failed, Loading } from "../ui/States";
 import type { Intent } from "./drafts";
-import type { Feed, FeedState } from "./feed";
+import { awaitsLog, type Feed, type FeedState } from "./feed";
 import { GapNote } from "./GapNote";
 import { gist } from "./markup";
 import { displayOrder } from "./order";
@@ -156,6 +156,7 @@ function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; sta
       {hasOlder ? (
         <Loading>{posts.length > 0 ? "Looking for earlier messages…" : "Loading messages…"}</Loading>
       ) : feed.thread ? (
+        !awaitsLog(state) &&
         posts.every(({ id }) => id !== feed.thread) && (
           <p className="note locked">The message that began this thread is hidden, or could not be fetched.</p>
         )

@@ -3,7 +3,7 @@
 import { FastForward, ShieldAlert, ShieldQuestion } from "lucide-react";
 import { type ReactNode, useEffect } from "react";
 import type { Community, Trust } from "../api/types";
-import { report, useAsk, useCommunity } from "../state/community";
+import { report, useAsk, useCommunity, useSeat } from "../state/community";
 import { complain, openDialog, toast } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
 import { Button } from "../ui/Button";
@@ -14,6 +14,9 @@ import { OWNER_RANK } from "./permissions";
 import { Section } from "./Section";
 
 export const isUnverified = ({ checkpoint }: Community) => checkpoint?.refuted === false;
+
+/** Whether earlier posts can be fetched. That is so a while before the check has ended. */
+export const useHasWholeLog = () => useSeat(({ community }) => !community.checkpoint?.provisional);
 
 const progress = ({ logPercent }: Community) => `${logPercent ?? 0}% checked`;
 

@@ -88,6 +88,8 @@ pub struct Checkpoint {
     pub voucher: Person,
     /// The whole log has shown it to be false, and is what the device now goes by.
     pub refuted: bool,
+    /// The whole log has yet to be read, and earlier posts wait for that. The check goes on for a while afterwards.
+    pub provisional: bool,
 }
 
 /// Its numbers are estimates, and change about once a second.
