@@ -29,6 +29,9 @@ pub struct Trouble {
     pub workers: Vec<u32>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub relays: Vec<usize>,
+    /// Which process of each of `relays` is lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub process: Option<usize>,
     pub from_s: f64,
     pub to_s: f64,
     /// For people.
@@ -52,6 +55,9 @@ pub enum Mishap {
     SlowDisk,
     WrongClock,
     BadNetwork,
+    /// One process of a cluster is gone for good. The relay is held to every promise.
+    ProcessLost,
+    BrokerLost,
 }
 
 impl Troubles {
@@ -89,6 +95,12 @@ impl Troubles {
     pub fn relays(&self, what: Mishap) -> impl Iterator<Item = usize> {
         self.of(what).flat_map(|trouble| trouble.relays.iter().copied())
     }
+
+    /// Each as its relay, and its number in that cluster.
+    pub fn lost_processes(&self) -> impl Iterator<Item = (usize, usize)> {
+        let lost = self.all.iter().filter_map(|it| Some((&it.relays, it.process?)));
+        lost.flat_map(|(relays, process)| relays.iter().map(move |&relay| (relay, process)))
+    }
 }
 
 impl Trouble {
@@ -106,7 +118,12 @@ impl Trouble {
             Mishap::Paused | Mishap::DiskFull => Some(self.during()),
             Mishap::Partition => self.relays.is_empty().then(|| self.during()),
             Mishap::Destroyed => Some(self.during().start..Micros::MAX),
-            Mishap::PowerLoss | Mishap::SlowDisk | Mishap::WrongClock | Mishap::BadNetwork => None,
+            Mishap::PowerLoss
+            | Mishap::SlowDisk
+            | Mishap::WrongClock
+            | Mishap::BadNetwork
+            | Mishap::ProcessLost
+            | Mishap::BrokerLost => None,
         }
     }
 }
@@ -131,10 +148,15 @@ impl Plan {
             0 < during.start && during.start < during.end && during.end <= self.duration(),
             "it must begin and end while the load lasts"
         );
+        ensure!(
+            trouble.process.is_some() == (trouble.what == Mishap::ProcessLost),
+            "`process` goes with `process-lost`"
+        );
         trouble.members = self.members_of(&trouble.workers, workers, 0);
         match trouble.what {
             _ if trouble.workers.is_empty() => {}
             Mishap::PowerLoss => bail!("a worker's record would not survive it"),
+            Mishap::ProcessLost | Mishap::BrokerLost => bail!("it befalls only relays"),
             Mishap::Partition if !trouble.relays.is_empty() => {
                 let is_over = |last: &Partition| last.real && last.at <= during.start;
                 ensure!(self.partitions.last().is_none_or(is_over), "there is another partition");
@@ -199,6 +221,8 @@ mod tests {
             "what = 'bad-network'\nworkers = [1]",
             "what = 'power-loss'\nrelays = [0, 1, 2]",
             "what = 'partition'\nrelays = [0, 1, 2]",
+            "what = 'process-lost'\nrelays = [0, 1, 2]\nprocess = 1",
+            "what = 'broker-lost'\nrelays = [0, 1, 2]",
         ] {
             let plan = village(trouble).unwrap();
             assert!(away(&plan, 5 * SECOND).is_empty() && plan.partitions.is_empty(), "{trouble}");
@@ -208,7 +232,7 @@ mod tests {
     #[test]
     fn the_rehearsals_in_the_repository_can_be_planned() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/machines");
-        for name in ["ten", "hundred", "../tidewater"] {
+        for name in ["ten", "hundred", "../tidewater", "../town-hall"] {
             let scenario = Scenario::load(&folder.join(format!("{name}.toml")), None).unwrap();
             let name = name.trim_start_matches("../");
             let troubles = Troubles::load(&folder.join(format!("{name}.troubles.toml"))).unwrap();
@@ -225,6 +249,9 @@ mod tests {
             "what = 'paused'\nworkers = [3]",
             "what = 'paused'\nrelays = [16]",
             "what = 'power-loss'\nworkers = [0]",
+            "what = 'process-lost'\nrelays = [0]",
+            "what = 'destroyed'\nrelays = [0]\nprocess = 1",
+            "what = 'broker-lost'\nworkers = [0]",
             &format!("{split}\n[[trouble]]\nfrom_s = 7\nto_s = 9\n{split}"),
             &format!("{split}\n[[trouble]]\nfrom_s = 9\nto_s = 9000\n{split}"),
         ] {

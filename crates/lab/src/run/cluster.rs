@@ -18,7 +18,7 @@ pub fn any(relay: &str) -> &str {
 }
 
 /// One process of one relay.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Host {
     pub relay: usize,
     pub process: usize,

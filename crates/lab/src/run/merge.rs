@@ -192,7 +192,14 @@ impl Usages {
                 .then(|| format!("the power loss of relay {relay}, which was never started again"))
         }));
         let destroyed: Vec<_> = plan.troubles.relays(Mishap::Destroyed).collect();
-        let silent = Host::all(urls).filter(|host| !self.relays.contains_key(&host.number(urls)));
+        let has_record = |host: &Host| self.relays.contains_key(&host.number(urls));
+        let lost: Vec<_> = run.lost_hosts().collect();
+        not_run.extend(lost.iter().filter(|host| has_record(host)).map(
+            |Host { relay, process }| {
+                format!("the loss of process {process} of relay {relay}, which ran to the end")
+            },
+        ));
+        let silent = Host::all(urls).filter(|host| !has_record(host) && !lost.contains(host));
         let silent = silent.map(|host| host.relay).filter(|relay| !destroyed.contains(relay));
         // Relays that the lab did not start leave nothing.
         if !self.relays.is_empty() {

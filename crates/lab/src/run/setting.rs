@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 
+use super::cluster::{self, Host};
 use crate::history::{Folder, Past};
 use crate::plan::{Plan, Troubles};
 use crate::scenario::Scenario;
@@ -90,7 +91,18 @@ impl Run {
         let past = Past::load(Folder(&args.history), &plan)?;
         let relays = plan.scenario.population.relays;
         ensure!(args.relays.len() == relays, "the scenario has {relays} relays");
+        for (relay, process) in plan.troubles.lost_processes() {
+            let processes = cluster::urls(&args.relays[relay]).count();
+            ensure!(
+                processes > 1 && process < processes,
+                "relay {relay} is no cluster with a process {process} to lose"
+            );
+        }
         std::fs::create_dir_all(&args.out)?;
         Ok(Self { plan: Arc::new(plan), past, clock: RunClock::starting_at(args.start), args })
+    }
+
+    pub fn lost_hosts(&self) -> impl Iterator<Item = Host> {
+        self.plan.troubles.lost_processes().map(|(relay, process)| Host { relay, process })
     }
 }
