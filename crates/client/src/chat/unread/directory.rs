@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_feeds::limits::MAX_FILTER_VALUES;
-use folkmoot_feeds::{Address, AddressSet, SetName};
+use folkmoot_feeds::{Address, AddressSet};
 use folkmoot_pool::Alert;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::wire::Tag;
 
 use super::Secrets;
+use super::rows::Rows;
 use crate::keys::{Keys, address_use};
 use crate::limits::{ALERTED_SECRETS, UNREAD_REVIEW};
 use crate::log::fold::Fold;
@@ -105,12 +106,10 @@ impl Directory {
         }
     }
 
-    fn places_of(&self, channel: ChannelId) -> Option<impl Iterator<Item = Place>> {
-        Some(self.places[self.basis.0.binary_search(&channel).ok()?].into_iter().flatten())
-    }
-
-    fn name_at(&self, place: Place) -> SetName {
-        self.sets[usize::from(place.set)].1.name()
+    /// Gives the places of each channel's addresses, newest first, if it is asked in rising order.
+    fn places(&self) -> impl FnMut(ChannelId) -> Option<[Option<Place>; ALERTED_SECRETS]> {
+        let mut rows = Rows::of(&self.basis.0);
+        move |channel| Some(self.places[rows.find(channel)?])
     }
 
     /// Those that may have been used since this Unix second.
@@ -125,10 +124,11 @@ impl Directory {
         self.sets_since(since).all(|set| alerts.iter().any(|it| it.set.name() == set.name()))
     }
 
-    /// Where these channels' addresses are in a set.
+    /// Where the addresses of these channels, which are in order, are in a set.
     fn places_in(&self, set: &AddressSet, channels: &[ChannelId]) -> impl Iterator<Item = u32> {
-        let places = channels.iter().filter_map(|&channel| self.places_of(channel)).flatten();
-        places.filter(|&place| self.name_at(place) == set.name()).map(|place| place.within.into())
+        let index = self.sets.iter().position(|(_, it)| it.name() == set.name());
+        let places = channels.iter().copied().filter_map(self.places()).flatten().flatten();
+        places.filter(move |it| Some(it.set.into()) == index).map(|place| place.within.into())
     }
 
     pub fn alerts(&self, channels: &[ChannelId], terms: Terms) -> Vec<Alert> {
@@ -146,15 +146,22 @@ impl Directory {
         Alert { armed: armed.collect(), set: alert.set.clone(), ..*alert }
     }
 
-    /// Whether these alerts would have told of any envelope in a channel that is dated from this Unix second on.
-    pub fn is_quiet(&self, alerts: &[Alert], channel: ChannelId, since: u64) -> bool {
-        let Some(places) = self.places_of(channel) else { return false };
-        let is_armed = |place: Place| {
-            let mut own = alerts.iter().filter(|alert| alert.set.name() == self.name_at(place));
-            own.any(|alert| alert.since <= since && alert.armed.contains(place.within.into()))
-        };
-        let mut newest = self.secrets[&channel.scope()].iter().rev().zip(places);
-        self.uncovered_until.get(&channel.scope()).is_none_or(|&until| until < since)
-            && newest.all(|(used, place)| used.until < since || is_armed(place))
+    /// Says whether these alerts would have told of any envelope in a channel that is dated from a Unix second on, if it is asked
+    /// in rising order.
+    pub fn quiet_by(&self, alerts: &[Alert]) -> impl FnMut(ChannelId, u64) -> bool {
+        let on = |set: &AddressSet| alerts.iter().find(|alert| alert.set.name() == set.name());
+        let (alerts, mut places) =
+            (Vec::from_iter(self.sets.iter().map(|it| on(&it.1))), self.places());
+        move |channel, since| {
+            let Some(places) = places(channel) else { return false };
+            let is_armed = |place: Place| {
+                alerts[usize::from(place.set)]
+                    .is_some_and(|it| it.since <= since && it.armed.contains(place.within.into()))
+            };
+            let mut newest =
+                self.secrets[&channel.scope()].iter().rev().zip(places.iter().flatten());
+            self.uncovered_until.get(&channel.scope()).is_none_or(|&until| until < since)
+                && newest.all(|(used, &place)| used.until < since || is_armed(place))
+        }
     }
 }

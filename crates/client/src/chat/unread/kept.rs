@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 
-use super::watched::Entry;
+use super::watched::Watched;
 use crate::io::Io;
 use crate::limits::UNREAD_MARK_LASTS;
 use crate::log::fold::Fold;
@@ -64,18 +64,17 @@ impl KeptMarks {
         &mut self,
         io: &mut Io,
         fold: &Fold,
-        watched: &BTreeMap<ChannelId, Entry>,
+        watched: &Watched,
     ) -> Vec<(ChannelId, u64)> {
         let now_s = io.unix_s();
         let is_old = |mark: &KeptMark| now_s.abs_diff(mark.found_s) > UNREAD_MARK_LASTS.as_secs();
-        let due = self.restored.extract_if(.., |it, mark| is_old(mark) || watched.contains_key(it));
+        let due =
+            self.restored.extract_if(.., |it, mark| is_old(mark) || watched.get(*it).is_some());
         let due = Vec::from_iter(due);
         let mut unread = Vec::new();
         for (channel, mark) in due {
-            if !is_old(&mark)
-                && watched[&channel].read_ms < mark.sent_ms
-                && mark.stands(fold, channel)
-            {
+            let is_unread = watched.get(channel).is_some_and(|it| it.read_ms < mark.sent_ms);
+            if !is_old(&mark) && is_unread && mark.stands(fold, channel) {
                 unread.push((channel, mark.sent_ms));
             } else {
                 self.forget(io, channel);

@@ -11,6 +11,7 @@ mod directory;
 mod kept;
 mod look;
 mod quiet;
+mod rows;
 mod tally;
 mod turns;
 mod watched;
@@ -24,6 +25,7 @@ use self::directory::{Directory, Terms};
 use self::kept::{KeptMark, KeptMarks};
 use self::look::{Look, Progress};
 use self::quiet::{Quiet, Quiets, Shown};
+use self::rows::Rows;
 use self::tally::Watch;
 use self::turns::Turns;
 use self::watched::{Change, Round, Watched};
@@ -86,7 +88,7 @@ impl Unread {
         moved_back.iter().for_each(|&channel| self.quiets.forget(channel));
         for asking in self.asking.values_mut().filter(|_| has_shrunk || !moved_back.is_empty()) {
             asking.quiet.channels.retain(|channel| !moved_back.contains(channel));
-            asking.look.keep_to(|channel| self.watched.entries.contains_key(channel));
+            asking.look.keep_to(|&channel| self.watched.get(channel).is_some());
         }
         if added >= UNREAD_ARMED_FROM {
             self.turns.unarmed = RelaySet::ALL;
@@ -119,7 +121,7 @@ impl Unread {
         }
         if std::mem::replace(&mut self.is_resting, core.net.is_resting()) && !self.is_resting {
             self.turns.review();
-        } else if keys.have_grown && !self.watched.entries.is_empty() {
+        } else if keys.have_grown && !self.watched.channels().is_empty() {
             self.turns.review_soon(core);
         }
         for relay in Vec::from_iter(self.asking.keys().copied()) {
@@ -128,10 +130,10 @@ impl Unread {
         // A key that is about to open may lead to more addresses.
         while fold.is_settled() && !epochs.is_opening() {
             if std::mem::take(&mut self.has_grown) {
-                let unread = self.kept.take_unread(&mut core.io, fold, &self.watched.entries);
+                let unread = self.kept.take_unread(&mut core.io, fold, &self.watched);
                 self.report(core, unread);
             }
-            if self.watched.entries.is_empty() {
+            if self.watched.channels().is_empty() {
                 break;
             }
             let asking = self.asking.keys().copied().collect();
@@ -172,7 +174,7 @@ impl Unread {
         while let Some(Asking { look, .. }) = self.asking.get_mut(&relay) {
             let (progress, mut unread) = (look.drive(core, fold, keys, epochs), Vec::new());
             for (channel, (sent_ms, post)) in look.take_news() {
-                if self.watched.entries.get(&channel).is_some_and(|it| it.read_ms < sent_ms) {
+                if self.watched.get(channel).is_some_and(|it| it.read_ms < sent_ms) {
                     unread.push((channel, sent_ms));
                     if let Some((author, id)) = post {
                         let mark = KeptMark { author, id, sent_ms, found_s: core.io.unix_s() };
@@ -219,7 +221,8 @@ impl Unread {
         if let Some(from) = offset.filter(|_| !in_vain.is_empty()) {
             let holds = holds_for == (core.net.connection(relay), self.directory.version);
             let from = if holds { from } else { 0 };
-            let still = quiet.channels.iter().filter(|it| self.watched.entries.contains_key(it));
+            let mut watched = Rows::of(self.watched.channels());
+            let still = quiet.channels.iter().filter(|&&it| watched.find(it).is_some());
             self.arm(core, relay, &Vec::from_iter(still.copied()), quiet.before, from);
         }
         self.quiets.note(url, quiet, core.io.now);
@@ -233,7 +236,7 @@ impl Unread {
 
     /// Spares the relays the telling of news that is no longer wanted.
     fn disarm(&self, core: &mut Core) {
-        let channels = Vec::from_iter(self.watched.entries.keys().copied());
+        let channels = self.watched.channels();
         let is_wide = |it: &Alert| it.armed.iter().count() >= channels.len() + UNREAD_DISARMED_FROM;
         for relay in core.net.reachable().iter() {
             let alerts = match core.net.alerts(relay, AlertFor::Posts) {
@@ -241,7 +244,7 @@ impl Unread {
                     Vec::new()
                 }
                 Alerts::Standing { alerts, .. } if alerts.iter().any(is_wide) => {
-                    alerts.iter().map(|alert| self.directory.narrowed(alert, &channels)).collect()
+                    alerts.iter().map(|alert| self.directory.narrowed(alert, channels)).collect()
                 }
                 _ => continue,
             };
@@ -259,11 +262,12 @@ impl Unread {
         // An answer from the future was noted by a fast clock.
         self.quiets.check(&url, |before, stored| before <= now && stored == premises(before));
         let earlier = self.quiets.of(&url);
+        let answered_before = earlier.as_ref().map_or(0, |shown| shown.before);
         let mut watches = self.watches(fold, keys, earlier);
-        let channels = Vec::from_iter(watches.keys().copied());
+        let channels = Vec::from_iter(watches.iter().map(|(channel, _)| *channel));
         let (mut answered_s, mut offset) = (now, None);
         if !turns::polled(core).contains(relay) {
-            let since = alerts_since(&watches, earlier.map_or(0, Shown::before))?;
+            let since = alerts_since(&watches, answered_before)?;
             let interval = core.net.alert_interval(UNREAD_NEWS_WAIT);
             match core.net.alerts(relay, AlertFor::Posts) {
                 Alerts::Unanswered(_) => return None,
@@ -274,9 +278,9 @@ impl Unread {
                 {
                     // What lies below an alert's offset was judged by the read marks of an earlier look.
                     let is_whole = alerts.iter().all(|alert| alert.from == 0);
-                    watches.retain(|&channel, watch| {
-                        !(is_whole || watch.is_current)
-                            || !self.directory.is_quiet(alerts, channel, watch.since())
+                    let mut is_quiet = self.directory.quiet_by(alerts);
+                    watches.retain(|&(channel, watch)| {
+                        !((is_whole || watch.is_current) && is_quiet(channel, watch.since()))
                     });
                     answered_s = now.saturating_sub((core.io.now - as_of).as_secs() + 1);
                     offset = Some(told);
@@ -291,6 +295,7 @@ impl Unread {
         let slack = if core.net.tells_time() { RESUME_SLACK_S } else { UNCORRECTED_SLACK_S };
         let before = answered_s.saturating_sub(slack);
         let quiet = Quiet { channels, before, premises: premises(before) };
+        let watches = BTreeMap::from_iter(watches);
         let listed = BTreeMap::from_iter(watches.iter().map(|(&it, watch)| (it, watch.is_current)));
         let holds_for = (core.net.connection(relay), self.directory.version);
         let asks_for_latest = offset.is_some() && !self.turns.misleading.contains(relay);
@@ -304,32 +309,34 @@ impl Unread {
         Some(Asking { url, look, listed, quiet, offset, holds_for, is_excused, round })
     }
 
-    /// For the watched channels whose addresses we know, given what a relay has shown earlier.
+    /// For the watched channels whose addresses we know, in order, given what a relay has shown earlier.
     fn watches(
         &self,
         fold: &Fold,
         keys: &Keys,
-        earlier: Option<Shown<'_>>,
-    ) -> BTreeMap<ChannelId, Watch> {
+        mut earlier: Option<Shown<'_>>,
+    ) -> Vec<(ChannelId, Watch)> {
         let is_located = |scope: &Scope| {
             fold.authority.epoch(*scope).is_some_and(|epoch| keys.keyring.text_key(epoch).is_some())
         };
         let scopes = BTreeSet::from_iter(self.directory.secrets.keys().copied().filter(is_located));
-        let located = self.watched.entries.iter().filter(|(it, _)| scopes.contains(&it.scope()));
-        BTreeMap::from_iter(located.map(|(&channel, entry)| {
-            let quiet_before = earlier.and_then(|shown| shown.quiet_before(channel));
-            let is_current = earlier.is_some_and(|shown| Some(shown.before()) == quiet_before);
+        let mut watches = Vec::with_capacity(self.watched.channels().len());
+        for (channel, entry) in self.watched.iter().filter(|(it, _)| scopes.contains(&it.scope())) {
+            let quiet_before = earlier.as_mut().and_then(|shown| shown.quiet_before(channel));
+            let is_current = earlier.as_ref().is_some_and(|it| Some(it.before) == quiet_before);
             let read_ms = entry.read_ms.max(self.passed_on.get(&channel).copied().unwrap_or(0));
-            (channel, Watch { read_ms, quiet_before, is_current, place: entry.place })
-        }))
+            watches
+                .push((channel, Watch { read_ms, quiet_before, is_current, place: entry.place }));
+        }
+        watches
     }
 }
 
 /// The Unix second from which a relay's alerts are to tell, if its last answer covered the time `before` one.
 ///
 /// Going further back brings news of what it has answered for. So a few channels that need that are asked about instead.
-fn alerts_since(watches: &BTreeMap<ChannelId, Watch>, before: u64) -> Option<u64> {
-    let seconds = watches.values().map(|watch| watch.since());
+fn alerts_since(watches: &[(ChannelId, Watch)], before: u64) -> Option<u64> {
+    let seconds = watches.iter().map(|(_, watch)| watch.since());
     let are_few = seconds.clone().filter(|&since| since < before).count() < UNREAD_ARMED_FROM;
     seconds.clone().filter(|&since| are_few && since >= before).min().or(seconds.min())
 }

@@ -2,12 +2,13 @@
 //!
 //! That outlasts the watching of a channel, so one that comes back on screen is asked about only for the time since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::ids::ChannelId;
 
+use super::rows::Rows;
 use crate::core::Core;
 use crate::limits::{UNREAD_RECORD_EVERY, UNREAD_RECORD_SOON};
 use crate::record::Key;
@@ -71,34 +72,37 @@ impl QuietTable {
     }
 
     fn make_room(&mut self, channels: &[ChannelId]) {
-        if channels.iter().all(|channel| self.channels.binary_search(channel).is_ok()) {
+        let mut rows = Rows::of(&self.channels);
+        let mut all =
+            Vec::from_iter(channels.iter().copied().filter(|&it| rows.find(it).is_none()));
+        if all.is_empty() {
             return;
         }
-        let mut rows = BTreeMap::from_iter(channels.iter().map(|&channel| (channel, None)));
-        rows.extend(self.channels.iter().enumerate().map(|(row, &channel)| (channel, Some(row))));
+        all.extend(&self.channels);
+        all.sort();
+        all.shrink_to_fit();
         for Column { seconds, .. } in &mut self.columns {
-            let second = |row: &Option<usize>| row.and_then(|row| seconds.get(row).copied());
-            *seconds = rows.values().map(|row| second(row).unwrap_or(0)).collect();
+            let mut rows = Rows::of(&self.channels);
+            let second = |&it| rows.find(it).and_then(|row| seconds.get(row).copied()).unwrap_or(0);
+            *seconds = all.iter().map(second).collect();
         }
-        self.channels = rows.into_keys().collect();
+        self.channels = all;
     }
 }
 
 /// What one relay has shown.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug)]
 pub struct Shown<'a> {
-    channels: &'a [ChannelId],
-    column: &'a Column,
+    rows: Rows<'a>,
+    seconds: &'a [u32],
+    /// That of its last answer.
+    pub before: u64,
 }
 
 impl Shown<'_> {
-    /// That of its last answer.
-    pub fn before(self) -> u64 {
-        self.column.before
-    }
-
-    pub fn quiet_before(self, channel: ChannelId) -> Option<u64> {
-        let second = *self.column.seconds.get(self.channels.binary_search(&channel).ok()?)?;
+    /// Ask in rising order.
+    pub fn quiet_before(&mut self, channel: ChannelId) -> Option<u64> {
+        let second = *self.seconds.get(self.rows.find(channel)?)?;
         (second > 0).then_some(second.into())
     }
 }
@@ -126,7 +130,8 @@ impl Quiets {
     }
 
     pub fn of(&self, url: &str) -> Option<Shown<'_>> {
-        Some(Shown { channels: &self.table.channels, column: self.table.column(url)? })
+        let Column { seconds, before, .. } = self.table.column(url)?;
+        Some(Shown { rows: Rows::of(&self.table.channels), seconds, before: *before })
     }
 
     pub fn forget(&mut self, channel: ChannelId) {

@@ -3,10 +3,11 @@
 //! In a busy community the first unread channel of a list is near its head. So the rest of a list is watched only once a relay
 //! has had nothing for the head.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use folkmoot_protocol::ids::ChannelId;
 
+use super::rows::Rows;
 use crate::Watchlist;
 use crate::limits::UNREAD_LIST_HEAD;
 
@@ -34,7 +35,9 @@ pub struct Change {
 #[derive(Debug, Default)]
 pub struct Watched {
     listed: Watchlist,
-    pub entries: BTreeMap<ChannelId, Entry>,
+    /// In order, with an entry for each.
+    channels: Box<[ChannelId]>,
+    entries: Box<[Entry]>,
     pub round: Round,
     /// A relay has answered for all that was added up to this one.
     answered: Round,
@@ -43,6 +46,19 @@ pub struct Watched {
 }
 
 impl Watched {
+    /// In order.
+    pub fn channels(&self) -> &[ChannelId] {
+        &self.channels
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ChannelId, Entry)> {
+        self.channels.iter().copied().zip(self.entries.iter().copied())
+    }
+
+    pub fn get(&self, channel: ChannelId) -> Option<Entry> {
+        Some(self.entries[self.channels.binary_search(&channel).ok()?])
+    }
+
     pub fn set(&mut self, listed: Watchlist) -> Change {
         self.listed = listed;
         self.choose()
@@ -68,32 +84,33 @@ impl Watched {
     }
 
     fn choose(&mut self) -> Change {
-        let earlier = std::mem::take(&mut self.entries);
-        let (next, mut change) = (Round(self.round.0 + 1), Change::default());
-        let mut wanted = Vec::from_iter(self.listed.each.iter().map(|&mark| (mark, None)));
-        self.has_tails = false;
+        // Each comes with whether it is in a tail that is not due yet, and with its place.
+        let mut wanted = Vec::from_iter(self.listed.each.iter().map(|&mark| (mark, false, None)));
         for list in &self.listed.first_of {
-            let is_answered =
-                |channel| earlier.get(&channel).is_some_and(|it| it.added <= self.answered);
+            let is_answered = |it| self.get(it).is_some_and(|entry| entry.added <= self.answered);
             let is_head_quiet = list.iter().take(UNREAD_LIST_HEAD).all(|it| is_answered(it.0));
-            for (place, &mark) in list.iter().enumerate() {
-                if is_head_quiet || place < UNREAD_LIST_HEAD || earlier.contains_key(&mark.0) {
-                    wanted.push((mark, Some(place as u32)));
-                } else {
-                    self.has_tails = true;
-                }
-            }
-        }
-        wanted.sort_unstable_by_key(|&((channel, _), place)| (channel, place));
-        wanted.dedup_by_key(|((channel, _), _)| *channel);
-        self.entries =
-            BTreeMap::from_iter(wanted.into_iter().map(|((channel, read_ms), place)| {
-                let before = earlier.get(&channel);
-                change.added += usize::from(before.is_none());
-                change.moved_back.extend(before.filter(|it| read_ms < it.read_ms).map(|_| channel));
-                (channel, Entry { read_ms, place, added: before.map_or(next, |it| it.added) })
+            wanted.extend(list.iter().enumerate().map(|(place, &mark)| {
+                (mark, !is_head_quiet && place >= UNREAD_LIST_HEAD, Some(place as u32))
             }));
-        change.has_shrunk = self.entries.len() - change.added < earlier.len();
+        }
+        wanted.sort_by_key(|&((channel, _), can_wait, place)| (channel, can_wait, place));
+        wanted.dedup_by_key(|((channel, _), ..)| *channel);
+        let (next, mut change) = (Round(self.round.0 + 1), Change::default());
+        let (mut rows, mut has_tails) = (Rows::of(&self.channels), false);
+        let chosen = wanted.into_iter().filter_map(|((channel, read_ms), can_wait, place)| {
+            let before = rows.find(channel).map(|row| self.entries[row]);
+            if can_wait && before.is_none() {
+                has_tails = true;
+                return None;
+            }
+            change.added += usize::from(before.is_none());
+            change.moved_back.extend(before.filter(|it| read_ms < it.read_ms).map(|_| channel));
+            Some((channel, Entry { read_ms, place, added: before.map_or(next, |it| it.added) }))
+        });
+        let (channels, entries): (Vec<_>, Vec<_>) = chosen.unzip();
+        change.has_shrunk = channels.len() - change.added < self.channels.len();
+        (self.channels, self.entries) = (channels.into(), entries.into());
+        self.has_tails = has_tails;
         if change.added > 0 {
             self.round = next;
         }
@@ -119,9 +136,9 @@ mod tests {
         let change = watched.set(Watchlist { each: list(500..502), first_of: vec![list(0..900)] });
         assert_eq!(change.added, UNREAD_LIST_HEAD + 2);
         assert_eq!(watched.note_answered(watched.round).added, 900 - UNREAD_LIST_HEAD - 2);
-        assert_eq!([1, 500].map(|it| watched.entries[&channel(it)].place), [Some(1), None]);
+        assert_eq!([1, 500].map(|it| watched.get(channel(it)).unwrap().place), [Some(1), None]);
         assert!(watched.strike(&[channel(2), channel(501)].into()).has_shrunk);
-        assert!(watched.entries.keys().eq(&[0, 1, 500].map(channel)));
+        assert_eq!(watched.channels(), [0, 1, 500].map(channel));
     }
 
     #[test]
