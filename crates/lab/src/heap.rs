@@ -2,7 +2,7 @@
 
 #![allow(unsafe_code)]
 
-use std::alloc::{GlobalAlloc, Layout};
+use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -10,11 +10,47 @@ use mimalloc::MiMalloc;
 
 type Owner = Option<&'static Account>;
 
-/// Before each block, for its owner. It is charged too, and stands for what any allocator wastes.
-const HEADER: usize = 16;
+/// It comes before each block. It is charged too, and stands for what any allocator wastes.
+#[derive(Clone, Copy)]
+struct Header {
+    owner: Owner,
+    source: Source,
+}
+
+/// mimalloc keeps up to 4 MB for each size of block on each thread, and with huge pages all of that is resident. Members who
+/// share nothing have over a thousand threads between them, so their larger blocks come from the system's allocator.
+const LARGEST_SMALL_BLOCK: usize = 1024;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Mimalloc,
+    System,
+}
+
+impl Source {
+    fn of(layout: Layout) -> Self {
+        match layout.size() > LARGEST_SMALL_BLOCK && IS_ONE_OF_MANY.get() {
+            true => Self::System,
+            false => Self::Mimalloc,
+        }
+    }
+
+    fn allocator(self) -> &'static dyn GlobalAlloc {
+        match self {
+            Self::Mimalloc => &MiMalloc,
+            Self::System => &System,
+        }
+    }
+}
 
 thread_local! {
     static OWNER: Cell<Owner> = const { Cell::new(None) };
+    static IS_ONE_OF_MANY: Cell<bool> = const { Cell::new(true) };
+}
+
+/// For one of the few threads that allocate a great deal, and so fill their huge pages.
+pub fn use_huge_pages() {
+    IS_ONE_OF_MANY.set(false);
 }
 
 /// What some threads have allocated and nobody has freed.
@@ -62,62 +98,74 @@ pub struct Heap;
 
 /// The layout with room for the header, and where in it the block starts.
 fn widened(size: usize, align: usize) -> Option<(Layout, usize)> {
-    let offset = align.max(HEADER);
-    let layout = Layout::from_size_align(size.checked_add(offset)?, align.max(align_of::<Owner>()));
+    let offset = align.max(size_of::<Header>());
+    let layout =
+        Layout::from_size_align(size.checked_add(offset)?, align.max(align_of::<Header>()));
     Some((layout.ok()?, offset))
 }
 
 impl Heap {
-    /// `allocate` must give null, or memory that fits the layout that it is given.
-    unsafe fn claim(layout: Layout, allocate: impl FnOnce(Layout) -> *mut u8) -> *mut u8 {
+    /// `allocate` must give null, or memory from the source that it is given that fits the layout.
+    #[inline(always)]
+    unsafe fn claim(layout: Layout, allocate: impl FnOnce(Source, Layout) -> *mut u8) -> *mut u8 {
         let Some((wide, offset)) = widened(layout.size(), layout.align()) else {
             return std::ptr::null_mut();
         };
-        let (start, owner) = (allocate(wide), OWNER.get());
+        let (source, owner) = (Source::of(wide), OWNER.get());
+        let start = allocate(source, wide);
         if start.is_null() {
             return start;
         }
         owner.inspect(|account| account.charge(wide.size()));
-        // SAFETY: `wide` is aligned for an owner, and has `offset` bytes before the block, which hold one.
+        // SAFETY: `wide` is aligned for a header, and has `offset` bytes before the block, which hold one.
         unsafe {
-            start.cast::<Owner>().write(owner);
+            start.cast::<Header>().write(Header { owner, source });
             start.add(offset)
         }
     }
 
     /// `block` must have come from `claim` with this layout.
-    unsafe fn locate(block: *mut u8, layout: Layout) -> (*mut u8, Layout, Owner) {
-        // SAFETY: `claim` computed the same layout, and wrote the owner at its start.
+    unsafe fn locate(block: *mut u8, layout: Layout) -> (*mut u8, Layout, Header) {
+        // SAFETY: `claim` computed the same layout, and wrote the header at its start.
         unsafe {
             let (wide, offset) = widened(layout.size(), layout.align()).unwrap_unchecked();
             let start = block.sub(offset);
-            (start, wide, start.cast::<Owner>().read())
+            (start, wide, start.cast::<Header>().read())
         }
     }
 }
 
-// SAFETY: every block is the tail of one from mimalloc, at an offset that is a multiple of its alignment, and goes
-// back with the layout that it was taken with.
+// SAFETY: every block is the tail of one from another allocator, at an offset that is a multiple of its alignment, and goes
+// back to that allocator with the layout that it was taken with.
 unsafe impl GlobalAlloc for Heap {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { Self::claim(layout, |wide| MiMalloc.alloc(wide)) }
+        unsafe { Self::claim(layout, |source, wide| source.allocator().alloc(wide)) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { Self::claim(layout, |wide| MiMalloc.alloc_zeroed(wide)) }
+        unsafe { Self::claim(layout, |source, wide| source.allocator().alloc_zeroed(wide)) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        let (start, wide, owner) = unsafe { Self::locate(block, layout) };
+        let (start, wide, Header { owner, source }) = unsafe { Self::locate(block, layout) };
         owner.inspect(|account| account.refund(wide.size()));
-        unsafe { MiMalloc.dealloc(start, wide) }
+        unsafe { source.allocator().dealloc(start, wide) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        let (start, old, owner) = unsafe { Self::locate(block, layout) };
-        let resize = |wide: Layout| {
-            let moved = unsafe { MiMalloc.realloc(start, old, wide.size()) };
-            owner.filter(|_| !moved.is_null()).inspect(|account| account.refund(old.size()));
+        let (start, old, before) = unsafe { Self::locate(block, layout) };
+        let resize = |source: Source, wide: Layout| unsafe {
+            let moved = if source == before.source {
+                source.allocator().realloc(start, old, wide.size())
+            } else {
+                let moved = source.allocator().alloc(wide);
+                if !moved.is_null() {
+                    moved.copy_from_nonoverlapping(start, old.size().min(wide.size()));
+                    before.source.allocator().dealloc(start, old);
+                }
+                moved
+            };
+            before.owner.filter(|_| !moved.is_null()).inspect(|it| it.refund(old.size()));
             moved
         };
         unsafe { Self::claim(Layout::from_size_align_unchecked(size, layout.align()), resize) }
@@ -148,6 +196,24 @@ mod tests {
         }
         drop(not_mine);
         assert_eq!(account.peak_bytes() / MB, 3);
+    }
+
+    #[test]
+    fn a_block_keeps_its_contents_from_one_allocator_to_the_other() {
+        let counted = |count| (0..count).map(|n: usize| n as u8);
+        let mut block = Vec::from_iter(counted(100));
+        block.extend(counted(MB).skip(100));
+        let grow = move || {
+            use_huge_pages();
+            block.extend(counted(3 * MB).skip(MB));
+            block
+        };
+        let mut block = std::thread::spawn(grow).join().unwrap();
+        for count in [2 * MB, 50] {
+            block.truncate(count);
+            block.shrink_to_fit();
+            assert!(block.iter().copied().eq(counted(count)));
+        }
     }
 
     #[test]

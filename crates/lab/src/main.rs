@@ -57,6 +57,7 @@ fn execute(command: Command) -> anyhow::Result<bool> {
 }
 
 fn main() -> ExitCode {
+    moot_lab::heap::use_huge_pages();
     match execute(Command::parse()) {
         Ok(true) => ExitCode::SUCCESS,
         Ok(false) => ExitCode::FAILURE,

@@ -102,6 +102,7 @@ fn drive(worker: &Arc<Worker>, group: ThreadGroup, seats: Vec<Seat>) -> anyhow::
     let passive = matches!(group, ThreadGroup::Arrivals(_) | ThreadGroup::Idlers(_));
     let mut shared = worker.shared.clone();
     if seats.len() > 1 {
+        crate::heap::use_huge_pages();
         shared = shared.for_one_thread();
         let gathering = if passive { GATHERING.1 } else { GATHERING.0 };
         runtime.on_thread_park(move || std::thread::sleep(gathering));
