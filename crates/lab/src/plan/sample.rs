@@ -77,7 +77,10 @@ impl Plan {
             members.into_iter().take(count).for_each(|member| self.members[member].unshared = true);
         }
 
-        for mut members in self.casts_of_steps() {
+        for ((_, role, _), members) in self.casts_of_steps() {
+            // A step's actors are staff, and its figures are those of the others.
+            let least = if role == Role::Actor { least.div_ceil(4) } else { least };
+            let mut members = Vec::from_iter(members);
             members.shuffle(&mut rng);
             members.sort_by_key(|&member| !self.members[member].unshared);
             members.into_iter().take(least).for_each(|member| self.members[member].unshared = true);
@@ -85,7 +88,7 @@ impl Plan {
     }
 
     /// The honest members of one class of line who have one part in one step: as its actors, its subjects, or those who send.
-    fn casts_of_steps(&self) -> impl Iterator<Item = Vec<usize>> + use<> {
+    fn casts_of_steps(&self) -> BTreeMap<(usize, Role, usize), BTreeSet<usize>> {
         let acts = self.acts.iter().map(|act| {
             let is_staff_work = !act.deed.clone().targets_mut().is_empty();
             (act.step, if is_staff_work { Role::Actor } else { Role::Subject }, act.member)
@@ -101,6 +104,6 @@ impl Plan {
                 casts.entry((step, role, member.class)).or_default().insert(number as usize);
             }
         }
-        casts.into_values().map(Vec::from_iter)
+        casts
     }
 }
