@@ -25,14 +25,15 @@ impl Tag {
         Self::new("start of a name", &String::from_iter(bare.chars().take(START)))
     }
 
-    /// Shared by the names that a reader could take for this one.
-    pub fn of_look(name: &str) -> Self {
-        Self::new("look of a name", &look_of(name))
+    /// Shared by the names that have this [look](look_of), which a reader could take for one another.
+    pub fn of_look(look: &str) -> Self {
+        Self::new("look of a name", look)
     }
 
     /// All that a name is found by.
     pub fn of(name: &str) -> impl Iterator<Item = Self> + use<> {
-        let tags = (!name.is_empty()).then(|| [Self::of_start(&bare(name)), Self::of_look(name)]);
+        let tags = (!name.is_empty())
+            .then(|| [Self::of_start(&bare(name)), Self::of_look(&look_of(name))]);
         tags.into_iter().flatten()
     }
 

@@ -40,8 +40,8 @@ pub struct Marked {
     turns: Turns,
     /// The [`rules::waiting_silencings`], each with the time until which it is believed.
     silencings: Vec<(Arc<ControlEvent>, Duration)>,
-    /// [`Authority::held`] when they were listed.
-    listed_for: [u8; 32],
+    /// [`Authority::held_apart`] when they were listed.
+    listed_for: [[u8; 32]; 2],
     /// When the last sync was sent that chat has stopped waiting for.
     unanswered: Option<Duration>,
     provisional: VecDeque<(Held, Until)>,
@@ -52,7 +52,7 @@ impl Marked {
         Self {
             turns: Turns::new(),
             silencings: Vec::new(),
-            listed_for: [0; 32],
+            listed_for: Default::default(),
             unanswered: None,
             provisional: VecDeque::new(),
         }
@@ -65,9 +65,10 @@ impl Marked {
     /// A removal is believed for as long as it waits. A restriction is not, since a made-up lockdown would mark everyone.
     fn list_silencings(&mut self, authority: &Authority, now: Duration) {
         if authority.waiting().next().is_none() {
-            self.listed_for = [0; 32];
+            self.listed_for = Default::default();
             return self.silencings.clear();
-        } else if std::mem::replace(&mut self.listed_for, authority.held()) == self.listed_for {
+        } else if std::mem::replace(&mut self.listed_for, authority.held_apart()) == self.listed_for
+        {
             return;
         }
         let known =

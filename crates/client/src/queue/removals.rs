@@ -92,6 +92,9 @@ impl Queue {
             let messages = self.going_messages(|it| self.is_late(core, it.id));
             self.failed_removals.push(FailedRemoval { scope: Scope::Community, targets, messages });
         }
+        if self.late_removals.is_empty() {
+            return false;
+        }
         let pending = fold.authority.pending_removals(Scope::Community);
         let pending = BTreeSet::from_iter(pending.iter().map(|it| it.event.id()));
         let is_over = |id: &EventId| !pending.contains(id) && is_saved(*id) && fold.is_settled();

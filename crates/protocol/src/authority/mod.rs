@@ -284,8 +284,13 @@ impl Authority {
 
     /// A hash of exactly which events are placed and which wait.
     pub fn held(&self) -> [u8; 32] {
-        let (placed, waiting) = (self.graph.slots.digest(), self.parking.events.digest());
+        let [placed, waiting] = self.held_apart();
         crypto::hash("folkmoot/1/held", &[&self.community.0, &placed, &waiting])
+    }
+
+    /// A hash of each of the two. They are kept, so asking again costs nothing.
+    pub fn held_apart(&self) -> [[u8; 32]; 2] {
+        [self.graph.slots.digest(), self.parking.events.digest()]
     }
 
     fn view(&self) -> View<'_> {

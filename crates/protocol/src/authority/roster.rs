@@ -105,6 +105,21 @@ impl Roster {
         targets_in(&self.against, removal)
     }
 
+    /// The same for each of some recent removals, in the order of their slots. A wave has hundreds, and this is one walk.
+    pub fn targets_of(&self, removals: &EventSet) -> Vec<(Slot, MemberKey)> {
+        if removals.is_empty() {
+            return Vec::new();
+        }
+        let mut slots = removals.iter().peekable();
+        let pairs = self.against.keys().rev().map_while(|&(slot, target)| {
+            while slots.next_if(|&wanted| wanted > slot).is_some() {}
+            Some((*slots.peek()? == slot).then_some((slot, target)))
+        });
+        let mut pairs = Vec::from_iter(pairs.flatten());
+        pairs.reverse();
+        pairs
+    }
+
     /// Returns the removals that began or ceased to stand.
     pub fn update(
         &mut self,

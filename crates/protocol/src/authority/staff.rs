@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 
 use super::Authority;
 use super::event_set::{EventSet, Slot};
@@ -38,13 +39,16 @@ pub(super) struct Staff {
     ranks: Trie<Rank>,
     /// The holders of the terms that have ended, by grant.
     ended: Map<Slot, MemberKey>,
+    /// `ranks`, sorted when first asked for.
+    by_rank: Arc<OnceLock<Vec<(MemberKey, Rank)>>>,
 }
 
-stored!(Staff { owner, grants, resignations, ranks, ended });
+stored!(Staff { owner, grants, resignations, ranks, ended } fresh { by_rank });
 
 impl Staff {
     pub fn update(&mut self, view: View<'_>, holder: MemberKey, changed: &BTreeSet<Slot>) {
         let View { graph, terms, .. } = view;
+        self.by_rank = Arc::default();
         for &grant in changed.iter().filter(|&&grant| grant > 0) {
             self.grants.set(graph.id(grant).0, terms.is_sitting(grant));
         }
@@ -118,10 +122,17 @@ impl Authority {
 
     /// The owner and then everyone in a term: seniors first, equals in the order of their keys.
     pub fn staff(&self) -> Vec<(MemberKey, Rank)> {
-        let holders = self.staff.ranks.iter().map(|(key, rank)| (PublicKey(*key), *rank));
-        let mut staff = Vec::from_iter(holders);
-        staff.sort_by_key(|(_, rank)| Reverse(*rank));
-        staff
+        self.staff_by_rank().to_vec()
+    }
+
+    /// The same, without a copy.
+    pub fn staff_by_rank(&self) -> &[(MemberKey, Rank)] {
+        self.staff.by_rank.get_or_init(|| {
+            let holders = self.staff.ranks.iter().map(|(key, rank)| (PublicKey(*key), *rank));
+            let mut staff = Vec::from_iter(holders);
+            staff.sort_by_key(|(_, rank)| Reverse(*rank));
+            staff
+        })
     }
 
     /// Those who once had a term and now have none, the most recently appointed first, and once for each term.

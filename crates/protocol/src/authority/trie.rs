@@ -119,7 +119,8 @@ impl<V: Stored + Clone, const N: usize> Node<V, N> {
     }
 
     fn entries(&self) -> impl Iterator<Item = &Entry<V, N>> {
-        let mut stack = vec![self];
+        // It allocates nothing for an empty set, which is asked about for every message.
+        let mut stack = Vec::from_iter(Some(self).filter(|it| it.len() > 0));
         let leaves = std::iter::from_fn(move || {
             loop {
                 match stack.pop()? {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use foldhash::HashMap;
-use folkmoot_client::{Hold, Member, Progress, Refusal, Role, Setting, View};
+use folkmoot_client::{Hold, Member, Progress, Refusal, Role, Setting, View, look_of};
 use folkmoot_protocol::control::{Field, Permissions, Rank};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, RoleId, Scope};
 use folkmoot_protocol::message::Content;
@@ -82,9 +82,9 @@ impl Describer {
         let colour =
             self.roles.iter().find(|known| Some(known.id) == role).and_then(|role| role.colour);
         let roles = self.view.roles_of(key).into_iter().map(Id).collect();
-        let is_blank = label::is_blank(&name);
-        self.wanted().looks.extend(self.roster.lacks_look(&name).filter(|_| !is_blank));
-        let namesake = self.roster.namesake(key, &name).filter(|_| !is_blank);
+        let (is_blank, look) = (label::is_blank(&name), look_of(&name));
+        self.wanted().looks.extend(self.roster.lacks_look(&look).filter(|_| !is_blank));
+        let namesake = self.roster.namesake(key, &look).filter(|_| !is_blank);
         Person {
             key: Id(key),
             banned: log.is_banned(key),

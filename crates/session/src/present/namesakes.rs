@@ -14,22 +14,22 @@ use imbl::OrdSet;
 pub struct Namesakes(OrdSet<(u64, Reverse<Rank>, MemberKey)>);
 
 /// Whoever finds a collision gains only a tag beside their own name.
-fn hashed_look(name: &str) -> u64 {
-    FixedState::with_seed(0).hash_one(look_of(name))
+fn hashed(look: &str) -> u64 {
+    FixedState::with_seed(0).hash_one(look)
 }
 
 impl Namesakes {
     pub fn insert(&mut self, member: &Member) {
-        self.0.insert((hashed_look(&member.name), Reverse(member.rank), member.key));
+        self.0.insert((hashed(&look_of(&member.name)), Reverse(member.rank), member.key));
     }
 
     pub fn remove(&mut self, member: &Member) {
-        self.0.remove(&(hashed_look(&member.name), Reverse(member.rank), member.key));
+        self.0.remove(&(hashed(&look_of(&member.name)), Reverse(member.rank), member.key));
     }
 
-    /// The most senior member, other than `key`, whose name looks like `name`.
-    pub fn senior(&self, key: MemberKey, name: &str) -> Option<MemberKey> {
-        let look = hashed_look(name);
+    /// The most senior member, other than `key`, whose name has this [look](look_of).
+    pub fn senior(&self, key: MemberKey, look: &str) -> Option<MemberKey> {
+        let look = hashed(look);
         let after = self.0.range((look, Reverse(Rank(u8::MAX)), PublicKey([0; _]))..);
         after.take_while(|it| it.0 == look).map(|it| it.2).find(|&other| other != key)
     }
@@ -56,13 +56,13 @@ mod tests {
             });
         let mut all = Namesakes::default();
         all.insert(&olive);
-        assert_eq!(all.senior(olive.key, "Olive"), None);
+        assert_eq!(all.senior(olive.key, &look_of("Olive")), None);
         all.insert(&twin);
-        assert_eq!(all.senior(olive.key, "Olive"), Some(twin.key));
-        assert_eq!(all.senior(impostor.key, &impostor.name), Some(olive.key));
-        assert_eq!(all.senior(impostor.key, "Oliver"), None);
+        assert_eq!(all.senior(olive.key, &look_of("Olive")), Some(twin.key));
+        assert_eq!(all.senior(impostor.key, &look_of(&impostor.name)), Some(olive.key));
+        assert_eq!(all.senior(impostor.key, &look_of("Oliver")), None);
         all.remove(&olive);
-        assert_eq!(all.senior(impostor.key, &impostor.name), Some(twin.key));
+        assert_eq!(all.senior(impostor.key, &look_of(&impostor.name)), Some(twin.key));
     }
 
     #[test]

@@ -122,10 +122,10 @@ impl Roster {
             .is_some_and(|it| !it.keys.contains(&key) && !self.by_key.contains_key(&key))
     }
 
-    /// The look of `name`, if it may lack a member who has that.
-    pub fn lacks_look(&self, name: &str) -> Option<Tag> {
+    /// The tag of a name's [look](look_of), if it may lack a member who has that.
+    pub fn lacks_look(&self, look: &str) -> Option<Tag> {
         let part = self.part.as_ref()?;
-        Some(Tag::of_look(name)).filter(|look| !part.looks.contains(look))
+        Some(Tag::of_look(look)).filter(|look| !part.looks.contains(look))
     }
 
     pub fn want(&mut self, wanted: Wanted) {
@@ -233,9 +233,9 @@ impl Roster {
         self.sorted.iter().map(Arc::as_ref)
     }
 
-    /// The most senior member, other than `key`, whose name looks like `name`.
-    pub fn namesake(&self, key: MemberKey, name: &str) -> Option<MemberKey> {
-        self.namesakes.senior(key, name)
+    /// The most senior member, other than `key`, whose name has this look.
+    pub fn namesake(&self, key: MemberKey, look: &str) -> Option<MemberKey> {
+        self.namesakes.senior(key, look)
     }
 
     /// Whether `name` has the title of some staff role in it.

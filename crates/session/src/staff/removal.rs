@@ -1,7 +1,6 @@
 //! Kicks and bans, for the app, the command line and bots alike.
 
-use std::collections::BTreeSet;
-
+use foldhash::HashSet;
 use folkmoot_client::{StaffCommand, View, to_rotate};
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{InviteId, MemberKey, Scope};
@@ -84,7 +83,8 @@ impl Removal {
 
 /// Those who were kicked or banned, and hold the scope's current key. The latest comes first.
 pub fn still_reading(view: &View, scope: Scope) -> Vec<MemberKey> {
-    let (pending, mut seen) = (view.authority().pending_removals(scope), BTreeSet::new());
+    let pending = view.authority().pending_removals(scope);
+    let mut seen = HashSet::with_capacity_and_hasher(pending.len(), Default::default());
     let forced = pending
         .iter()
         .filter(|removal| !matches!(removal.event.action(), Action::Kick { left: true, .. }));
