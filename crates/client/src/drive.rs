@@ -1,6 +1,7 @@
 //! One pass over the parts of the client, in which each that is woken takes its turn.
 
 use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, PublicKey, Scope};
 
 use crate::chat::marks::{self, Unshown};
@@ -31,6 +32,11 @@ impl Command {
             Self::Typing => Change::Progress(Part::Net),
             _ => Change::Command,
         }
+    }
+
+    /// Whether it shows that the member is taking part in chat.
+    pub(crate) fn is_the_members_own(&self) -> bool {
+        matches!(self, Self::Send { .. } | Self::Amend { .. } | Self::Typing | Self::Follow { .. })
     }
 
     /// Whether a fold that began from a checkpoint is not enough for it.
@@ -253,7 +259,8 @@ impl Client {
         self.prepare_review();
         self.review_last_word();
         let reset_at = |url: &str| format::reset_at(&self.fold.authority, url);
-        self.core.net.find_former_stores(self.fold.news.in_fold(), reset_at);
+        let is_edited = self.fold.news.has(|action| matches!(action, Action::Edit { .. }));
+        self.core.net.find_former_stores(is_edited, reset_at);
         if let Some(epoch) = self.core.awaited_epoch(&self.fold).filter(|_| was_settled) {
             self.catch_up.hear_of(&mut self.core, &self.fold, epoch);
         }

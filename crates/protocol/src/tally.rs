@@ -176,7 +176,7 @@ fn announced(tally: &Tally, date: u64) -> [u8; 32] {
 }
 
 /// An announcement names no epoch, which tells it from a message.
-const ANNOUNCEMENT: KeyRef = KeyRef { community: [0; 12], channel: None };
+pub const ANNOUNCEMENT: KeyRef = KeyRef { community: [0; 12], channel: None };
 
 /// Whether the content of an envelope at a channel's address claims to [announce](Tallier::announce) a late find.
 pub fn is_announcement(content: &[u8], control: &ControlKey) -> bool {

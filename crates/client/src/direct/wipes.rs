@@ -31,6 +31,8 @@ pub struct Wipes {
     renewed: Vec<(u64, RelayId)>,
     /// The relays' own word of that when we last looked.
     seen: Vec<Option<u64>>,
+    /// Whether anyone had been admitted by then.
+    has_company: bool,
     /// What `wiped` is to become, and when it next may.
     due: u64,
     next_change: Duration,
@@ -39,10 +41,14 @@ pub struct Wipes {
 impl Wipes {
     pub fn drive(&mut self, core: &mut Core, fold: &Fold) {
         let dates = || core.net.all().iter().map(|relay| core.net.store_began(relay));
-        let is_removal =
-            |action: &Action| matches!(action, Action::Ban { .. } | Action::Kick { .. });
-        if fold.news.has(|action| !is_removal(action)) || !dates().eq(self.seen.iter().copied()) {
+        // Only the first admission shows that a store was in use.
+        let is_routine = |action: &Action| match action {
+            Action::Admit { .. } => self.has_company,
+            _ => matches!(action, Action::Ban { .. } | Action::Kick { .. }),
+        };
+        if fold.news.has(|action| !is_routine(action)) || !dates().eq(self.seen.iter().copied()) {
             self.seen = dates().collect();
+            self.has_company = custody::had_company(&fold.authority, u64::MAX);
             let store = custody::stores(core, fold);
             let began = |relay| store(relay).began.min(core.io.unix_s());
             self.renewed = core.net.all().iter().map(|relay| (began(relay), relay)).collect();

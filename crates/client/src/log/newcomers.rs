@@ -31,16 +31,32 @@ pub fn awaits_epoch(authority: &Authority, member: MemberKey) -> bool {
         && leaves_out(authority, scope, admissions.into_iter().filter(is_since))
 }
 
-/// Keeps the list of the admissions for which [`is_half_done`] holds.
-pub fn follow_half_done(all: &mut Vec<Arc<ControlEvent>>, fold: &Fold) {
-    if fold.news.revised {
-        *all = fold.authority.admissions_since_epoch(Scope::Community).cloned().collect();
-    } else if fold.news.in_fold() {
-        all.extend(fold.news.placed.iter().cloned());
-    } else {
-        return;
+/// The admissions for which [`is_half_done`] holds. They are not listed until the log has been read: on the way every admission
+/// is newer than the epoch for a moment, and each of its members would be looked up.
+#[derive(Debug, Default)]
+pub struct HalfDone(Option<Vec<Arc<ControlEvent>>>);
+
+impl HalfDone {
+    pub fn follow(&mut self, fold: &Fold) {
+        match &mut self.0 {
+            _ if !fold.is_informed() => self.0 = None,
+            Some(_) if !fold.news.in_fold() => {}
+            Some(all) if !fold.news.revised => {
+                all.extend(fold.news.placed.iter().cloned());
+                all.retain(|event| is_half_done(&fold.authority, event));
+            }
+            _ => self.0 = Some(Self::find(&fold.authority).cloned().collect()),
+        }
     }
-    all.retain(|event| is_half_done(&fold.authority, event));
+
+    pub fn has_any(&self, authority: &Authority) -> bool {
+        self.0.as_ref().map_or_else(|| Self::find(authority).next().is_some(), |it| !it.is_empty())
+    }
+
+    fn find(authority: &Authority) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        let since = authority.admissions_since_epoch(Scope::Community);
+        since.filter(|event| is_half_done(authority, event))
+    }
 }
 
 /// Whether an admission needs a rotation that its signer owes. Nothing is sealed meanwhile, since the newcomer could never read it.

@@ -7,9 +7,9 @@ use crate::wake::Change;
 
 impl Net {
     /// `reset_at` gives the Unix second in which the log last has a new store begin at a URL.
-    pub fn find_former_stores(&mut self, has_log_grown: bool, reset_at: impl Fn(&str) -> u64) {
+    pub fn find_former_stores(&mut self, is_log_edited: bool, reset_at: impl Fn(&str) -> u64) {
         let unchecked = self.select(|relay| {
-            (has_log_grown || !relay.has_checked_outages)
+            (is_log_edited || !relay.has_checked_outages)
                 && relay.outages.newest_first().next().is_some()
         });
         for id in (unchecked & self.open()).iter() {

@@ -41,6 +41,11 @@ impl Lull {
 }
 
 impl Net {
+    /// When enough control events last came together for the log to count as busy.
+    pub fn log_last_busy(&self) -> Option<Duration> {
+        self.lull.busy_at
+    }
+
     pub(super) fn watch_for_a_lull(&mut self, io: &mut Io) {
         let Lull { heard, busy_at, asked, .. } = self.lull;
         // Relays without feeds can fill a slow line, so that no frame ends for many seconds.

@@ -15,6 +15,7 @@ use crate::wake::{Change, Part};
 pub struct Idle {
     /// See [`crate::Command::Idle`].
     pub declared: bool,
+    pub doze: super::doze::Doze,
     /// When we last ran again after missing a [`PULSE`](crate::limits::PULSE).
     pub resumed: Option<Duration>,
     /// Some chat has been held because of a pause.

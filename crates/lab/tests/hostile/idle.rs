@@ -34,10 +34,17 @@ fn ban_a_stranger(moot: &mut Moot) {
     forge_ban(moot, stranger);
 }
 
-#[test]
-fn a_ban_wave_costs_an_idle_member_under_two_writes_a_second() {
-    let mut moot = idle_yul();
+/// Yul has a quiet channel on screen, and has said nothing of being idle. The wave is 20 s old.
+fn dozing_yul() -> Moot {
+    let mut moot = Moot::on(8, true);
+    moot.wait(10);
     [OWNER, ANN, MEG].into_iter().for_each(|staff| moot.members[staff].running = false);
+    (0..200).for_each(|_| ban_a_stranger(&mut moot));
+    moot
+}
+
+/// In so many seconds of ten bans each.
+fn writes_to_yul(moot: &mut Moot, seconds: usize) -> usize {
     let writers = Rc::new(RefCell::new(BTreeSet::new()));
     let noted = writers.clone();
     moot.tamper = Box::new(move |passing| {
@@ -45,11 +52,70 @@ fn a_ban_wave_costs_an_idle_member_under_two_writes_a_second() {
         vec![passing.frame]
     });
     let mut writes = 0;
-    for _ in 0..300 {
-        ban_a_stranger(&mut moot);
+    for _ in 0..10 * seconds {
+        ban_a_stranger(moot);
         writes += writers.take().len();
     }
+    writes
+}
+
+#[test]
+fn a_ban_wave_costs_an_idle_member_under_two_writes_a_second() {
+    let mut moot = idle_yul();
+    [OWNER, ANN, MEG].into_iter().for_each(|staff| moot.members[staff].running = false);
+    let writes = writes_to_yul(&mut moot, 30);
     assert!((10..2 * 30).contains(&writes), "{writes} in 30 s");
+}
+
+#[test]
+fn so_it_does_one_whose_channel_is_quiet() {
+    let writes = writes_to_yul(&mut dozing_yul(), 30);
+    assert!((10..2 * 30).contains(&writes), "{writes} in 30 s");
+}
+
+/// Whether the second of two bans, which would have to wait for an idle member's batch, reaches Yul within half a second.
+fn takes_bans_at_once(moot: &mut Moot) -> bool {
+    (0..2).all(|_| {
+        let stranger = SecretKey::random(&mut moot.rng).public();
+        forge_ban(moot, stranger);
+        (0..20).for_each(|_| moot.tick());
+        moot.fold(YUL).is_banned(stranger)
+    })
+}
+
+#[test]
+fn she_takes_bans_at_once_again_when_she_types_or_others_talk_or_the_wave_is_over() {
+    let talk = |moot: &mut Moot| {
+        for text in ["one", "two"] {
+            let now = moot.now().unix_ms;
+            moot.post(ANN, text, now);
+        }
+    };
+    let causes: [fn(&mut Moot); 3] =
+        [|moot| moot.command(YUL, Command::Typing), talk, |moot| moot.wait(20)];
+    for cause in causes {
+        let mut moot = dozing_yul();
+        assert!(!takes_bans_at_once(&mut moot));
+        cause(&mut moot);
+        moot.wait(1);
+        assert!(takes_bans_at_once(&mut moot));
+    }
+}
+
+#[test]
+fn the_messages_that_wake_her_wait_for_a_ban_that_her_primary_has_dropped() {
+    let mut moot = dozing_yul();
+    moot.discarding = vec![primary(&moot)];
+    let xan = moot.key(XAN);
+    forge_ban(&mut moot, xan);
+    moot.discarding.clear();
+    assert!(!moot.fold(YUL).is_banned(xan));
+    let now = moot.now().unix_ms;
+    for (author, text) in [(ANN, "not banned"), (XAN, "one"), (XAN, "two")] {
+        moot.post(author, text, now);
+    }
+    (0..25).for_each(|_| moot.tick());
+    assert_eq!(moot.shown(YUL), ["not banned"]);
 }
 
 #[test]

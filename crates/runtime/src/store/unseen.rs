@@ -162,6 +162,11 @@ impl Archive {
         Ok(posts)
     }
 
+    pub(super) fn has_waiting_mentions(&self) -> Result<bool> {
+        let sql = "SELECT 1 FROM unseen INDEXED BY waiting_mentions WHERE is_mention = 2";
+        Ok(self.database.prepare_cached(sql)?.exists([])?)
+    }
+
     /// The channels and authors for which that is due at the Unix second `now`.
     pub(super) fn releasable(&self, view: &View, now: u64) -> Result<Vec<(ChannelId, MemberKey)>> {
         let sql = "SELECT channel FROM unseen INDEXED BY waiting_mentions WHERE is_mention = 2 AND channel > ? ORDER BY channel";

@@ -6,7 +6,7 @@ use std::time::Duration;
 use folkmoot_feeds::Priority;
 use folkmoot_pool::Budget;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, Scope};
-use folkmoot_protocol::tally::{Tally, is_announcement};
+use folkmoot_protocol::tally::Tally;
 use folkmoot_protocol::wire::{NostrId, Received, ShortId};
 
 use super::signing::{seal, tallier};
@@ -143,7 +143,7 @@ impl Late {
         }
     }
 
-    /// Gives the time to read again, if an envelope at a channel's address is an announcement to heed.
+    /// Gives the time to read again, if an announcement at a channel's address is one to heed.
     pub fn hear(
         &mut self,
         core: &Core,
@@ -151,7 +151,6 @@ impl Late {
         keys: &Keys,
         envelope: &Received,
     ) -> Option<(ChannelId, Vec<Gap>)> {
-        is_announcement(&envelope.content, &core.address.control).then_some(())?;
         let scope = fold.scopes.iter().copied().find(|&scope| {
             let newest = fold.authority.rotations(scope).rev().take(ANNOUNCED_EPOCHS);
             let mut write_keys = newest.filter_map(|it| keys.keyring.write_key(it.event.id()));

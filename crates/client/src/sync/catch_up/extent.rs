@@ -2,8 +2,6 @@
 //!
 //! A new event's envelope is also at the address of its offset's bucket. That is a hash, but there are few enough buckets to try them all.
 
-use std::collections::BTreeSet;
-
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::wire::{OFFSET_BUCKET_BYTES, Place, Tag};
 
@@ -15,8 +13,8 @@ use crate::net::{Incoming, Purpose, Search, SearchId};
 
 #[derive(Debug, Default)]
 pub struct Extent {
-    /// Of the envelopes that have yet to be looked at.
-    addresses: BTreeSet<Tag>,
+    /// The addresses of each envelope that has yet to be looked at.
+    samples: Vec<Vec<Tag>>,
     /// For the newest events. It is begun once the gap has turned out to be long.
     search: Option<SearchId>,
     bytes: u64,
@@ -25,7 +23,7 @@ pub struct Extent {
 impl Extent {
     pub fn note(&mut self, core: &Core, incoming: &Incoming) {
         if self.search.is_some_and(|search| core.net.is_from(search, incoming)) {
-            self.addresses.extend(incoming.event.addresses.iter());
+            self.samples.push(incoming.event.addresses.to_vec());
         }
     }
 
@@ -39,12 +37,19 @@ impl Extent {
     }
 
     pub(super) fn estimate(&mut self, core: &Core, fold: &Fold) {
-        let addresses = std::mem::take(&mut self.addresses);
-        let first = fold.authority.frontier().max(self.bytes) / OFFSET_BUCKET_BYTES;
-        let count = if addresses.is_empty() { 0 } else { EXTENT_BUCKETS };
-        let last =
-            (first..first + count).rfind(|&it| addresses.contains(&core.at(Place::Loose(it))));
-        self.bytes = last.map_or(self.bytes, |last| (last + 1) * OFFSET_BUCKET_BYTES);
+        let mut samples = std::mem::take(&mut self.samples);
+        let known = fold.authority.frontier().max(self.bytes) / OFFSET_BUCKET_BYTES;
+        // From the start, since the search ends early only once it has found the bucket of each.
+        for bucket in 0..known + EXTENT_BUCKETS {
+            if samples.is_empty() {
+                break;
+            }
+            let (address, before) = (core.at(Place::Loose(bucket)), samples.len());
+            samples.retain(|addresses| !addresses.contains(&address));
+            if samples.len() < before && bucket >= known {
+                self.bytes = (bucket + 1) * OFFSET_BUCKET_BYTES;
+            }
+        }
     }
 
     pub(super) fn end(&mut self, core: &mut Core) {
