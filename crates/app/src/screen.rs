@@ -23,7 +23,8 @@ impl Screen {
     pub async fn open(home: Home, community: Community) -> Result<Self> {
         let (pushes, followers) = (Pushes::default(), Arc::<Followers>::default());
         let mailbox = pushes.subscribe();
-        let seat = Seat::take(home, community, String::new(), pushes, followers.clone()).await?;
+        let seat =
+            Seat::take(home, community, String::new(), pushes, followers.clone(), drop).await?;
         Ok(Self { seat, followers, mailbox })
     }
 

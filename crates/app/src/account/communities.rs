@@ -113,20 +113,17 @@ impl Account {
             tracing::warn!("cannot note which relays the last backup names: {error}");
         }
         let (pushes, followers) = (self.pushes.clone(), self.followers(community.id()));
-        let seat = match Seat::take(home.clone(), community.clone(), name, pushes, followers).await
-        {
-            Ok(seat) => seat,
-            Err(error) => {
-                abandon(&community).await;
-                return Err(error);
-            }
-        };
-        lock(&self.seats).push(seat.clone());
+        let list = |seat| lock(&self.seats).push(seat);
+        let taken =
+            Seat::take(home.clone(), community.clone(), name, pushes, followers, list).await;
+        if let Err(error) = taken {
+            lock(&self.seats).retain(|seat| seat.community.id() != community.id());
+            abandon(&community).await;
+            return Err(error);
+        }
         self.review_audience(|_| {});
         lock(&self.unopened).remove(&community.id());
         community.set_name(&home.name()).await?;
-        // A connection that began meanwhile was too late for its first pushes, and too early to find it here.
-        seat.push_again().await;
         Ok(())
     }
 
