@@ -482,6 +482,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## Mentions and unread marks
 
+- [After a theft was undone, sleeping devices got no notification](theft-ends-notifications.md)
+- [A new community's layout came before any call could name it](layout-before-its-community.md)
 - [A closed tab lost its read marks for other devices](closed-tab-loses-read-marks.md)
 - [A resignation overtakes a mention of everyone](resignation-overtakes-a-call.md)
 - [An edit of a post from a member's absence counts as a mention that cannot be shown](mention-of-an-unreadable-post.md)

@@ -10,7 +10,7 @@ use folkmoot_protocol::wire::{EPHEMERAL_KIND, Envelope};
 
 use crate::core::Core;
 use crate::keys::Keys;
-use crate::limits::{GATE_AGAIN, GATE_REFRESH, RING_LIFETIME};
+use crate::limits::{GATE_AGAIN, GATE_REFRESH, RING_LIFETIME, RIVALS};
 use crate::log::fold::Fold;
 use crate::log::{invites, rules};
 
@@ -104,7 +104,8 @@ fn signed(
     let herald =
         |key| -> Option<SecretKey> { control.herald_secret(keys.keyring.request_key(key)?).ok() };
     let current = herald(request_key)?;
-    let renewed = fold.authority.renewals().map(|(_, renewal)| renewal.key);
+    let undone = fold.authority.undone_renewals().take(RIVALS);
+    let renewed = undone.chain(fold.authority.renewals()).map(|(_, renewal)| renewal.key);
     let earlier = renewed.chain(fold.authority.first_request_key()).filter(|&it| it != request_key);
     let earlier = earlier.filter_map(herald).take(MAX_EARLIER_HERALDS);
     gate.earlier = earlier.map(|it| it.write_proof(current.public())).collect();

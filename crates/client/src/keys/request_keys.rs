@@ -181,7 +181,9 @@ impl RequestKeys {
         // Beside the current key, someone may have asked under a rival that lost.
         let renewals = || authority.renewals().map(|(_, renewal)| renewal);
         let current = renewals().find(|renewal| Some(renewal.key) == self.current);
-        let lacking = renewals().take(RIVALS).chain(current).filter(|renewal| {
+        // Relays may have been told to go by one that is now void, and it takes its key to end that.
+        let undone = authority.undone_renewals().map(|(_, renewal)| renewal).take(RIVALS);
+        let lacking = renewals().take(RIVALS).chain(current).chain(undone).filter(|renewal| {
             keys.keyring.request_key(renewal.key).is_none() && !self.refused.contains(&renewal.key)
         });
         self.wanted =

@@ -24,7 +24,7 @@ use crate::member_roles::{audited, channel, give, refusal, role};
 use crate::moot::*;
 use crate::moves::{Move, NEW, OLD, stop};
 use crate::phones::{DELAYS_S, Town};
-use crate::successions::{last_entry, paper, try_to_succeed};
+use crate::successions::{last_entry, outsider, paper, try_to_succeed};
 
 const WATCHERS: [usize; 4] = [0, 1, 2, 3];
 const NOTHING: [&str; 0] = [];
@@ -268,6 +268,22 @@ fn watches_outlast_a_theft_an_undone_ban_and_a_change_of_owner() {
     mention_yul(&mut town, MEG);
     town.wait(10);
     assert_eq!(town.titles(phone), BY_MEG);
+}
+
+#[test]
+fn so_they_do_if_the_thief_changed_the_request_key_and_no_staff_who_got_it_are_online() {
+    let (mut town, phone) = asleep();
+    let last_good = last_entry(&town.moot).unwrap();
+    ban(&mut town, MEG);
+    assert_eq!(town.moot.fold(OWNER).renewals().count(), 1);
+    stop(&mut town.moot, [ANN, MEG]);
+    let (heir, theft) = (outsider(&mut town.moot), Some(Theft { last_good, bans: Vec::new() }));
+    let succession = Succession { paper: paper(&town.moot), heir: town.moot.key(heir), theft };
+    try_to_succeed(&mut town.moot, heir, succession).unwrap();
+    town.wait(60);
+    mention_yul(&mut town, XAN);
+    town.wait(10);
+    assert_eq!(town.titles(phone), ["m3 mentioned you in #general"]);
 }
 
 #[test]

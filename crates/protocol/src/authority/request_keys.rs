@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use super::Authority;
 use super::event_set::{EventSet, Slot};
 use crate::control::Action;
-use crate::ids::{EventId, PublicKey};
+use crate::ids::{EventId, PublicKey, Scope};
 use crate::keys::Renewal;
 
 /// In a log of up to this many events, a debug build checks what is kept.
@@ -47,6 +47,13 @@ impl Authority {
         });
         let events = slots.map(|slot| &self.graph[slot].event);
         events.filter_map(|event| Some((event.id(), event.action().renewal()?)))
+    }
+
+    /// Those of the rotations that have turned out void and that nobody cites, the highest first. Each may have been current for a while.
+    pub fn undone_renewals(&self) -> impl Iterator<Item = (EventId, Renewal)> {
+        let void = self.void_rotations(Scope::Community).rev().map(|it| it.event);
+        let undone = void.filter(|it| self.was_authorised(it.id()) && !self.is_cited(it.id()));
+        undone.filter_map(|event| Some((event.id(), event.action().renewal()?)))
     }
 
     /// Whether someone who has no powers now was given the current request key.

@@ -69,7 +69,7 @@ impl Keyring {
     pub fn learn_request_key(&mut self, authority: &Authority, key: RequestKey) -> Vec<RequestKey> {
         let mut named: BTreeMap<_, Vec<_>> =
             authority.first_request_key().map(|first| (first, Vec::new())).into_iter().collect();
-        for (_, renewal) in authority.renewals() {
+        for (_, renewal) in authority.renewals().chain(authority.undone_renewals()) {
             named.entry(renewal.key).or_default().push(renewal);
         }
         let (mut unvisited, mut new) = (vec![key], Vec::new());
