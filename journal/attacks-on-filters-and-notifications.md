@@ -34,6 +34,7 @@ The price has a cost too: an honest member who shares the stranger's address has
   It ended so: `wording/readings.rs` gives the other texts that a reader takes one for, and each is searched. Direction goes by Unicode's own algorithm, which also caught marks and isolates that reorder letters with no override.
   Folding `l` and `i` together would make `mall` into `mail`, and reading `l` between consonants as `i` would make `plss` an obscenity. So `l` is `I` only among capitals, or first before a consonant.
   A word of under four letters such as `вот` stays Russian, and two halves of a flag stay a flag: in both the disguise and the innocent text are the same characters.
+  With 1,000 blocked words, a text of 90 ASCII characters takes about 1,300 more instructions, or 9%. A community without a list pays nothing.
 - **Some innocent text is caught:** `ass` catches `as[s]`, `sol` catches `s01`, and any word matches between the `-` and `_` of a link's id.
 - A member cannot begin a conversation with staff by quoting a blocked word.
 

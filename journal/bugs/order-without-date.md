@@ -21,3 +21,18 @@ A fix needs posts that name those before them, which is a new format.
 **Fixed.** Posts now [name what their author had seen](../order-follows-causes.md#naming-what-was-seen), once a community has switched its format. The test is a plain assertion.
 
 **A regression, and its fix.** The sender's wait went with that change, also for communities that have not switched. It is back for those: `hostile::order::before_the_switch_the_dates_alone_keep_a_conversations_order`.
+
+## Across the edge of a page
+
+What is left takes clocks that are 1.9 s or more apart. The answer then has the earlier date, and pages are cut by date. One of three has to give.
+
+| Who | How | Why not |
+| --- | --- | --- |
+| The sender | Dates her post after the question | The first row above. `posts_from_the_future_move_no_honest_date_by_more_than_two_seconds` forbids it |
+| The sender | Waits | The second row. `a_post_that_is_dated_ahead_holds_up_no_answer` forbids it. To her, a slow clock and a raider's date look the same |
+| The reader | Puts the answer on the question's page | Relays find posts only by date, and a post of any earlier date may name the question. So the newest page would need all of the channel's past. Without that, an answer that is fetched later belongs on a page that has been given, and is lost to a script that pages on |
+
+With no bound on clocks that is a proof. Where relays tell the time, clocks are at most 5 s apart, and the third way would work by fetching 5 s more behind every page. That is a price: 1,500 more posts for each page of a channel with 300 a second.
+
+So no page hides it. Each post in the API has `after`, and now so has each in `--json` and in an export. The app orders its whole window by that, and `moot read` each page.
+Before the switch of format a post names nothing, and the order holds for clocks up to 5 s apart.

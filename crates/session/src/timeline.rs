@@ -23,7 +23,6 @@ pub struct Post {
     pub text: String,
     pub reply_to: Option<MessageId>,
     /// The posts that its author had seen, below which it is [shown](crate::order).
-    #[serde(skip)]
     pub after: Vec<MessageRef>,
     /// The root of the thread that it is in.
     pub thread: Option<MessageId>,

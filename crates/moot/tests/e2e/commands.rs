@@ -72,6 +72,7 @@ fn replies_reactions_edits_deletions_and_search() {
             (&posts[1]["reply_to"], &posts[1]["mentions"]),
             (&json!(kept), &json!([posts[0]["author"]]))
         );
+        assert!(posts[1]["after"].as_array().unwrap().contains(&json!(kept[..16])));
         assert_eq!(member.list(["search", "TIDE", "lo"], "text"), ["the tide is low"]);
         assert_eq!(member.json(["search", "mind"]), json!([]));
     }
