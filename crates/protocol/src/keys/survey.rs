@@ -146,6 +146,7 @@ impl Survey {
         let Surveyor { keyring, authority, scope } = by;
         let changed =
             Vec::from_iter(changed.iter().filter_map(|&id| authority.precedence_of(scope, id)));
+        let appended = self.appended(by, &changed);
         let mut relink_from = None;
         for &place in &changed {
             let (epoch, height) = (id_of(&place), place.0);
@@ -169,10 +170,39 @@ impl Survey {
         if let Some((lowest, highest)) = heights.clone().min().zip(heights.max()) {
             // A rotation's date also ends the epochs before it.
             let before = by.counting_at(0..=lowest).rfind(|it| it.height < lowest);
-            self.date_spans(by, before.map_or(lowest, |it| it.height)..=highest);
+            let heights = before.map_or(lowest, |it| it.height)..=highest;
+            match appended.filter(|_| self.reaching(&heights).count() == 1) {
+                Some(span) => _ = self.spans.insert(span.secret.0, span),
+                None => self.date_spans(by, heights),
+            }
         }
         (self.moment, self.text_keys) =
             (authority.rotations_moment(scope), keyring.text_keys_known());
+    }
+
+    /// The span with these rotations, if they only lengthen it and it is still in use. Its earlier epochs need not be read then.
+    fn appended(&self, by: Surveyor<'_>, changed: &[Precedence]) -> Option<Span> {
+        let changed = BTreeSet::from_iter(changed);
+        let &&(highest, ..) = changed.last()?;
+        let mut span = self.spans.get(&by.address(id_of(changed.last()?))?.0)?.clone();
+        let newest = by.counting_at(highest..=u32::MAX).next_back()?;
+        let is_added = |place: &&Precedence| {
+            place.0 > span.last_height && by.address(id_of(place)).as_ref() == Some(&span.secret)
+        };
+        if !changed.iter().all(is_added) || changed.iter().all(|it| id_of(it) != newest.event.id())
+        {
+            return None;
+        }
+        for &place in &changed {
+            span.earliest_at = span.earliest_at.min(by.authority.event(id_of(place))?.at());
+        }
+        let count = span.count + changed.len();
+        Some(Span { last_height: highest, count, replaced_at: Some(u64::MAX), ..span })
+    }
+
+    fn reaching(&self, heights: &RangeInclusive<u32>) -> impl Iterator<Item = &Span> {
+        let all = self.spans.values();
+        all.filter(|span| span.lowest.0 <= *heights.end() && span.last_height >= *heights.start())
     }
 
     fn widen_span(&mut self, scope: Scope, secret: Secret, place: Precedence) {
@@ -205,15 +235,11 @@ impl Survey {
 
     /// Counts and dates again the spans that reach into these heights.
     fn date_spans(&mut self, by: Surveyor<'_>, heights: RangeInclusive<u32>) {
-        let reaching = self
-            .spans
-            .values()
-            .filter(|span| span.lowest.0 <= *heights.end() && span.last_height >= *heights.start());
         let blank = |span: &Span| {
             let span = Span { count: 0, earliest_at: u64::MAX, replaced_at: None, ..span.clone() };
             (span.secret.0, span)
         };
-        let mut spans = BTreeMap::from_iter(reaching.map(blank));
+        let mut spans = BTreeMap::from_iter(self.reaching(&heights).map(blank));
         let lowest = spans.values().map(|span| span.lowest.0).min();
         let highest = spans.values().map(|span| span.last_height).max();
         let Some((lowest, highest)) = lowest.zip(highest) else { return };

@@ -151,8 +151,7 @@ fn a_start_costs_no_more_with_age() {
     let [young, old] = [32, 320].map(|runs| start_cost(&settled(runs * FOLD_RUN, 16, 16)));
     let figures = |cost: Cost| [cost.pages, cost.bytes, cost.allocations, cost.memory];
     println!("{young:?}, and then {old:?}");
-    let is_flat =
-        figures(young).into_iter().zip(figures(old)).all(|(young, old)| 2 * old <= 5 * young);
+    let is_flat = figures(young).into_iter().zip(figures(old)).all(|(young, old)| old <= 2 * young);
     assert!(young.pages > 0 && is_flat, "{young:?}, and then {old:?}");
 }
 
