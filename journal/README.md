@@ -133,7 +133,6 @@ What the manual leaves out is in [the workings](workings.md), [client policy in 
 Each series names the commit that it applies to with `git am`.
 
 - [Pages that name only recent addresses](trials/pages-at-recent-addresses.md), which believed the staff's dates
-- [Resuming the stream of keys](trials/resuming-the-keys.patch), which saves two round trips and was not tried against junk
 - [Pulling chat by its dates](trials/pulling-by-dates.mbox) in a burst, and [excusing the primary for removed authors](trials/removed-authors-and-the-primary.mbox). Neither helped
 - [Holding chat while the log is stale](trials/holding-chat-while-stale.patch), so that [it overtakes no ban](bugs/chat-overtakes-a-ban.md)
 - [Skimming large events](trials/skimming-large-events.mbox) on a thin line, with other changes that have since landed. It cut 30 s to 21, and cost every other join 25 requests

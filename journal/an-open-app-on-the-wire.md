@@ -97,7 +97,7 @@ removals since the last pack, in case one lay under those. A reconnection does n
 | Three bans and their rotation | 9, 116 KB | 9, 30 KB |
 
 Both columns have alerts. Without those, the next minute uploaded 400 KB more for the first round of looks. The simulator's relays keep one second in
-memory, so bans are listed and then fetched. A new key's pieces take two more round trips on any relay, and that is the next thing to shorten.
+memory, so bans are listed and then fetched. A new key's pieces took two more round trips on any relay. [Both now take 6](a-return-in-few-round-trips.md).
 
 ### What it must not hide
 

@@ -285,6 +285,7 @@ impl Client {
         self.epochs.unjudged = self.catch_up.unjudged_scopes().collect();
         self.epochs.is_likely_current = self.catch_up.has_likely_epoch(&self.core, &self.fold);
         self.epochs.is_recovering = self.catch_up.awaits_first_packs() && !self.standing.has_wish();
+        self.pieces.seek_missed(&mut self.core, &self.fold);
         self.successions.drive(&mut self.core, &self.fold);
         self.listen_to_staff(&ignored);
         self.floods.clear_line(&mut self.core, &self.fold);

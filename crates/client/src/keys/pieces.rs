@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::ids::MemberKey;
-use folkmoot_protocol::keys::{Piece, PieceCache, PieceName, Pieces};
+use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::keys::{Piece, PieceCache, PieceName, Pieces, routes};
 
 use crate::core::Core;
 use crate::limits::*;
+use crate::log::fold::Fold;
 use crate::net::{Purpose, RelaySet, Search, SearchId};
 use crate::wake::{Change, Part};
 
@@ -62,6 +63,7 @@ pub struct PieceStore {
     last_used: Option<Duration>,
     /// When a fetch last began, or brought a piece.
     progress: Duration,
+    has_sought_missed: bool,
     /// Goes up whenever a piece arrives or a search for one ends.
     pub version: u64,
 }
@@ -69,8 +71,28 @@ pub struct PieceStore {
 impl PieceStore {
     pub fn new() -> Self {
         let (cache, needs) = (PieceCache::new(PIECE_BYTES), BTreeMap::new());
-        let (fetches, progress) = Default::default();
-        Self { cache, needs, fetches, misses: 0, last_used: None, progress, version: 0 }
+        let (fetches, misses, last_used, progress, has_sought_missed, version) = Default::default();
+        Self { cache, needs, fetches, misses, last_used, progress, has_sought_missed, version }
+    }
+
+    /// Asks the first relay of a run for the newest pieces since our epoch, so that they come with their rotation. Nothing rests on
+    /// this, since whatever is missing is then fetched by name.
+    pub fn seek_missed(&mut self, core: &mut Core, fold: &Fold) {
+        if self.has_sought_missed {
+            return;
+        }
+        let Some(relay) = (core.net.open() & core.net.with_feeds()).iter().next() else { return };
+        self.has_sought_missed = true;
+        let (authority, scope) = (&fold.authority, Scope::Community);
+        let epoch = authority.epoch(scope).and_then(|epoch| authority.event(epoch));
+        if let Some(epoch) = epoch.filter(|_| fold.is_member()) {
+            let routes =
+                routes(&core.key()).map(|it| core.address.control.route_address(scope, it));
+            let search =
+                Search::new(Purpose::Control, routes.into()).since(epoch.at().saturating_add(1));
+            let search = search.sample(MISSED_PIECES).below(MISSED_PIECE_BYTES);
+            core.net.search_unattended(search.at(Priority::Chat).on(relay.into()), &core.io);
+        }
     }
 
     pub fn insert(&mut self, core: &mut Core, pusher: MemberKey, piece: Piece) {
@@ -175,7 +197,12 @@ impl PieceStore {
             let relays = if retry { core.net.all() } else { core.net.thrifty(turn) };
             let thrifty_since = (relays != core.net.all()).then_some(core.io.now);
             // Most pieces are by sitting staff, whom no junk can bury.
-            let search = if retry { search } else { search.by(core.net.staff().to_vec()) };
+            let search = match retry {
+                true => search,
+                false => {
+                    search.by(core.net.staff().to_vec()).led(LED_PIECES.min(names.len() as u32))
+                }
+            };
             let search = core.net.search(search.at(Priority::Rotation).on(relays), &core.io);
             self.progress = core.io.now;
             self.fetches.push(Fetch {

@@ -52,8 +52,8 @@ impl RelayPosition {
 pub struct Resume {
     pub stored: Positions,
     has_begun: bool,
-    /// The relays that were resumed, and have yet to be read.
-    unread: RelaySet,
+    /// The relays that have been read in this run.
+    read: RelaySet,
     /// When the log last changed.
     changed_at: Duration,
     last_write: Option<Written>,
@@ -86,14 +86,15 @@ impl Resume {
             && self.stored.heads.iter().all(|&head| authority.is_placed(head))
             && self.stored.fingerprint == core.net.control_fingerprint();
         self.stored.relays.retain(|it| is_valid && it.is_recent(core, fold));
+        let mut has_resumed = false;
         for RelayPosition { url, incarnation, offset, .. } in &self.stored.relays {
             let position = Position { incarnation: Incarnation(*incarnation), offset: *offset };
             for relay in core.net.named(std::slice::from_ref(url)).iter() {
                 core.net.resume_control(relay, position);
-                self.unread.insert(relay);
+                has_resumed = true;
             }
         }
-        !self.unread.is_empty()
+        has_resumed
     }
 
     /// The positions say nothing of a fold that has taken the place of theirs.
@@ -102,10 +103,10 @@ impl Resume {
         core.io.delete(Key::Positions);
     }
 
-    /// The relays that must not count as read yet. One without a position lists its rotations in the time that its events take.
+    /// The relays that must not count as read yet. One without feeds is asked for its rotations by the sync itself.
     pub fn unsure(&mut self, core: &mut Core) -> RelaySet {
-        self.unread = self.unread - core.net.answered_since(Duration::ZERO);
-        core.net.owing_rotations(self.unread, &mut core.io)
+        self.read = self.read | core.net.answered_since(Duration::ZERO);
+        core.net.owing_rotations(core.net.with_feeds() - self.read, &mut core.io)
     }
 
     /// Stores the positions, if they are sound and worth a write.

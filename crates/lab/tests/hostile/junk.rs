@@ -327,7 +327,7 @@ fn wipe(moot: &mut Moot, relay: usize) {
 fn a_refill_copies_no_junk() {
     for feeds in BOTH_KINDS {
         let mut moot = Moot::on(3, feeds);
-        let (texts, _) = with_history(&mut moot);
+        let (texts, dates) = with_history(&mut moot);
         let (address, write_key) = (general_address(&mut moot), moot.seal(XAN, "", 0).2.write_key);
         let flooders =
             [None, Some(write_key)].map(|key| Flooder::at(&mut moot, vec![address], key));
@@ -346,10 +346,11 @@ fn a_refill_copies_no_junk() {
         let is_junk =
             |event: &&Received| flooders.iter().any(|flooder| flooder.key.public() == event.pubkey);
         assert_eq!(stored.iter().filter(is_junk).count(), 0);
-        assert_eq!(
-            stored.iter().filter(|event| event.pubkey == moot.key(ANN)).count(),
-            texts.len()
-        );
+        // Her steward may have left the mark of a comparison since.
+        let is_hers = |event: &&Received| {
+            event.pubkey == moot.key(ANN) && Some(&event.created_at) <= dates.last()
+        };
+        assert_eq!(stored.iter().filter(is_hers).count(), texts.len());
     }
 }
 

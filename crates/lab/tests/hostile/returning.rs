@@ -11,11 +11,12 @@ use folkmoot_feeds::{Envelope, Priority, Request};
 use folkmoot_protocol::control::{Action, Draft, Unverified};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{PublicKey, Scope};
-use folkmoot_protocol::keys::SignedHeader;
+use folkmoot_protocol::keys::{Prefix, SignedHeader};
 use folkmoot_protocol::pack::pack;
 use folkmoot_protocol::wire::{Payload, Place};
 
 use crate::moot::*;
+use crate::traffic::priority;
 
 fn ban(target: PublicKey) -> Action {
     Action::Ban { targets: vec![target], purge: false, reason: None }
@@ -67,11 +68,16 @@ fn the_key_is_fetched_while_the_packs_are_on_their_way() {
     let mut moot = after_a_wave();
     let rotation = SignedHeader::of(moot.fold(OWNER).event(moot.epoch()).unwrap()).unwrap();
     let top = moot.address.control.piece_address(rotation.header.top.unwrap());
+    let route = moot.address.control.route_address(Scope::Community, Prefix::TOP);
     let asked = Rc::new(Cell::new(false));
     let (seen, fetches_packs) = (asked.clone(), pack_fetches(&moot));
     moot.tamper = Box::new(move |passing| {
         seen.set(seen.get() || (passing.member == YUL && passing.cause.reads(top)));
-        if fetches_packs(&passing) { Vec::new() } else { vec![passing.frame] }
+        // The guess that is made on connecting would bring the piece unasked.
+        let is_guess = priority(passing.cause) == Some(Priority::Chat)
+            && passing.cause.reads(route)
+            && passing.frame.offers_events();
+        if is_guess || fetches_packs(&passing) { Vec::new() } else { vec![passing.frame] }
     });
     moot.restart(YUL);
     moot.wait(1);

@@ -41,15 +41,21 @@ fn opening(bans: usize, is_rotated: bool, has_positions: bool) -> (usize, usize)
     }
     moot.wait(300);
     moot.resumes = has_positions;
+    let cost = reopen(&mut moot, [watch, Command::Follow { channel, since_ms: Some(read_ms) }]);
+    println!("{bans} bans, rotated: {is_rotated}, positions: {has_positions}: {cost:?}");
+    cost
+}
+
+/// Yul starts, gives these commands and sends. Gives the round trips and the bytes until her message is saved.
+pub fn reopen(moot: &mut Moot, commands: impl IntoIterator<Item = Command>) -> (usize, usize) {
     moot.members[YUL].lag = ROUND_TRIP;
     moot.connect_time = (0..8).map(|relay| (relay, ROUND_TRIPS_TO_CONNECT * ROUND_TRIP)).collect();
     let bytes = |moot: &Moot| moot.members[YUL].received_bytes + moot.members[YUL].cost.bytes_out;
-    let before = bytes(&moot);
+    let before = bytes(moot);
     moot.restart_with_records(YUL);
     moot.members[YUL].events.clear();
-    moot.command(YUL, watch);
-    moot.command(YUL, Command::Follow { channel, since_ms: Some(read_ms) });
-    moot.command(YUL, Command::Send { channel, body: Body::text("hello") });
+    commands.into_iter().for_each(|command| moot.command(YUL, command));
+    moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("hello") });
     let is_saved =
         |it: &Event| matches!(it, Event::Outbox { progress: Progress::Saved { .. }, .. });
     let ticks = (0..1_000).position(|_| {
@@ -57,9 +63,7 @@ fn opening(bans: usize, is_rotated: bool, has_positions: bool) -> (usize, usize)
         moot.members[YUL].events.iter().any(is_saved)
     });
     assert_eq!(moot.fold(YUL).fingerprint(), moot.fold(OWNER).fingerprint());
-    let cost = (ticks.unwrap().div_ceil(ROUND_TRIP_TICKS), bytes(&moot) - before);
-    println!("{bans} bans, rotated: {is_rotated}, positions: {has_positions}: {cost:?}");
-    cost
+    (ticks.unwrap().div_ceil(ROUND_TRIP_TICKS), bytes(moot) - before)
 }
 
 /// The relays on which Yul's feeds of control events began at a position.
@@ -103,12 +107,12 @@ fn an_opening_after_minutes_takes_five_round_trips_and_30_kb() {
     assert!(without.0 > round_trips && without.1 > 2 * bytes);
 }
 
-/// These relays keep one second in memory, so the bans must be listed and then fetched. So must the pieces of a new key.
+/// These relays keep one second in memory, so they skip the bans, which must then be listed.
 #[test]
-fn a_few_bans_meanwhile_add_two_round_trips_and_their_rotation_two_more() {
-    for (is_rotated, most) in [(false, 7), (true, 9)] {
+fn a_few_bans_meanwhile_add_one_round_trip_and_their_rotation_none() {
+    for is_rotated in [false, true] {
         let [with, without] = [true, false].map(|it| opening(3, is_rotated, it));
-        assert!(with.0 <= most.min(without.0) && with.1 <= 33_000);
+        assert!(with.0 <= 6.min(without.0) && with.1 <= 33_000);
     }
 }
 

@@ -11,7 +11,7 @@ use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Draft, Edit, Field, Permissions, Rank, Value};
 use folkmoot_protocol::crypto::hash;
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
-use folkmoot_protocol::keys::{Header, PieceName, SignedHeader};
+use folkmoot_protocol::keys::{Header, PieceName, Prefix, SignedHeader};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::{Envelope, KIND, Place, Tag};
 
@@ -371,7 +371,10 @@ fn a_private_channel_is_marked_only_if_it_has_something_under_a_void_rotation_th
         moot.wait(2);
         stop(&mut moot, ANN..=XAN);
         moot.forge(OWNER, demotion);
-        let lies = withhold(&mut moot, move |p| p.cause.reads(top) && p.frame.offers_events());
+        let route = moot.address.control.route_address(Scope::Community, Prefix::TOP);
+        let lies = withhold(&mut moot, move |p| {
+            (p.cause.reads(top) || p.cause.reads(route)) && p.frame.offers_events()
+        });
         moot.restart_with_records(YUL);
         moot.command(YUL, Command::History { channel, until: None, count: 50 });
         moot.wait(30);

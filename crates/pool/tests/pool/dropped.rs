@@ -52,10 +52,11 @@ fn hung_up(world: &World) -> bool {
     world.reader().saw(|event| matches!(event, Event::Disconnected(_)))
 }
 
-/// A reader who follows chat begins to listen to control events, of which the relay holds one.
+/// A reader who follows chat begins to listen to control events, of which the relay holds one. It is too large to come in a list.
 fn listening_to_a_ban(has_feeds: bool) -> (World, NostrId) {
     let mut world = one_relay(has_feeds);
-    let ban = world.envelope(CONTROL);
+    let mut ban = world.envelope(CONTROL);
+    ban.content = [&ban.content[..], &[0; 5_000]].concat();
     world.put(&ban, [0]);
     world.pool().listen(CHAT, chat()).unwrap();
     world.run(secs(1));
@@ -65,14 +66,14 @@ fn listening_to_a_ban(has_feeds: bool) -> (World, NostrId) {
 
 #[test]
 fn whichever_request_is_dropped_the_relay_is_synced_within_five_seconds() {
-    // The feed, the sync, the list and, with feeds, the fetch.
-    for (has_feeds, requests) in [(true, 4), (false, 3)] {
+    // With feeds: the feed, the list, the sync and the fetch. Without: the feed, the sync and the list.
+    for (has_feeds, requests, sync) in [(true, 4, 2), (false, 3, 1)] {
         for nth in 0..requests {
             let (mut world, ban) = listening_to_a_ban(has_feeds);
             let dropped = drop_nth(&mut world, nth);
             let is_back = talk_until(&mut world, secs(5), is_synced);
             assert!(is_back && world.has(&ban), "request {nth}, with feeds: {has_feeds}");
-            assert_eq!((dropped.get(), hung_up(&world)), (1, nth == 1));
+            assert_eq!((dropped.get(), hung_up(&world)), (1, nth == sync));
         }
     }
 }

@@ -286,7 +286,7 @@ fn a_gap_closes_after_a_siege_though_a_fetch_in_its_turn_was_dropped() {
         world.put(&envelope, 0..8);
         world.run(ms(10));
     };
-    (0..200).for_each(|_| besiege(&mut world));
+    (0..250).for_each(|_| besiege(&mut world));
     let (primary, holder) = (world.primary(), (world.primary() + 1) % 8);
     let missed = Vec::from_iter((0..300).map(|_| world.say_on([holder])));
     let has_dropped = Rc::new(Cell::new(false));

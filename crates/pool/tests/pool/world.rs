@@ -112,7 +112,7 @@ struct Link {
     connection: Connection,
     open: bool,
     /// With when each arrived.
-    unanswered: BTreeMap<u32, (Priority, Duration)>,
+    unanswered: BTreeMap<u32, (Option<Priority>, Duration)>,
     /// What it has paid for its turns on the relay's line: for live chat and what is more urgent, and for the rest.
     paid: [usize; 2],
 }
@@ -352,19 +352,25 @@ impl World {
                     if let Request::Defer { interval_ms } = request {
                         relay.deferrals.push(interval_ms);
                     }
+                    let is_list = matches!(request, Request::List { .. });
                     if let Request::Fetch { request, priority, .. }
                     | Request::List { request, priority, .. } = request
                     {
                         let wait = secs(if priority <= Priority::Control { 4 } else { 8 });
-                        let mut others = link.unanswered.values();
+                        // An urgent list may borrow another priority's place, which leaves the total as it was.
+                        let place = Some(priority).filter(|&it| !is_list || it > Priority::Control);
+                        let is_in_the_way = |&(other, at): &(Option<Priority>, Duration)| {
+                            place.is_some() && other == place && at + wait > self.now
+                        };
                         assert!(
-                            others.all(|&(other, at)| other != priority || at + wait <= self.now),
+                            !link.unanswered.values().any(is_in_the_way),
                             "two requests at {priority:?}"
                         );
-                        link.unanswered.insert(request, (priority, self.now));
-                        let priorities = link.unanswered.values().map(|&(priority, _)| priority);
-                        let repeats = link.unanswered.len() - BTreeSet::from_iter(priorities).len();
+                        link.unanswered.insert(request, (place, self.now));
+                        let places = link.unanswered.values().filter_map(|&(place, _)| place);
+                        let repeats = places.clone().count() - BTreeSet::from_iter(places).len();
                         assert!(repeats <= 4, "{repeats} requests were asked again");
+                        assert!(link.unanswered.len() <= Priority::ALL.len() + 4);
                         relay.requests += 1;
                         if relay.stalls {
                             continue;

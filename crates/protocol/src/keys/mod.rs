@@ -34,7 +34,7 @@ pub use epoch::{EpochSecret, TextKey};
 pub use forest::Forest;
 pub use groundwork::Groundwork;
 pub use header::{Header, Link, Renewal, SignedHeader, Tail};
-pub use keyring::{Keyring, Opening, Record, Refusal, next_piece, open_unplaced};
+pub use keyring::{Keyring, Opening, Record, Refusal, open_unplaced};
 pub use piece::{Child, Children, Cohort, Contents, Piece, PieceName};
 pub use plan::{Estimate, Repairs};
 pub use precompute::PrecomputedCohorts;

@@ -76,9 +76,9 @@ impl<P: Pieces> Path<'_, P> {
         Ok((secret, opened))
     }
 
-    /// The next piece that `open` would need, with no cohorts held.
-    pub fn next_piece(&self) -> Option<PieceName> {
-        match self.descend(&[]) {
+    /// The next piece that `open` would need.
+    pub fn next_piece(&self, held: &[Held]) -> Option<PieceName> {
+        match self.descend(held) {
             Err(Opening::Needs(name)) => Some(name),
             _ => None,
         }

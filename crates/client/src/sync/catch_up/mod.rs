@@ -90,6 +90,8 @@ pub struct CatchUp {
     pass: Option<Pass>,
     /// We started with some of the log, or the first search for packs has ended.
     has_had_packs: bool,
+    /// One relay has been asked for the loose events whole. Another time, it would send mostly what we have.
+    has_led_loose: bool,
     /// Staff whose events' pasts are neither waited for nor sought.
     ignored: BTreeSet<MemberKey>,
     /// Passes in a row that found nothing.

@@ -294,11 +294,21 @@ impl CatchUp {
         let by_id = || {
             self.at(self.missing(core, fold, log).into_iter().map(|id| core.at(Place::Event(id))))
         };
+        // Later passes bring mostly what we have, and a first join has too many packs for one relay.
+        let is_returning = !fold.is_settled()
+            && authority.genesis().is_some()
+            && self.passes == 1
+            && self.aside.is_none();
+        let led = |search: Search, count| if is_returning { search.led(count) } else { search };
         let search = match phase {
             Phase::Packs(count) => {
-                self.in_buckets(core, Place::Packs, first..bucket + count).on(thrifty)
+                let packs = self.in_buckets(core, Place::Packs, first..bucket + count).on(thrifty);
+                if count == FIRST_PACK_BUCKETS { led(packs, LED_PACKS) } else { packs }
             }
-            Phase::Loose => self.in_buckets(core, Place::Loose, first..bucket + loose),
+            Phase::Loose => {
+                let search = self.in_buckets(core, Place::Loose, first..bucket + loose);
+                if self.has_led_loose { search } else { led(search, LED_LOOSE) }
+            }
             Phase::Signer(signer) => {
                 self.at([core.at(Place::Control)].into_iter()).by(vec![signer])
             }
@@ -307,6 +317,7 @@ impl CatchUp {
             Phase::Parents if self.passes.is_multiple_of(2) => by_id().by(staff),
             Phase::Parents => by_id(),
         };
+        self.has_led_loose |= is_returning && matches!(phase, Phase::Loose);
         // A flood must not go ahead of the streams, since its author's removal comes by one of those.
         let is_urgent = fold.is_settled()
             && fold.authority.waiting().any(is_rotation)

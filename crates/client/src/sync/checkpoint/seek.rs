@@ -154,7 +154,10 @@ impl Seek {
             }),
             None => {
                 self.questions.ask(core, Question::Genesis, |core| {
-                    by_id(core, vec![core.address.community.genesis()]).sample(PROOF_SAMPLE).whole()
+                    by_id(core, vec![core.address.community.genesis()])
+                        .sample(PROOF_SAMPLE)
+                        .whole()
+                        .at_once()
                 });
                 Answer::Awaited
             }
@@ -233,5 +236,5 @@ impl Seek {
 }
 
 fn newest(core: &Core, place: Place<'_>, by: Vec<MemberKey>, count: u32) -> Search {
-    Search::new(Purpose::Checkpoint, vec![core.at(place)]).by(by).sample(count).whole()
+    Search::new(Purpose::Checkpoint, vec![core.at(place)]).by(by).sample(count).whole().at_once()
 }

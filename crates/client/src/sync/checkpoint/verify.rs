@@ -32,13 +32,30 @@ struct Pace {
     began: Duration,
     bytes: u64,
     rests_until: Duration,
+    /// In bytes a second, of this search so far and of the quickest before it.
+    speed: u64,
+    best_speed: u64,
 }
 
 impl Pace {
     fn note(&mut self, bytes: usize, now: Duration) {
         self.bytes += bytes as u64;
         let by_bytes = Duration::from_secs(self.bytes) / PACED_BYTES_PER_S;
-        self.rests_until = self.began + by_bytes.max((now - self.began) * PACED_SHARE);
+        let took = now - self.began;
+        self.speed = self.bytes * 1000 / (took.as_millis() as u64).max(1);
+        let is_crowded = self.speed * u64::from(CROWDED_SLOWDOWN) < self.best_speed;
+        let share = if is_crowded { CROWDED_SHARE } else { PACED_SHARE };
+        self.rests_until = self.began + by_bytes.max(took * share);
+    }
+
+    /// The best speed fades, or a line that has become slower for good would always seem full. At first it is the least
+    /// at which the whole pace can be kept.
+    fn begin(&mut self, search: Option<SearchId>, now: Duration) {
+        let best_speed = match self.best_speed {
+            0 => (PACED_BYTES_PER_S * PACED_SHARE).into(),
+            best => self.speed.max(best - best / 4).max(1),
+        };
+        *self = Self { search, began: now, best_speed, ..Self::default() };
     }
 }
 
@@ -97,7 +114,7 @@ impl Verifier {
         let denials = self.catch_up.climb(core, fold, log);
         let search = self.catch_up.current_search();
         if search != self.pace.search {
-            self.pace = Pace { search, began: core.io.now, ..Pace::default() };
+            self.pace.begin(search, core.io.now);
             // What it lacks is asked for by id, if no pack brings it.
             if !fold.authority.holds(base.id()) {
                 log.take_checked(core, fold, base.clone());
@@ -109,5 +126,33 @@ impl Verifier {
     pub fn end(mut self, core: &mut Core) -> WholeLog {
         self.catch_up.stop(core);
         self.whole
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::secs;
+
+    /// The seconds from the start of each search of 512 KB to that of the next, if they take these many.
+    fn periods<const N: usize>(seconds: [u64; N]) -> [u64; N] {
+        let mut pace = Pace::default();
+        seconds.map(|took| {
+            let began = pace.rests_until;
+            pace.begin(None, began);
+            pace.note(512_000, began + secs(took));
+            (pace.rests_until - began).as_secs()
+        })
+    }
+
+    #[test]
+    fn a_search_that_meets_full_lines_is_followed_by_a_long_rest() {
+        assert_eq!(periods([1, 1, 3, 1]), [16, 16, 96, 16]);
+        assert_eq!(periods([10]), [320]);
+    }
+
+    #[test]
+    fn a_slow_line_that_is_steady_soon_ceases_to_be_taken_for_a_full_one() {
+        assert_eq!(periods([12, 12, 12, 12]), [384, 384, 48, 48]);
     }
 }

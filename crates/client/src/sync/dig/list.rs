@@ -106,6 +106,22 @@ impl List {
         Some(list)
     }
 
+    /// The same for a span that ends in the past, once the log has been read.
+    pub fn ask_early(&mut self, core: &mut Core, fold: &Fold, keys: &Keys, left_out: &LeftOut) {
+        if self.page.is_none() {
+            self.page =
+                self.ask(core, fold, keys, left_out).map(|page| Page { is_early: true, ..page });
+            self.page.iter().for_each(|page| core.net.keep_to(page.search, RelaySet::ALL));
+        }
+    }
+
+    /// Has such a page asked for again, if it has ended without some relay that has since been read.
+    pub fn drop_short_of_relays(&mut self, core: &mut Core) {
+        if self.page.as_ref().is_some_and(|page| !page.covers_those_read(core)) {
+            self.close_page(core);
+        }
+    }
+
     /// Returns whether an early list is still worth having.
     pub fn watch_early(&mut self, core: &mut Core, fold: &Fold, left_out: &mut LeftOut) -> bool {
         if fold.is_settled() {
@@ -123,7 +139,7 @@ impl List {
         let found = core.net.so_far(page.search).unwrap_or_default();
         let will_do = self.span.since <= span.since
             && span.staff.iter().all(|key| self.span.staff.contains(key))
-            && (core.net.is_running(page.search) || found.silent(core.net.read()).is_empty())
+            && page.covers_those_read(core)
             && (!page.is_short || found.continuing.is_empty());
         (self.whole, self.span) = (span.clone(), span.clone());
         will_do
@@ -286,6 +302,12 @@ impl List {
 }
 
 impl Page {
+    /// Whether every relay that has been read has answered it, or may yet.
+    fn covers_those_read(&self, core: &Core) -> bool {
+        let found = core.net.so_far(self.search).unwrap_or_default();
+        core.net.is_running(self.search) || found.silent(core.net.read()).is_empty()
+    }
+
     /// What our disk has may be long out of date, and then the packs are the way to get the rest. So a short page must bring little.
     fn is_wasteful(&self, core: &Core) -> bool {
         let most = self.held + FEW_REMOVALS / 2;

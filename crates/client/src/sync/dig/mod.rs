@@ -249,8 +249,25 @@ impl Dig {
             let earlier = self.take_early_list(core, span.as_ref());
             let early = earlier.or_else(|| List::early(core, fold, keys, span?, &self.left_out));
             self.recent.lists.extend(early);
+            if stage == Stage::Settled && !self.puts_older_off {
+                self.move_mark(core, &marks);
+                self.take_up_older(fold, &marks);
+                for list in &mut self.older.lists {
+                    list.ask_early(core, fold, keys, &self.left_out);
+                }
+            }
         }
         self.recent.lists.retain_mut(|list| list.watch_early(core, fold, &mut self.left_out));
+        for list in &mut self.older.lists {
+            list.watch_early(core, fold, &mut self.left_out);
+        }
+    }
+
+    /// What was listed before another mark no longer fits beside the time since.
+    fn move_mark(&mut self, core: &mut Core, marks: &Marks) {
+        if std::mem::replace(&mut self.mark, marks.last()) != marks.last() {
+            std::mem::take(&mut self.older).pause(core);
+        }
     }
 
     /// The list that went out early, if it has asked for all of `span`.
@@ -268,6 +285,7 @@ impl Dig {
             self.crowding.judge(fold);
             if self.is_unbroken(core) {
                 std::mem::take(&mut self.recent).pause(core);
+                self.older.pause(core);
                 return self.stage = Stage::Done;
             }
             (self.stage, self.has_dug) = (Stage::Listing, false);
@@ -291,9 +309,8 @@ impl Dig {
     /// Returns whether there is anything to list.
     fn begin(&mut self, core: &mut Core, fold: &Fold) -> bool {
         let marks = self.marks(core, fold);
-        if std::mem::replace(&mut self.mark, marks.last()) != marks.last() {
-            std::mem::take(&mut self.older).pause(core);
-        }
+        self.move_mark(core, &marks);
+        self.older.lists.iter_mut().for_each(|list| list.drop_short_of_relays(core));
         let early = self.take_early_list(core, self.recent_span(fold, &marks, self.mark).as_ref());
         let has_lists = self.take_up(fold, &marks);
         if std::mem::take(&mut self.puts_older_off) {
@@ -312,13 +329,17 @@ impl Dig {
         // A newer mark would open a gap between the two jobs. An older one means that what we have found has voided the last.
         self.mark = self.mark.min(marks.last());
         self.recent.take_up(self.recent_span(fold, marks, self.mark));
+        self.take_up_older(fold, marks);
+        !self.recent.lists.is_empty() || !self.older.lists.is_empty()
+    }
+
+    fn take_up_older(&mut self, fold: &Fold, marks: &Marks) {
         let doubted =
             Vec::from_iter(marks.doubted(self.checked_until, self.mark).map(|each| each.0));
         let dates = self.checked_until.saturating_sub(RACE_S)..=u64::MAX;
         let held = fold.authority.events_by_within(&doubted, dates).filter(|it| list::belongs(it));
         let held = Vec::from_iter(held.map(|event| (event.signer(), event.at())));
         self.older.take_up(marks.older(self.checked_until, self.mark, || held.iter().copied()));
-        !self.recent.lists.is_empty() || !self.older.lists.is_empty()
     }
 
     /// The time since `mark`, unless the relays' newest events have shown all of it.
