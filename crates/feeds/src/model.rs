@@ -57,6 +57,8 @@ struct Client {
     alerts: BTreeMap<u32, Alert>,
     feeds: BTreeMap<u32, Feed>,
     answers: BTreeMap<Priority, VecDeque<Reply>>,
+    /// The last turn at the priority of chat was an answer's.
+    has_fetched: bool,
     /// The request, priority and offset of each unanswered sync.
     syncs: VecDeque<(u32, Priority, u64)>,
 }
@@ -295,7 +297,19 @@ impl Relay {
     ) -> Option<(Priority, Vec<Reply>)> {
         let client = self.clients.get_mut(&client)?;
         for &priority in priorities {
+            // Pulled chat has its ids and its fetches at one priority, and they take turns.
+            let has_answers = client.answers.get(&priority).is_some_and(|all| !all.is_empty());
+            if priority == Priority::Chat && has_answers && std::mem::take(&mut client.has_fetched)
+            {
+                let feeds = client.feeds.iter_mut();
+                let mut due =
+                    feeds.filter(|(_, it)| it.priority == priority && it.quiet_until <= now);
+                if let Some(replies) = due.find_map(|(&feed, it)| it.turn(feed, &self.log, now)) {
+                    return Some((priority, replies));
+                }
+            }
             if let Some(answer) = client.answers.get_mut(&priority).and_then(VecDeque::pop_front) {
+                client.has_fetched |= priority == Priority::Chat;
                 return Some((priority, vec![answer]));
             }
             let hurried = client.syncs.iter().any(|&(_, covered, _)| priority <= covered);
@@ -309,7 +323,10 @@ impl Relay {
                     return Some((priority, replies));
                 }
             }
-            let sync = client.syncs.pop_front_if(|sync| sync.1 == priority);
+            let is_covered = |&(_, covered, offset): &(u32, Priority, u64)| {
+                client.feeds.values().all(|feed| feed.priority > covered || feed.offset >= offset)
+            };
+            let sync = client.syncs.pop_front_if(|sync| sync.1 == priority && is_covered(sync));
             let is_due = |alert: &Alert| {
                 sync.is_some()
                     || priority == Priority::Admission && alert.due().is_some_and(|at| at <= now)

@@ -149,6 +149,18 @@ impl Primary {
         *penalties = penalties.saturating_add(points);
     }
 
+    /// The primary and the best other of `candidates`. Their ids of chat do not wait for a full line, or a reader would not learn
+    /// that it is behind. Each more would take 3% of that line.
+    pub fn scouts(&self, candidates: RelaySet) -> RelaySet {
+        let others = candidates.iter().filter(|&relay| Some(relay) != self.current);
+        others.min_by_key(|&relay| self.rank(relay)).into_iter().chain(self.current).collect()
+    }
+
+    /// The lowest is the best.
+    fn rank(&self, relay: RelayId) -> (u32, u32) {
+        (self.records[relay.index()].score(), self.tie_break(relay))
+    }
+
     /// `candidates` are the connected relays that have feeds.
     pub fn choose(&mut self, candidates: RelaySet, context: &mut Context) {
         let margin = context.config.primary_margin;
@@ -157,14 +169,17 @@ impl Primary {
             self.penalise(lost, margin);
         }
         let score = |relay: RelayId| self.records[relay.index()].score();
-        let rank = |&relay: &RelayId| (score(relay), self.tie_break(relay));
-        let Some(best) = candidates.iter().min_by_key(rank) else { return };
+        let Some(best) = candidates.iter().min_by_key(|&relay| self.rank(relay)) else { return };
         let lead = self.current.map(|current| score(current) - score(best));
         let retry = if self.is_convicted { self.eviction } else { self.change };
         let is_replaced = match lead {
             // While no relay is known to be worse, the order of connecting must not decide, or the nearest would get everyone.
             None | Some(0) => self.current != Some(best),
-            Some(lead) => lead >= margin && retry.at <= context.now,
+            Some(lead) => {
+                lead >= margin
+                    && retry.at <= context.now
+                    && (self.is_convicted || !context.pacing.is_in_late_run(context.now))
+            }
         };
         if is_replaced {
             let retries = [Some(&mut self.change), self.is_convicted.then_some(&mut self.eviction)];

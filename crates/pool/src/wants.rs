@@ -7,6 +7,7 @@ use std::time::Duration;
 use folkmoot_feeds::limits::{MAX_BULK_FETCH, MAX_FETCH};
 use folkmoot_feeds::{Priority, ShortId};
 
+use crate::StreamId;
 use crate::arrivals::Arrivals;
 use crate::context::{Context, Timer};
 
@@ -19,10 +20,18 @@ pub struct Want {
     pub offsets: Range<u64>,
 }
 
+/// The least range that covers them all.
+pub fn span(ranges: impl Iterator<Item = Range<u64>>) -> Option<Range<u64>> {
+    ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
+}
+
 /// A relay is given this many times as long to answer as another has just taken, before that other is asked too.
 const SLOWER_THAN_ANOTHER: u32 = 3;
 /// A slower answer than this was an outage, and says nothing of what the next will take.
 const LONGEST_USUAL_ANSWER: Duration = Duration::from_secs(2);
+
+/// More than a second of the busiest chat.
+const USUAL_WANTS: usize = 1_024;
 
 /// The shortest timer.
 const AT_ONCE: Duration = Duration::from_millis(1);
@@ -33,6 +42,8 @@ pub enum Haste {
     Urgent,
     /// When every relay is slow, a second copy would only add to the load.
     Thrifty,
+    /// And while other envelopes wait to be asked for, it would take their place.
+    Patient,
 }
 
 /// How sparing a fetch must be.
@@ -58,6 +69,8 @@ pub struct Wants {
     /// In this relay's unanswered fetch.
     asked: Vec<Want>,
     asked_at: Duration,
+    /// Those have been [spread](Self::spread_stuck).
+    is_spread: bool,
     /// How long this relay took to answer the last one.
     took: Duration,
     /// The envelopes may be large, so the first fetch is of one, and the relays share the work evenly.
@@ -86,6 +99,26 @@ impl Wants {
         all.filter(|want| !arrivals.has(&want.id))
     }
 
+    /// A backlog takes half a megabyte on each relay.
+    pub fn give_back_memory(&mut self) {
+        self.new.shrink_to(USUAL_WANTS);
+        self.asked_elsewhere.shrink_to(USUAL_WANTS);
+    }
+
+    /// Since when so many in line have been due, if the last of them is still missing.
+    pub fn missing_since(&self, count: usize, arrivals: &Arrivals) -> Option<Duration> {
+        let last = self.asked_elsewhere.iter().chain(&self.new).nth(count - 1)?;
+        (!arrivals.has(&last.id)).then_some(last.due)
+    }
+
+    pub fn newest(&self) -> Option<ShortId> {
+        Some(self.new.back()?.id)
+    }
+
+    pub fn first_due(&self) -> Option<Duration> {
+        Some(self.new.front()?.due)
+    }
+
     /// Whatever has been named so far is due by then.
     pub fn hurry(&mut self, due: Duration) {
         self.new.iter_mut().for_each(|want| want.due = want.due.min(due));
@@ -99,6 +132,55 @@ impl Wants {
             {
                 stale.new.extend(Some(want).filter(|want| !arrivals.has(&want.id)));
             }
+        }
+    }
+
+    /// The feed has reached this offset, so whatever it has announced lies below.
+    pub fn reached(&mut self, offset: u64) {
+        let open_ended = self.new.iter_mut().rev().take_while(|want| want.offsets.end == u64::MAX);
+        open_ended.for_each(|want| want.offsets.end = offset);
+    }
+
+    /// Forgets all but the unanswered fetch, and says where to list again those that are missing.
+    pub fn shed(&mut self, arrivals: &Arrivals) -> Option<Range<u64>> {
+        let all = self.new.drain(..).chain(self.asked_elsewhere.drain(..));
+        span(all.filter(|want| !arrivals.has(&want.id)).map(|want| want.offsets))
+    }
+
+    /// Lets any relay be asked for the ids of the unanswered fetch, once that has had its time.
+    pub fn spread_stuck(
+        &mut self,
+        stream: StreamId,
+        arrivals: &mut Arrivals,
+        context: &mut Context,
+    ) {
+        if self.asked_at + context.patience() <= context.looks.before
+            && !std::mem::replace(&mut self.is_spread, true)
+        {
+            for want in self.asked.iter().filter(|want| arrivals.release(&want.id)) {
+                context.spread.push(stream, (want.id, want.due), context.config.max_wants);
+            }
+        }
+    }
+
+    /// Makes the next fetch from what is [spread](crate::spread), and was due from `cutoff` on.
+    pub fn ask_spread(
+        &mut self,
+        (stream, cutoff): (StreamId, Duration),
+        arrivals: &mut Arrivals,
+        context: &mut Context,
+    ) {
+        // What was released is still wanted of the relays that named it.
+        self.asked_elsewhere.clear();
+        while self.asked.len() < self.fetch_size(context)
+            && let Some(id) = context.spread.pop(stream, cutoff, context.now)
+        {
+            if !arrivals.has(&id) && arrivals.asked(&id).is_none() {
+                self.ask(Want { id, due: context.now, offsets: 0..0 }, arrivals, context);
+            }
+        }
+        if let Some(due) = context.spread.due(stream).filter(|&due| due > context.now) {
+            context.timers.set(Timer::Late, due);
         }
     }
 
@@ -145,7 +227,7 @@ impl Wants {
 
     fn ask(&mut self, want: Want, arrivals: &mut Arrivals, context: &Context) {
         arrivals.ask(want.id, context.now);
-        self.asked_at = context.now;
+        (self.asked_at, self.is_spread) = (context.now, false);
         self.asked.push(want);
     }
 
@@ -153,6 +235,9 @@ impl Wants {
     pub fn ask_again(&mut self, haste: Haste, arrivals: &mut Arrivals, context: &mut Context) {
         let patience = match haste {
             Haste::Urgent => context.patience(),
+            Haste::Patient => {
+                LONGEST_USUAL_ANSWER.max(self.took.min(LONGEST_USUAL_ANSWER) * SLOWER_THAN_ANOTHER)
+            }
             // One that has answered before goes first, or an id could pass through every relay that stalls.
             Haste::Thrifty if self.took.is_zero() => {
                 context.patience() + context.round_trip + context.config.late_after
@@ -168,7 +253,7 @@ impl Wants {
             // A slow line is no relay's fault. But liars can send large junk, so only so much time is put down to it.
             let since = |asked: Duration| match haste {
                 Haste::Urgent => asked,
-                Haste::Thrifty => {
+                Haste::Thrifty | Haste::Patient => {
                     arrivals.large_at.clamp(asked, asked + context.config.longest_patience)
                 }
             };
@@ -231,9 +316,13 @@ impl Wants {
             Priority::Chat | Priority::LateChat => context.config.chat_prompt_within,
             _ => context.config.prompt_within,
         };
+        // It is then we who were slow to look, and a smaller fetch would take as long.
+        let was_there_at_once =
+            priority <= Priority::LateChat && self.asked_at >= context.looks.last;
         let was_prompt = self.took <= context.round_trip + prompt_within
             || priority == Priority::History
-            || (priority <= Priority::Control && bytes <= context.config.small_fetch_bytes);
+            || (priority <= Priority::Control || was_there_at_once)
+                && bytes <= context.config.small_fetch_bytes;
         let unserved = self.asked.drain(..).filter(|want| arrivals.release(&want.id)).count();
         let (most, most_bytes) = match self.is_bulk {
             true => (MAX_BULK_FETCH, context.config.bulk_fetch_bytes),

@@ -45,13 +45,15 @@ impl FirstCopy {
         let is_fetched = self.route != Route::Feed;
         let judged_at = if is_fetched { now } else { context.looks.before };
         let is_prompt = lag_at(judged_at) < stream.grace(context);
-        if class.is_chat() && matches!(self.route, Route::Feed | Route::Request(Queue::Late)) {
+        if class.is_chat()
+            && matches!(self.route, Route::Feed | Route::Request(Queue::Late | Queue::Spread))
+        {
             context.trust.note_chat(!is_fetched, now);
         }
         match self.route {
             _ if !class.is_chat() || !self.has_feeds => {}
             Route::Feed => context.pacing.note_pushed(lag_at(context.looks.last), is_prompt, now),
-            Route::Request(Queue::Late) => {
+            Route::Request(Queue::Late | Queue::Spread) => {
                 context.pacing.note_fetched(lag_at(now), context.round_trip)
             }
             Route::Request(Queue::Gap | Queue::Turn) => {}

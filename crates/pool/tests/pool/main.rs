@@ -12,6 +12,7 @@ mod publishing;
 mod queries;
 mod random;
 mod resuming;
+mod shortage;
 mod stock;
 mod stock_relay;
 mod world;

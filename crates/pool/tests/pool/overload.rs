@@ -334,14 +334,25 @@ fn a_message_that_overtook_its_rotation_does_not_wait_for_a_burst_of_rotations_t
 /// As in `scenarios/overload/surge.toml`, the burst asks for a quarter more than the lines carry. A reader who leaves is owed
 /// all that was sent 10 s earlier.
 #[test]
-#[should_panic(expected = "burst-makes-chat-late is still open")]
 fn a_burst_a_little_beyond_the_lines_is_shown_within_ten_seconds() {
+    a_burst_a_little_beyond_the_lines(0);
+}
+
+/// In that scenario a reader gets a turn on a line only about once a second.
+#[test]
+fn so_is_one_on_lines_whose_turns_are_long() {
+    a_burst_a_little_beyond_the_lines(5_600);
+}
+
+fn a_burst_a_little_beyond_the_lines(turn_bytes: usize) {
     const READERS: usize = 32;
     const CAPACITY: usize = 96;
     let mut world = World::new(8, READERS);
     world.readers.iter_mut().for_each(|reader| reader.pool.listen(CHAT, chat()).unwrap());
     let line = CAPACITY * (MESSAGE_BYTES + 60) * READERS / 8;
-    world.relays.iter_mut().for_each(|relay| relay.bytes_per_second = Some(line));
+    for relay in &mut world.relays {
+        (relay.bytes_per_second, relay.turn_bytes) = (Some(line), turn_bytes);
+    }
     talk(&mut world, 15, secs(4));
     let said = talk(&mut world, 120, secs(20));
     talk(&mut world, 15, secs(30));
@@ -350,5 +361,5 @@ fn a_burst_a_little_beyond_the_lines_is_shown_within_ten_seconds() {
     };
     let delays = world.readers.iter().flat_map(|reader| said.iter().map(|one| delay(reader, one)));
     let worst = delays.max().unwrap();
-    assert!(worst <= secs(10), "burst-makes-chat-late is still open: {worst:?}");
+    assert!(worst <= secs(10), "{worst:?}");
 }

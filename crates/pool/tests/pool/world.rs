@@ -73,9 +73,22 @@ pub struct Reader {
     pub bytes: usize,
     /// It takes in no frames and is not flushed, as when its thread is waiting for a core.
     pub is_stopped: bool,
+    pub processor: Option<Processor>,
+    busy_until: Duration,
     unread: Vec<(Connection, Frame)>,
     woken: bool,
 }
+
+/// A reader's share of a machine that is short of time.
+#[derive(Debug, Clone, Copy)]
+pub struct Processor {
+    pub bytes_per_second: u32,
+    /// How long it waits after each turn, for the others on its core.
+    pub wait: Duration,
+}
+
+/// What a relay writes ahead of such a reader.
+const WINDOW_BYTES: usize = 32 << 10;
 
 /// Gives the records that a relay sends in place of one.
 pub type Tamper = Box<dyn FnMut(Reply) -> Vec<Reply>>;
@@ -96,6 +109,8 @@ pub struct Relay {
     pub stalls: bool,
     pub drops: Option<Drops>,
     pub bytes_per_second: Option<usize>,
+    /// A turn on its line goes on until it has so much, if the reader has that many waiting.
+    pub turn_bytes: usize,
     /// What it was offered, and when.
     /// Each interval for which it has been told that an `OK` may wait.
     pub deferrals: Vec<u32>,
@@ -115,6 +130,8 @@ struct Link {
     unanswered: BTreeMap<u32, (Option<Priority>, Duration)>,
     /// What it has paid for its turns on the relay's line: for live chat and what is more urgent, and for the rest.
     paid: [usize; 2],
+    /// The bytes that have been written since its reader's last turn.
+    unread: usize,
 }
 
 enum Packet {
@@ -143,6 +160,7 @@ impl World {
             stalls: false,
             drops: None,
             bytes_per_second: None,
+            turn_bytes: 0,
             deferrals: Vec::new(),
             offered: Vec::new(),
             requests: 0,
@@ -188,6 +206,8 @@ impl World {
             events,
             bytes: 0,
             is_stopped: false,
+            processor: None,
+            busy_until: Duration::ZERO,
             unread: Vec::new(),
             woken: true,
         });
@@ -345,7 +365,9 @@ impl World {
             Packet::Down(frame) => {
                 (reader.bytes, reader.woken) = (reader.bytes + frame.size(), true);
                 reader.unread.push((link.connection, frame));
-                reader.read(now);
+                if reader.processor.is_none() {
+                    reader.read(now);
+                }
             }
             Packet::Up(Frame::Binary(message)) => {
                 for request in decode::<Request>(&message).map(Result::unwrap) {
@@ -431,8 +453,18 @@ impl World {
         };
         let mut turns: BTreeSet<_> = shares.map(paid).collect();
         while let Some((paid, class, number)) = turns.pop_first().filter(|_| relay.credit > 0) {
+            let link = &self.links[number];
+            if self.readers[link.reader].processor.is_some() && link.unread >= WINDOW_BYTES {
+                continue;
+            }
             let turn = relay.model.poll_among(number, [urgent, bulk][class], self.now);
-            let Some((priority, replies)) = turn else { continue };
+            let Some((priority, mut replies)) = turn else { continue };
+            while relay.turn_bytes > 0
+                && wire_bytes(&replies) < relay.turn_bytes
+                && let Some((_, more)) = relay.model.poll_among(number, &[priority], self.now)
+            {
+                replies.extend(more);
+            }
             let link = &mut self.links[number];
             relay.line_time = paid;
             let mut message = Vec::new();
@@ -443,6 +475,7 @@ impl World {
                 encode(&reply, &mut message);
             }
             relay.credit -= message.len() as isize;
+            link.unread += message.len();
             link.paid[class] = paid + message.len() * charge(priority);
             self.packets.push_back((
                 self.now + ONE_WAY,
@@ -456,8 +489,16 @@ impl World {
     /// A pool is flushed only when it has had input or has asked to be, so a timer that it fails to set shows.
     fn drive(&mut self, index: usize) {
         let (now, reader) = (self.clocks(), &mut self.readers[index]);
-        if reader.is_stopped {
+        if reader.is_stopped || self.now < reader.busy_until {
             return;
+        }
+        if let Some(Processor { bytes_per_second, wait }) = reader.processor {
+            let bytes: usize = reader.unread.iter().map(|(_, frame)| frame.size()).sum();
+            reader.busy_until = self.now + wait + secs(bytes as u64) / bytes_per_second;
+        }
+        if !reader.unread.is_empty() || reader.processor.is_none() {
+            let links = self.links.iter_mut().filter(|link| link.reader == index);
+            links.for_each(|link| link.unread = 0);
         }
         reader.read(now);
         let is_due = reader.pool.poll_timeout().is_some_and(|at| at <= self.now);
@@ -485,6 +526,7 @@ impl World {
                         open: true,
                         unanswered,
                         paid: [0; 2],
+                        unread: 0,
                     });
                 }
                 Output::Disconnect(connection) => self.close(find(connection).unwrap()),
@@ -498,6 +540,12 @@ impl World {
             }
         }
     }
+}
+
+fn wire_bytes(replies: &[Reply]) -> usize {
+    let mut message = Vec::new();
+    replies.iter().for_each(|reply| encode(reply, &mut message));
+    message.len()
 }
 
 static AUTHOR: std::sync::LazyLock<folkmoot_feeds::Key> =
