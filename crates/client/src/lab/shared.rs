@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, Hash};
 use std::sync::{Arc, RwLock};
 
-use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::authority::{Authority, Waiting};
 use folkmoot_protocol::control::{ControlEvent, Unverified};
 use folkmoot_protocol::crypto::Signature;
 use folkmoot_protocol::ids::EventId;
@@ -36,6 +36,8 @@ struct Memos {
     verified: Memo<(EventId, Signature), Option<Arc<ControlEvent>>>,
     /// What an envelope does to a fold that holds certain events.
     steps: Memo<([u8; 32], NostrId), Folded>,
+    /// What an event does to a fold in which nothing waits, if that is all that it would do to one in which some do.
+    placings: Memo<([u8; 32], EventId), Option<Folded>>,
     /// The same for packs, which every newcomer needs again, and which single events would soon crowd out.
     packs: Memo<([u8; 32], NostrId), Folded>,
     messages: Memo<NostrId, Option<Arc<Message>>>,
@@ -49,6 +51,7 @@ impl Default for Shared {
             verified: Memo::new(32_768, SHARDS),
             packs: Memo::new(4_096, SHARDS),
             steps: Memo::new(16_384, SHARDS),
+            placings: Memo::new(16_384, SHARDS),
             // A minute or two at peak. A reader who fell further behind would pay for every signature, and stay behind.
             messages: Memo::new(262_144, SHARDS),
         });
@@ -116,6 +119,37 @@ struct Sharing {
     set_aside: Vec<Arc<ControlEvent>>,
 }
 
+impl Sharing {
+    /// Those who are behind each have other events waiting, but place the same ones. So they share the fold without them.
+    fn fold_past_waiting(&self, authority: &mut Arc<Authority>, event: Arc<ControlEvent>) -> Step {
+        let (mut all, mut ready, mut waiting) = (Step::default(), vec![event], Waiting::default());
+        Arc::make_mut(authority).swap_waiting(&mut waiting);
+        while let Some(event) = ready.last()
+            && let Some((next, step)) = self.place(authority, event)
+        {
+            let released = waiting.release(&next, event.id());
+            ready.pop();
+            ready.extend(released);
+            all.append(&step);
+            *authority = next;
+        }
+        if !waiting.is_empty() {
+            Arc::make_mut(authority).swap_waiting(&mut waiting);
+        }
+        all.append(&Step::take(authority, ready.into_iter().rev()));
+        all
+    }
+
+    fn place(&self, authority: &Arc<Authority>, event: &Arc<ControlEvent>) -> Option<Folded> {
+        self.shared.common.placings.once((authority.held(), event.id()), || {
+            let mut next = authority.clone();
+            let step = Step::take(&mut next, [event.clone()].into_iter());
+            let is_plain = step.is_plain() && next.staff_version() == authority.staff_version();
+            is_plain.then(|| (next, Arc::new(step)))
+        })
+    }
+}
+
 impl Work for Sharing {
     fn another(&self) -> Box<dyn Work> {
         Box::new(Self { shared: self.shared.clone(), set_aside: Vec::new() })
@@ -153,6 +187,14 @@ impl Work for Sharing {
         }
         // With more than a few events waiting, nobody else is likely to hold just the same.
         if authority.waiting().nth(2).is_some() {
+            if let DecodedPayload::Event(event) = &**payload
+                && !authority.is_provisional()
+                && !authority.holds(event.id())
+                && event.parents().iter().all(|&parent| authority.is_placed(parent))
+                && let Some(event) = log::verified(authority, event, self)
+            {
+                return Arc::new(self.fold_past_waiting(authority, event));
+            }
             return Arc::new(log::fold(authority, payload, self));
         }
         let Memos { packs, steps, .. } = &*self.shared.common;
@@ -216,6 +258,37 @@ mod tests {
             folkmoot_feeds::checks::made() - before
         });
         assert_eq!(checks, [1, 0, 1]);
+        assert!(Arc::ptr_eq(&clients[0].fold.authority, &clients[1].fold.authority));
+        assert_eq!(clients[0].fold.authority.held(), clients[2].fold.authority.held());
+    }
+
+    /// Each has another end of a chain of events waiting, and then gets the rest in order. The last shares nothing.
+    #[test]
+    fn those_who_are_behind_still_share_their_fold() {
+        let (mut clients, shared) = ([(); 3].map(|()| founder()), Shared::default());
+        clients[..2].iter_mut().for_each(|client| client.share(shared.clone()));
+        let (core, mut parents) =
+            (&clients[0].core, Vec::from_iter(clients[0].fold.authority.heads()));
+        let chain = [(); 12].map(|()| {
+            let (community, at) = (Some(core.address.community), core.io.unix_s());
+            let action = Action::Merge { packed: false };
+            let draft = Draft { community, under: None, parents: parents.clone(), at, action };
+            let event = draft.sign(&core.me).unwrap();
+            parents = vec![event.id()];
+            event
+        });
+        let publisher = core.key();
+        for (client, gap) in clients.iter_mut().zip([4, 7, 7]) {
+            let mut placed = Vec::new();
+            for event in chain[gap..].iter().chain(&chain[..gap]) {
+                let payload = Arc::new(DecodedPayload::Event(Box::new(Unverified::clone(event))));
+                let received = ReceivedPayload { id: NostrId(event.id().0), publisher, payload };
+                client.signer.log.receive(&mut client.core, &mut client.fold, received);
+                client.signer.log.fold_early(&mut client.core, &mut client.fold);
+                placed.extend(client.fold.news.placed.drain(..).map(|event| event.id()));
+            }
+            assert!(placed.ends_with(&chain.each_ref().map(|event| event.id())));
+        }
         assert!(Arc::ptr_eq(&clients[0].fold.authority, &clients[1].fold.authority));
         assert_eq!(clients[0].fold.authority.held(), clients[2].fold.authority.held());
     }

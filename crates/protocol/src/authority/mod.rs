@@ -45,6 +45,7 @@ pub(crate) use epochs::Precedence;
 pub use epochs::{Audience, Rotation, Unsendable, rotated_scope};
 pub use insert::{InsertError, Inserted};
 pub use provisional::Footing;
+pub use quota::Waiting;
 pub use roster::{MemberSet, Removal};
 pub use staff::Term;
 pub use summary::NoCheckpoint;
@@ -221,6 +222,12 @@ impl Authority {
         let waiting = self.waiting().cloned().collect();
         self.parking = Default::default();
         waiting
+    }
+
+    /// Exchanges the waiting events in one step, however many they are. Those that it is given must have been told of every
+    /// event that has been placed since they were taken out, and the staff must be the same.
+    pub fn swap_waiting(&mut self, other: &mut Waiting) {
+        std::mem::swap(&mut self.parking, &mut other.0);
     }
 
     /// The parents of waiting events that are not held, in order.

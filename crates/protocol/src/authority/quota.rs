@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 
+use super::Authority;
 use super::event_set::{EventSet, Slot};
 use super::graph::Graph;
 use super::trie::Trie;
@@ -107,6 +108,21 @@ pub(super) struct Parking {
 }
 
 stored!(Parking { events, missing, edges, queues, next_ticket, usage });
+
+/// A fold's waiting events, while they are [out of it](Authority::swap_waiting).
+#[derive(Debug, Default)]
+pub struct Waiting(pub(super) Parking);
+
+impl Waiting {
+    /// Takes out those that waited only for an event which `fold` has just placed.
+    pub fn release(&mut self, fold: &Authority, placed: EventId) -> Vec<Arc<ControlEvent>> {
+        self.0.release(&fold.graph, placed).into_iter().map(|parked| parked.event).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.events.len() == 0
+    }
+}
 
 impl Parking {
     pub fn children(&self, parent: EventId) -> impl Iterator<Item = &Parked> {
