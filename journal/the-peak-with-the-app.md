@@ -132,7 +132,7 @@ A mark takes [one envelope](an-open-app-on-the-wire.md#the-floor), which makes 6
 | **Start members as they are a minute into a peak** | Chosen. Those who are online at the start already have their marks. Joiners, returners and those who leave a channel still pay |
 
 So Tidewater's files now say `start_unread = true`. **That is an easier start than the one that failed,** and still more work than a0c9632e's members did, who had no marks.
-The old start remains as `make bench ONLY=all-read`, with 3,000 connected. It has not been played since the last changes.
+[It has since been removed](marks-for-a-screen.md).
 
 ## A member's disk
 
