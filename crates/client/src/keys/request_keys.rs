@@ -8,6 +8,7 @@ use folkmoot_protocol::control::Action;
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
 use folkmoot_protocol::keys::{Pieces, Renewal, Tail};
+use folkmoot_protocol::limits::MAX_LINKS;
 use folkmoot_protocol::request::{Request, RequestKey, Unsealed};
 use folkmoot_protocol::wire::NostrId;
 
@@ -33,6 +34,10 @@ pub struct RequestKeys {
     refused: BTreeSet<PublicKey>,
     unopened: VecDeque<Unopened>,
     has_unjudged: bool,
+    /// We hold the key of a void renewal that no counting one links to. Reports may be under it, and other staff may lack it.
+    has_unlinked: bool,
+    /// The renewals that have left it so since the staff last changed.
+    vain_renewals: u32,
     /// From the recovery key, until it has opened the keys that were made before we took the community.
     pub founder: Option<SecretKey>,
 }
@@ -108,8 +113,15 @@ impl RequestKeys {
         self.current.and_then(|key| self.wanted.get(&key)).is_some_and(|wanted| !wanted.is_late)
     }
 
+    /// Whether a key is on its way that only the recovery key may open, which this run alone has.
+    pub fn is_inheriting(&self) -> bool {
+        self.founder.is_some() && self.wanted.values().any(|wanted| !wanted.is_late)
+    }
+
     pub fn needs_renewal(&self) -> bool {
-        self.is_unfit || self.current.is_some_and(|key| self.refused.contains(&key))
+        self.is_unfit
+            || self.has_unlinked && self.vain_renewals < LINKING_RENEWALS
+            || self.current.is_some_and(|key| self.refused.contains(&key))
     }
 
     /// Returns the keys that are new to us.
@@ -123,14 +135,25 @@ impl RequestKeys {
         let mut new = Vec::new();
         let now = (fold.authority.staff_version(), fold.authority.epoch(Scope::Community));
         // A grant to someone who stays banned changes neither.
-        let has_grant = fold.news.has(|action| matches!(action, Action::Grant { .. }));
-        if self.surveyed.replace(now) != Some(now) || has_grant {
+        let has_key = |it: &Action| matches!(it, Action::Grant { .. }) || it.renewal().is_some();
+        let (before, has_news) = (self.surveyed.replace(now), fold.news.has(has_key));
+        let (was_current, is_new_staff) = (self.current, before.is_none_or(|it| it.0 != now.0));
+        if before != Some(now) || has_news {
             self.open_grants(core, fold, keys, &mut new);
+            if has_news {
+                follow_links(core, fold, keys, &mut new);
+            }
             self.survey(fold, keys);
         }
         // While we catch up, one key after another is current for a moment.
         if fold.is_informed() && !self.wanted.is_empty() {
             self.fetch(core, fold, keys, pieces, &mut new);
+        }
+        if is_new_staff || has_news || self.current != was_current || !new.is_empty() {
+            let was_in_vain = u32::from(self.has_unlinked && self.current != was_current);
+            self.vain_renewals = if is_new_staff { 0 } else { self.vain_renewals + was_in_vain };
+            self.has_unlinked = void_renewals(fold)
+                .any(|(void, key)| keys.keyring.is_unlinked(&fold.authority, void, key));
         }
         self.founder.take_if(|_| self.wanted.is_empty());
         new
@@ -221,6 +244,25 @@ impl RequestKeys {
                 }
             }
             self.wanted.remove(&key);
+        }
+    }
+}
+
+/// The rotations and keys of the highest few, whether or not anyone cites them.
+fn void_renewals(fold: &Fold) -> impl Iterator<Item = (EventId, PublicKey)> {
+    let void = fold.authority.void_rotations(Scope::Community).rev().map(|it| it.event);
+    let all = void.filter_map(|event| Some((event.id(), event.action().renewal()?.key)));
+    all.filter(|&(rotation, _)| fold.authority.was_authorised(rotation)).take(MAX_LINKS - 1)
+}
+
+/// For the void renewals that have just come.
+fn follow_links(core: &mut Core, fold: &Fold, keys: &mut Keys, new: &mut Vec<RequestKey>) {
+    for (void, key) in void_renewals(fold) {
+        if keys.keyring.request_key(key).is_none()
+            && fold.news.placed.iter().any(|event| event.id() == void)
+            && let Some(key) = keys.keyring.linked_request_key(&fold.authority, void, key)
+        {
+            learn(core, fold, keys, key, new);
         }
     }
 }

@@ -11,7 +11,7 @@ use folkmoot_protocol::wire::{Envelope, Payload, Place, Tag};
 
 use crate::core::Core;
 use crate::keys::Keys;
-use crate::limits::{EPOCH_DATE_MARGIN, FILING_LIFETIME};
+use crate::limits::{EPOCH_DATE_MARGIN, FILING_LIFETIME, RIVALS};
 use crate::log::fold::Fold;
 use crate::{Folder, keys::address_use};
 
@@ -98,19 +98,23 @@ pub fn to_read(
     })
 }
 
-/// Those that can have been current since a Unix second.
+/// Those that can have been current since a Unix second, even if their rotations have turned out void.
 fn request_keys_since(fold: &Fold, since: u64) -> Vec<PublicKey> {
-    let (authority, mut all) = (&fold.authority, Vec::new());
+    let (authority, mut all, mut oldest) = (&fold.authority, Vec::new(), None);
     for (rotation, renewal) in authority.renewals() {
         all.push(renewal.key);
         let counting =
             authority.event(rotation).filter(|_| authority.event_rank(rotation).is_some());
         let began = counting.map_or(u64::MAX, |event| address_use::began(fold, event));
         if began.saturating_add(EPOCH_DATE_MARGIN.as_secs()) < since {
-            return all;
+            oldest = Some(rotation);
+            break;
         }
     }
-    all.extend(authority.first_request_key());
+    all.extend(authority.first_request_key().filter(|_| oldest.is_none()));
+    let undone = authority.undone_renewals();
+    let later = undone.filter(|&(void, _)| oldest.is_none_or(|it| authority.in_past(it, void)));
+    all.extend(later.map(|(_, renewal)| renewal.key).take(RIVALS));
     all
 }
 

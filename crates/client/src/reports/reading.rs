@@ -115,7 +115,11 @@ impl Reading {
         let reader = match self.folder {
             Folder::Notes(_) if !has_served(&fold.authority, event.pubkey) => return None,
             Folder::Notes(_) => {
-                let renewed = fold.authority.renewals().map(|(_, renewal)| renewal.key);
+                let renewed = fold
+                    .authority
+                    .renewals()
+                    .chain(fold.authority.undone_renewals())
+                    .map(|(_, renewal)| renewal.key);
                 let all = [core.key()].into_iter().chain(fold.authority.first_request_key());
                 all.chain(renewed).find(|&key| report::is_sealed_to(&sealed, key))?
             }

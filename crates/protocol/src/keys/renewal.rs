@@ -10,7 +10,7 @@ use super::{Keyring, Piece, Renewal, Wrap};
 use crate::authority::Authority;
 use crate::codec::Codec;
 use crate::crypto::{Secret, SecretKey};
-use crate::ids::{MemberKey, PublicKey};
+use crate::ids::{EventId, MemberKey, PublicKey};
 use crate::limits::{MAX_LINKS, MAX_REQUEST_KEY_HOLDERS};
 use crate::request::{RequestKey, hint};
 
@@ -86,6 +86,38 @@ impl Keyring {
         new
     }
 
+    /// The secrets that the counting renewals which a `void` rotation has not seen link to, as far as we have their keys.
+    fn request_links_beside(
+        &self,
+        authority: &Authority,
+        void: EventId,
+    ) -> impl Iterator<Item = Secret> {
+        let later = authority.renewals().take_while(move |&(it, _)| !authority.in_past(it, void));
+        let counting = later.filter(|&(it, _)| authority.event_rank(it).is_some());
+        let links =
+            |it: Renewal| Some(Vec::from_iter(it.linked_secrets(self.request_key(it.key)?)));
+        counting.filter_map(move |(_, renewal)| links(renewal)).flatten()
+    }
+
+    /// Whether we hold the key of a `void` rotation's renewal, and none of those leads to it.
+    pub fn is_unlinked(&self, authority: &Authority, void: EventId, key: PublicKey) -> bool {
+        self.request_key(key).is_some_and(|key| {
+            self.request_links_beside(authority, void).all(|secret| secret.0 != key.0.secret().0)
+        })
+    }
+
+    /// That key, if one does. We may have followed its links before the log named it.
+    pub fn linked_request_key(
+        &self,
+        authority: &Authority,
+        void: EventId,
+        key: PublicKey,
+    ) -> Option<RequestKey> {
+        let all =
+            self.request_links_beside(authority, void).flat_map(|it| SecretKey::from_secret(&it));
+        all.map(RequestKey).find(|it| it.public() == key)
+    }
+
     /// Makes a request key for the present staff. The piece must be saved before a rotation names it.
     ///
     /// It links to every key that we know and that no known one leads to. That is usually the current one alone.
@@ -95,7 +127,7 @@ impl Keyring {
         rng: &mut impl CryptoRng,
     ) -> (Renewal, Piece) {
         let (mut known, mut linked) = (Vec::new(), BTreeSet::new());
-        for (rotation, renewal) in authority.renewals() {
+        for (rotation, renewal) in authority.renewals().chain(authority.undone_renewals()) {
             let Some(key) = self.request_key(renewal.key) else { continue };
             known.push(key);
             // Later staff need not hold a void rotation. Comparing secrets spares a multiplication for every renewal.

@@ -214,6 +214,71 @@ fn an_heir_reads_the_queue_and_a_thief_neither_buries_a_report_nor_reads_the_nex
     assert_eq!(readable_by(&moot, OWNER), ["1 before", "2 warned"]);
 }
 
+/// The thief demotes Ann, which renews the request key, and then a report and a note are filed under it.
+fn assert_filings_outlast_a_theft(
+    feeds: bool,
+    heir: fn(&mut Moot) -> usize,
+    (is_key_late, is_cited): (bool, bool),
+) {
+    let mut moot = audited(3, feeds);
+    let last_good = last_entry(&moot).unwrap();
+    if !is_cited {
+        // Stewards cite no void rotation that has so large a past.
+        let targets = Vec::from_iter((0..10_000).map(|_| PublicKey(crypto::random(&mut moot.rng))));
+        moot.order(OWNER, StaffCommand::Ban { targets, purge: false, reason: String::new() });
+    }
+    demote(&mut moot, ANN);
+    assert_eq!(moot.fold(OWNER).renewals().count(), 1);
+    offend(&mut moot, XAN, "during the theft");
+    note(&mut moot, MEG, XAN, "warned");
+    stop(&mut moot, [OWNER, MEG]);
+    let heir = heir(&mut moot);
+    let (_, renewal) = moot.fold(OWNER).renewals().next().unwrap();
+    let piece = moot.address.control.address(Place::Piece(&renewal.piece.0));
+    moot.tamper = Box::new(move |it| {
+        Vec::from_iter((!(is_key_late && it.cause.reads(piece))).then_some(it.frame))
+    });
+    let theft = Some(Theft { last_good, bans: Vec::new() });
+    let succession = Succession { paper: paper(&moot), heir: moot.key(heir), theft };
+    try_to_succeed(&mut moot, heir, succession).unwrap();
+    moot.tamper = Box::new(|it| vec![it.frame]);
+    moot.wait(90);
+    offend(&mut moot, XAN, "afterwards");
+    let renewals = moot.fold(heir).renewals().count();
+    assert_eq!(moot.fold(heir).undone_renewals().count(), usize::from(!is_cited));
+    let laptop = fresh(&mut moot, ANN);
+    for reader in [heir, ANN, laptop] {
+        assert_eq!(waiting(&mut moot, reader), ["during the theft", "afterwards"], "{reader}");
+        assert_eq!(notes(&mut moot, reader, XAN), ["warned"], "{reader}");
+    }
+    moot.restart_with_records(heir);
+    moot.wait(300);
+    assert_eq!(moot.fold(heir).renewals().count(), renewals);
+}
+
+fn ann_as_a_steward(moot: &mut Moot) -> usize {
+    moot.members[ANN].is_steward = true;
+    moot.restart_with_records(ANN);
+    moot.wait(10);
+    ANN
+}
+
+#[test]
+fn what_was_filed_under_a_thiefs_request_key_reaches_the_staff_whom_he_had_put_out() {
+    for feeds in BOTH_KINDS {
+        for heir in [outsider, ann_as_a_steward] {
+            assert_filings_outlast_a_theft(feeds, heir, (true, true));
+        }
+    }
+}
+
+#[test]
+fn so_it_does_if_nobody_cites_his_rotation() {
+    for is_key_late in [false, true] {
+        assert_filings_outlast_a_theft(true, ann_as_a_steward, (is_key_late, false));
+    }
+}
+
 #[test]
 fn a_report_rings_sleeping_staff_and_no_envelope_names_its_author() {
     let mut town = Town::new(audited(8, true));
