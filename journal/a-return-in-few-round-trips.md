@@ -67,7 +67,7 @@ That is tested on the arithmetic only.
 ## The cost of a start
 
 `a_start_costs_no_more_with_age` read 180 pages when young and 384 at ten times the age. Taking in each new rotation counted the whole span of its address again, which grew from 8 pages to 78.
-A rotation that only extends the span is now appended, and the test's limit is twice again.
+A rotation that only extends the span is now appended. It reads 157 pages and 288, and the test's limit is twice again. What else grows was not traced.
 
 ## Left
 

@@ -7,6 +7,9 @@ which mean little when most raiders never got in. It was played whole on one new
 Unread marks fill the relays' lines from the start. If members already have their marks, the crowd still overloads the machine, and three promises break.
 With a fifth of the load, returns take up to four times their limits, joins twice and pages eleven times.
 
+**Played again** on seed 47, with cheap marks and [shorter returns](a-return-in-few-round-trips.md), it fits in 40 GB and **still fails**. It breaks `adoption` and `delivery`, and meets 3 of its 19 limits.
+[The last section](#played-again) has that run, and the others describe seed 31.
+
 ## The runs
 
 One virtual machine of 32 AMD EPYC cores and 64 GB, in release builds without LTO. Each was played once, on the same past.
@@ -117,10 +120,40 @@ With 7 s to warm up on a loaded machine, three kept every promise but had member
 Homes have no stored positions, and no note of which former staff have been listed. Both make a return and a first page dearer than for someone who opens the app daily.
 Returners' unread marks are found afresh, as they would be after reading every channel.
 
+## Played again
+
+One whole run of the unchanged file on a new seed, 47, with the same commands and the same kind of machine and disk: [old-harbour-47.json](../results/old-harbour-47.json).
+The host withheld 0.5 cores, where it had withheld 3.5, which accounts for some of the gain.
+
+**It is not of a commit on main.** The release build, without LTO, is 8c409147 with an early form of 8e58f6e1. It lacks later work on the peak: members going idle during a wave of bans,
+a backlog spread over all relays, and a quicker start for marks.
+
+| | Seed 31 | Seed 47 |
+| --- | --- | --- |
+| Building the past | 283 s | 234 s |
+| Memory at the peak | 56 GB | 40 GB |
+| Violations of `adoption` | 2,162 of 38,772 | **113** of 27,615 |
+| `delivery` | 95,274 of 4,333,346 | **8,854** of 4,296,759 |
+| `convergence` and `sends_complete` | 216 and 54 | 0 and 0 |
+| The other promises | Kept | Kept |
+| Limits met | 2 of 19 | 3 of 19: both lockouts, and joins on a weak line |
+| From sending to reading: half, 90%, 99% | 1.6 s, 40 s, never | 0.30, 6.0 and 35 s |
+| A return | 11, 73 and 133 s | 7.2, 15 and 61 s, and 609 KB at the 99% |
+| A join | Never | 5.0, 13 and 14 s. The 99% on a phone is 5.004 s, against 5 |
+| A page, at the 99% | 160 s, of members who share | 68 s |
+| A member's memory (limit: 100 MB) | 254 MB | 251 MB |
+
+| Seconds of the load | 0 to 90 | 90 to 120 | 120 to 150 | 150 to 180 | 180 to 240 |
+| --- | --- | --- | --- | --- | --- |
+| Delivery in the median second: half | 0.17 s | 0.29 s | 3.3 s | 0.48 s | 0.18 s |
+| 99% | 0.4 to 0.6 s | 0.84 s | 46 s | 9.4 s | 0.44 s |
+
+So it is now calm before the crowd, and calm again 30 s after it. The 50 late adoptions that the report lists are all of the rotation at 128 s, and its 50 missed messages were sent from 118 to 136 s. Over the whole load, 20 cores were busy and 61 threads waited for one.
+In the crowd 5 or 6 were idle. The relays also reported full lines. The run was not traced, so it does not say which of the two held members up, or what a return takes there with room to spare.
+
 ## Next
 
-1. A mark should cost a few bytes: believe the relays' news until the channel is looked at, or fetch one envelope from one relay. That frees the lines until the crowd comes.
-2. Let a returner send before marks are fetched, and begin fetches from relays that have answered well with more than 4 ids.
-3. The crowd needs more than 32 cores, and its profile is flat: no function of ours has 1%. Play it on several machines, to tell the product from the lab.
-   Tell apart what fills the lines afterwards. Verifying is meant to use only what relays can spare.
-4. Old keys by the day, for pages.
+1. Play it on the present build and on several machines, to tell the product from the lab in the crowd.
+2. A return downloads three times its limit. Count what is left by kind.
+3. Old keys by the day, for pages.
+4. Trace a member's memory, and what stops a steward who is asked for a checkpoint.
