@@ -38,6 +38,20 @@ class Doctor(Tools):
     def report_is_private(self) -> None:
         self.last("cases")["who"] = "m0"
 
+    def steal(self, undone_at: float) -> None:
+        """A thief has appointed m0, whose app lists the succession from that time on."""
+        grant = next(line for line in self.all("envelope") if line.get("control", {}).get("kind") == "grant")
+        self.add(grant, id="grant", control=grant["control"] | dict(id="grant", targets=[self.f.end.keys["m0"]]))
+        self.add(dict(kind="stolen", after=self.f.all.genesis.id), t=grant["t"])
+        self.drop(line for line in self.all("log", dev="m0") if line["t"] < undone_at)
+        self.all("cases")[0].update(dev="m0", who="m0", disk=0, cases=[])
+
+    def report_is_private__excuses_a_thiefs_appointee(self) -> None:
+        self.steal(undone_at=self.f.phase["healed"])
+
+    def report_is_private__once_he_has_the_succession(self) -> None:
+        self.steal(undone_at=0)
+
     def report_is_private__from_its_subject(self) -> None:
         self.cases()[0]["about"] = self.f.end.keys["ada"]
 

@@ -16,6 +16,7 @@ from .decode import is_entry
 from .everyday import Extra
 from .everyday_devices import Json
 from .facts import SETTLE, Facts, meets
+from .owners import ACCOMPLICE
 
 REPORTERS = ("m0", "m1", "m2", "m3", "m4")
 READERS = ("ada", "mia", "moe")  # Only the admin, ada, is never demoted.
@@ -196,9 +197,12 @@ def claims(read: Any) -> set[str]:
 
 
 def report_in_queue(f: Facts) -> Iterator[object]:
+    """One about a thief's appointee is only for his seniors, while its reporter or its reader takes him for staff."""
     for read in f.lines["cases"]:
         due = [x for x in saved(f, read, "report") if read.who == "ada" or x.about not in MODERATORS]
         for line in due:
+            if line.about == ACCOMPLICE and any(may_believe_a_thief(f, x, "grant", line.about) for x in (line, read)):
+                continue
             yield line.text not in claims(read) and f"{at(read)}: a whole queue lacks the report {line.text}"
 
 
@@ -280,11 +284,14 @@ def reporters_take_turns(f: Facts) -> Iterator[object]:
 
 
 def reports_cost_others_nothing(f: Facts) -> Iterator[object]:
-    """An entry that no relay lacks or denies goes to no bystander, nor to the admin after her last call."""
+    """An entry that no relay lacks or denies goes to no bystander, nor to the admin after her last call.
+
+    A move copies every entry, and whoever compares a stock relay with the others is sent them whole.
+    """
     entries = [e for e in f.lines["envelope"] if hasattr(e, "entry") and not hasattr(e, "message")]
     calls = (line.t for line in f.of("cases", "ada") + f.of("staff_notes", "ada"))
     quiet = max([f.phase["last words"], *calls]) + SETTLE
-    for dev in (*BYSTANDERS, "ada") if not f.moves else ():
+    for dev in (*BYSTANDERS, "ada") if not f.moves and not f.end.stock else ():
         sent = [line for line in f.of("entries_sent", dev) if dev != "ada" or line.t > quiet]
         for e in entries:
             t = min((line.t for line in sent if e.id in line.ids), default=None)
