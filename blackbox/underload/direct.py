@@ -104,7 +104,7 @@ class Direct:
             code, answer, why = await client.cli("read", "--dm", self.stage.keys[peer])
             posts, whole = answer if isinstance(answer, list) else [], code == 0
         else:
-            request = dict(channel=await self.converse(client, peer), limit=PAGE, fetch=fetch)
+            request = dict(channel=await self.converse(client, peer), limit=PAGE, fetch=fetch, pager=client.new_pager())
             anchor: object = "newest"
             while anchor:
                 page = request["channel"] and await client.ask("posts", anchor=anchor, **request)

@@ -41,6 +41,7 @@ class Threads:
     async def read(self, client: Client, root: str) -> None:
         asked, life, whole = self.stage.now(), client.life, client.is_member
         request = dict(channel=self.stage.channels["general"], thread=root, limit=PAGE, fetch=True)
+        request["pager"] = client.new_pager()
         posts: list[Any] = []
         anchor: object = "newest"
         while (page := await client.ask("posts", anchor=anchor, **request)) and life == client.life:
