@@ -11,4 +11,4 @@ W4 and W6 had cases only in calm seeds.
 | 15010, at `--rate 3`: a stolen key and three liars | Broke `prompt_push`: two members got no pushes from 78 s on. An admin's new device called the queue of reports incomplete, which the checks allow after a theft. It also broke `no_crash`, because the black box could not read a list of the latest, which it now can |
 | 15013, at `--rate 3`: all relays wiped, and three liars | Broke `prompt_read` and `recovery`. Reads were incomplete, as `lost` and `unexplained` |
 
-Neither failure is traced, and neither seed was played again, with or without reports.
+Both recurred, and [were traced](the-outside-check.md): the first to the product, and the second to the check.

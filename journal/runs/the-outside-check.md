@@ -1,0 +1,63 @@
+# The outside check of checkpoints, shared sockets and the saved fold
+
+A model that wrote none of the product listed [the promises](../../blackbox/PROMISES.md) afresh, extended the check under load, and played it and the earlier stories on real processes.
+Unless another is named, the build is a release build of 8d443864 without LTO. It had about five cores of a machine whose load average was between 60 and 220, so **most seeds had stretches in which no deadline was judged.**
+
+## What it found
+
+| | Fault | Seeds | Cause |
+| --- | --- | --- | --- |
+| Loss | Reports and appeals that were saved during a theft could never be read by the restored staff, and their queue stayed incomplete | 16000, 16010, 16015 | They are sealed to the thief's request key. Its renewal turns void, so nobody opened it |
+| Loss | After a theft was undone, sleeping devices got no notification | 15010, 16010, 16015 | The relays had handed the herald to that same key, and no honest gate proved it. The project's test had its thief ban no staff, so he renewed nothing |
+| Wrong answer | The app pushed a new community's `layout`, and then refused to `follow` its channel | About half of all runs | It listed the community after its first push. The black box had ignored the error, and so judged nothing of the owner's #general in those runs |
+| Wrong answer | `send --json` printed no single value when the home's owner was killed | 16014 | By reading: it prints its result before that is settled, and the guest then prints "queued" too |
+| Alarm | Reads said that posts may be lost, after seven relays were wiped and the eighth kept its disk | 16018 | A majority is on later stores, and the time was not yet tallied. That is as documented, and the check does not excuse it |
+| Late | A wiped relay got its oldest posts back only after 173 s | 16004 | Not traced. The community was aged, three relays were stock, and a stranger had replayed the old log to that relay |
+| Late | `reports` took 20.2 s with five relays cut off | 16007 | It waits again whenever more has come, with no total |
+
+## The earlier stories
+
+| What | 8d443864 | With 1b667d39, in a development build |
+| --- | --- | --- |
+| 143 stories of commands and relays | 139 held. Four need a build of 0cd9c06, and were not played | The same |
+| 18 in a browser | All held | All held |
+| 12 of a cluster, in a development build | All held | Not played |
+| 12 of the faults found in a0c9632e, and 14 of everyday use | All held | All held |
+| The outside checker's load | Seeds 9400 to 9419 all held | 9423 to 9426, with wipes, all held |
+| The same, with any number of relays wiped | 9421 held | 9420 held. **9421 could not be played:** it ended with the owner [being asked](../the-owner-is-asked.md), which that script never answers |
+
+Three stories needed an upgrade step, [as before](after-the-second-fixes.md#the-earlier-stories): two `MOOT_RELAY_OPEN`, and one `--restore-posts`. No controls were played.
+
+## The check under load
+
+| Seeds | Result |
+| --- | --- |
+| 16001, 16008 | Held |
+| 16003, 16005, 16013, 16022, 16023, and second runs of 16006 and 15013 | Broke only `layout_can_be_followed`. 16003 had twice failed to begin for the same fault |
+| 15010, 16000, 16004, 16007, 16010, 16014, 16015, 16018 | Broke what the first table says |
+| 15013 twice at `--rate 3`, 16002, 16006, 16012 | Broke only by the check's own faults, below |
+| 16009, 16017, 16019, 16024 | Starved, and ran out of time. Three of them have a long log, so only 16002, 16007, 16012 and 16022 judged one under faults |
+| Five calm runs, for the self-test | The first two showed faults of the new extras, and the next three held |
+
+Of the new checks, those of checkpoints, the saved fold, shared sockets, newcomers and the order of reports found nothing in the product.
+
+### The check's own faults
+
+| Seeds | Broke | Why, and what it asks now |
+| --- | --- | --- |
+| 15013 | `prompt_read`, `recovery` | All relays were wiped. Posts that were written before that and sent afterwards may have lost an edit, so their later pages are partial and list no gap. The check took that for a second reason. It now excuses such a page only if each unchecked post was written before the wipe ended |
+| 15010, 16000 | `report_is_private`, `decision_kept`, `report_in_queue`, `silence` | The checks took what a thief and his appointee had signed for void before the reader could know. They now excuse that until the reader has listed the succession |
+| 16006 | `whole_read` | Three series of pages overlapped on one connection, and one lacked a post that moved meanwhile. The API asks for a `pager` in that case, and the check gave none. It does now. A second run held, which does not prove that cause |
+| 16012, 16018, 16022 | `reports_cost_others_nothing` | A new check. A steward who compares a stock relay with the others is sent its reports whole, so it now judges only seeds without one |
+| 16002, 16012 | `unverified_says_so` | A new check. The event which says that a device has verified came 2.3 s after its first whole answer. It now allows 5 s |
+
+## Noticed, and no broken promise
+
+- On a new device that began from a checkpoint, `moot read` exits with 4 until its member runs `moot verify`. It could verify by itself, as `moot log` does.
+- A page that is partial only for unchecked posts names no cause.
+- Once, during twelve quick rotations, `moot read` gave up after 2.3 s and said that all eight relays had not answered, though all were well.
+
+## What the record still does not judge
+
+It judges nothing of 76 promises. The most important are hostile vouchers (K5, K6), held work (115 to 117), that the banned ring nobody (N4), the limits of invites (40), and anything in a browser (106).
+It has about twenty clients on one machine, and kills processes without cutting their power.
