@@ -9,7 +9,7 @@ Unless another is named, the build is a release build of 8d443864 without LTO. I
 | --- | --- | --- | --- |
 | Loss | Reports and appeals that were saved during a theft could never be read by the restored staff, and their queue stayed incomplete | 16000, 16010, 16015 | They are sealed to the thief's request key. Its renewal turns void, so nobody opened it |
 | Loss | After a theft was undone, sleeping devices got no notification | 15010, 16010, 16015 | The relays had handed the herald to that same key, and no honest gate proved it. The project's test had its thief ban no staff, so he renewed nothing |
-| Wrong answer | The app pushed a new community's `layout`, and then refused to `follow` its channel | About half of all runs | It listed the community after its first push. The black box had ignored the error, and so judged nothing of the owner's #general in those runs |
+| Wrong answer | The app pushed a new community's `layout`, and then refused to `follow` its channel | Over a third of all runs | It listed the community after its first push. The black box had ignored the error, and so judged nothing of the owner's #general in those runs |
 | Wrong answer | `send --json` printed no single value when the home's owner was killed | 16014 | By reading: it prints its result before that is settled, and the guest then prints "queued" too |
 | Alarm | Reads said that posts may be lost, after seven relays were wiped and the eighth kept its disk | 16018 | A majority is on later stores, and the time was not yet tallied. That is as documented, and the check does not excuse it |
 | Late | A wiped relay got its oldest posts back only after 173 s | 16004 | Not traced. The community was aged, three relays were stock, and a stranger had replayed the old log to that relay |
@@ -50,6 +50,17 @@ Of the new checks, those of checkpoints, the saved fold, shared sockets, newcome
 | 16006 | `whole_read` | Three series of pages overlapped on one connection, and one lacked a post that moved meanwhile. The API asks for a `pager` in that case, and the check gave none. It does now. A second run held, which does not prove that cause |
 | 16012, 16018, 16022 | `reports_cost_others_nothing` | A new check. A steward who compares a stock relay with the others is sent its reports whole, so it now judges only seeds without one |
 | 16002, 16012 | `unverified_says_so` | A new check. The event which says that a device has verified came 2.3 s after its first whole answer. It now allows 5 s |
+
+## After the first fixes
+
+2f27535a takes notifications back from a thief, and afc5e45b lists a community first. These ran on a development build of about 8e58f6e1, at a load average of over 300. The fix for reports came later, and was not played here.
+
+| Seeds | Result |
+| --- | --- |
+| 15010 at `--rate 3` | Held, with six pushes judged, and pushes after the succession. Its queue of reports had no case |
+| 16033 | `layout_can_be_followed` held, with four creations. **Broke** `reports_cost_others_nothing`: 5 s after her last call, the admin was sent five old entries, once each. Two relays had just come back, so it may be her comparison of them. Not traced |
+| 16032 | Starved, and was not set up in time |
+| The outside checker's 9430 and 9431 | Both held |
 
 ## Noticed, and no broken promise
 
