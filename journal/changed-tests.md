@@ -785,3 +785,11 @@ These changed when [a return was shortened](a-return-in-few-round-trips.md). Eac
 | The pool's test world lets lists of rotations and control events overlap other requests of their priority | **Weaker, by design** | They borrow idle places. Fetches and all other lists are still one at a time, and the total is bounded as before |
 | `whichever_request_is_dropped…` has a ban of 5 KB, and expects the sync third | As strict | A small one now comes in the list, which goes before the sync |
 | `a_gap_closes_after_a_siege_though_a_fetch…` besieges for 2.5 s first, and did for 2 | As strict | It could not set its scene, since no fetch fell in a turn. Of ten lengths from 1.5 to 3 s, four set it, and the gap closed in all four |
+
+## With the fixes for leaks and losses
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `going_on::an_owner_who_watched_the_loss_is_not_asked` | Now `…_is_asked_once`: she must be asked, and her word must be enough | [She is always asked](the-owner-is-asked.md#she-is-always-asked) |
+| `e2e::gaps::what_was_read_while_the_relays_ran_on_temporary_folders_is_read_again` | The owner gives `relays go-on` a second time | The same |
+| `store::tests::lone_work_has_left_the_log_when_it_is_answered_…` | Replaced by `logged_work::work_is_safe_from_a_damaged_log_by_the_time_that_it_is_answered` | It asked for an empty log in one of 200 tries. The new one destroys the log at the moment of the answer, once, and asks for all the work |

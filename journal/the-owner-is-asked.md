@@ -47,6 +47,7 @@ We took the other side of that choice, and the second row of the first table has
 
 **Price.** A steward no longer gets over the loss of most relays at once unattended, and so not over any loss of a community's only relay. Relays that are replaced in turn, and the loss of half, need no word, as before.
 A relay that takes a new name by mistake (`healthy-store-is-renamed`) now holds a community that has no other, though the owner's app is open.
+A script that wipes most relays close together must now give `moot relays go-on`. One run of the older check under load, seed 9421 with its `erasure` theme, held before and could not be played to its end for that reason.
 
 **Tests.** `going_on::so_is_one_who_was_cut_off_for_only_a_moment` now holds. `an_owner_who_watched_the_loss_is_not_asked` asked for the opposite in a run that the device cannot tell from that one.
 It now asks that she is asked, and that one word is enough.
