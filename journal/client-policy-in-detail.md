@@ -51,7 +51,7 @@ Quorums and witnesses are as for any start. A resumed relay counts once its gap 
 
 ### Late envelopes
 
-The other relays announce chat every 250 ms. Once one primary has carried 64 messages a second for 2 s, they do so every second, until it is replaced or convicted or chat falls under 16 a second.
+The other relays announce chat every 250 ms. The best of them, the **scout**, does so at the priority of chat. Once one primary has carried 64 messages a second for 2 s, they do so every second, until it is replaced or convicted or chat falls under 16 a second.
 Meanwhile, if the primary pauses for eight average gaps (60 to 250 ms), the client asks a random other relay for its ids every 100 ms.
 
 An announced envelope is late after the primary's interval, 30 ms and half a round trip. Chat is late only if it is still missing when the client has read its sockets once more, so its own delays blame nobody.
@@ -60,9 +60,10 @@ An announced envelope is late after the primary's interval, 30 ms and half a rou
 | --- | --- |
 | Chat is late | Fetches it from another relay, within a budget of 256 envelopes. Eight that come in time earn one, and so does a quarter of a second. A fetch is refunded if a primary that keeps time has not sent the same envelope a second or two later |
 | The budget is spent | Leaves it to the primary, until it is half a second later than what that relay is sending |
-| The primary is a second behind, or 64 more had to be fetched | **Pulls**: every relay sends only ids, once a second, and the client fetches in order, up to 64 at a time from each |
+| The primary is a second behind, or 64 more had to be fetched | **Pulls**: every relay sends only ids, once a second, and the client fetches in order, up to 64 at a time from each. Any relay is asked for what the primary or the scout has named |
+| The primary has sent only a backlog for 0.75 s, or eight of the scout's ids have been missing for 0.5 s | Pulls too, once some relay has served a fetch within 5 s. The primary is not replaced for lateness meanwhile |
 | Most of a second's pulled chat came within 0.4 s and a round trip | Has the primary send it whole again. After relapses it first pulls for up to 4 s |
-| Most of it took over 8 s | Reads new chat first, and the backlog as a gap |
+| Most of it took over 10 s | Reads the last 2 s first. It asks a relay for the backlog only while that has nothing new to fetch |
 
 The primary is replaced once it has 32 points more than another relay. The least time between changes doubles from 0.5 to 30 s, but changes for lateness do not put off one for a conviction.
 

@@ -34,8 +34,11 @@ Dates in whole seconds show the backlog too late, and ids and requests cost what
 A log of every copy that some readers of `surge` received shows how little room there is. The median reader falls 0.6 s behind in each second of the burst, so it gets about 75 of the 120 messages a second, where its share of the lines would carry 98.
 Staying within 10 s takes 80, for the worst reader. About 5% of the copies are fetches that the primary overtook. So a fix must make a message smaller on the line, or do without nearly all the ids.
 
-**Test.** `cargo test -p folkmoot-pool a_burst_a_little_beyond` is expected to fail. It first checks that every message does arrive.
-
-**Cost.** None, since no fix was kept.
-
 **Later.** A report now lists the latest misses first. In seed 53032 of [the runs](../runs/overload.md#tracing-the-missed-deadlines), the last of 227 was of a reader who left 12 s after the burst. So everyone who stayed longer was shown everything.
+
+**Fix, in the model.** [A scout shows that the primary is behind, and readers then pull from all the relays](../degrading-gently.md). The latest delivery there takes under 10 s, where it took 23.
+The issue stays open until `surge` keeps `delivery` in [runs](../runs/overload.md#degrading-gently) on a quiet machine. `surge-x2` and `surge-x5` are beyond their lines whatever the policy.
+
+**Test.** `cargo test -p folkmoot-pool a_burst_a_little_beyond`, which used to be expected to fail, and `so_is_one_on_lines_whose_turns_are_long`.
+
+**Cost.** One more relay's ids go at the priority of chat.

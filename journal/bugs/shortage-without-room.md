@@ -8,4 +8,7 @@
 
 **`silence`** was [a fault of the client's](chat-overtakes-a-ban.md). The scenario is no longer excused for it, and fails when it shows.
 
+**Later.** In [four more runs](../runs/overload.md#degrading-gently) it was behind from its first second, and missed millions of deliveries. It also broke `adoption`, `convergence` and `sends_complete`, and its limit on lockouts.
+[Several loops were then broken](../degrading-gently.md), but it has not been played since the last of those changes.
+
 **Test.** The scenario is listed in `scripts/open-scenarios.txt`. It depends on the machine, so it is not in `make test`.

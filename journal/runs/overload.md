@@ -191,3 +191,19 @@ Each missed its limits on latency and broke `delivery`. [The bug](../bugs/chat-o
 | Half | With the trial too | 3 | The same |
 | Half | With both fixes | 37 | `adoption` |
 | `rift-busy`, which is modelled on Movers | d2258e43 | 0 | `sends_complete`, and 15.6 s to converge against 15 |
+
+## Degrading gently
+
+Release builds without link-time optimisation, with counters added. Single runs on each file's own seed, three at once on a 32-core AMD EPYC: `surge` on eight cores, and the others on twelve.
+"Before" is about 8d443864. "A first draft" is of [the pool's change](../degrading-gently.md), without the lab's, and before 54862f4a let members go idle beside a busy log.
+
+| File | Code | Promises broken | Notes |
+| --- | --- | --- | --- |
+| `surge` | Before | **`delivery` 56** | The worst second's p99 was 27 s. Downloads 6.3, limit 1.5, not traced |
+| `surge` | A first draft | **`delivery` 125** | The first 50 were one reader's, who never pulled. The median lag was 5 s, and the p99 28. Downloads 6.1 |
+| `rift-busy` | Before | **`delivery` 3,312, `bans_batch` 1** | p99 909 ms. Two removals came 11.8 s apart, which was not traced and is not excused |
+| `shortage-without-room` | Before | **`adoption` 4,346, `convergence` 3,963, `sends_complete` 19,503, `delivery` 2.2 million** | Never recovered |
+| `shortage-without-room` | A first draft | **`adoption` 4,427, `delivery` 3.7 million**, and others | Never recovered |
+| The same, with idle members' threads at normal priority | A first draft | **`adoption` 3,289, `delivery` 3.5 million**, and others | |
+| The same, with readers' too | A first draft | **`adoption` 4,421, `delivery` 4.6 million**, and others | |
+| `shortage` | A first draft | **`adoption` 5,727, `convergence` 2,417, `delivery` 707,000** | It used to pass, and is not excused. There is no run of "before" to compare |
