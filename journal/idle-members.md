@@ -11,7 +11,7 @@ but these members follow the announcements, so they never used it.
 | Option | Why not, or why |
 | --- | --- |
 | Longer batches for every reader | A reader must stop showing a banned author within a second, even if its primary lies. By arithmetic that allows about 8 writes a second, and the target is 1.5 |
-| Become idle by itself, after many control events with no message | It needs no new command. But a wave would make thousands open all their feeds again together, and the checker could not tell who was allowed to be late. Not built |
+| Become idle by itself, after many control events with no message | It needs no new command. But a wave would make thousands open all their feeds again together, and the checker could not tell who was allowed to be late. [Built later](getting-the-peak-back.md#idle-members-were-no-longer-idle), because the app never says that a member is idle |
 | The caller says when nothing is on screen | Chosen: `Command::Idle`. A client that follows nothing is idle anyway, which covers the app with no page open and its other communities |
 
 An idle member takes control events from its primary every 3 s, and their ids from the others every 6 s. That is 1.5 writes a second, and an event that the primary withholds still comes within 10 s.
