@@ -107,7 +107,7 @@ pub fn main(args: FrontArgs) -> anyhow::Result<()> {
 async fn stand(FrontArgs { run, index: relay, listen, backend }: FrontArgs) -> anyhow::Result<()> {
     // Listening comes first, so that early members wait for this process instead of crowding its siblings.
     let listener = share_port(listen)?;
-    let run = Rc::new(Run::load(run)?);
+    let run = Rc::new(Run::load_without_sends(run)?);
     let facts = Facts {
         start: Duration::from_millis(run.args.start),
         members: &run.past.members,

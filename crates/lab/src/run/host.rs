@@ -50,7 +50,7 @@ pub struct HostArgs {
 pub async fn main(args: HostArgs) -> anyhow::Result<()> {
     let HostArgs { index, listen, data, program, .. } = args;
     process::raise_open_files()?;
-    let run = Run::load(args.run)?;
+    let run = Run::load_without_sends(args.run)?;
     ensure!(index < run.args.relays.len(), "there is no relay {index}");
     let (host, processes) = (
         Host { relay: index, process: args.process },

@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 
 use super::cluster::{self, Host};
 use crate::history::{Folder, Past};
@@ -100,6 +100,13 @@ impl Run {
         }
         std::fs::create_dir_all(&args.out)?;
         Ok(Self { plan: Arc::new(plan), past, clock: RunClock::starting_at(args.start), args })
+    }
+
+    /// For a process that runs no members. The planned messages are most of a plan's memory.
+    pub fn load_without_sends(args: RunArgs) -> anyhow::Result<Self> {
+        let run = Self::load(args)?;
+        let plan = Arc::into_inner(run.plan).context("the plan is in use")?;
+        Ok(Self { plan: Arc::new(Plan { sends: Vec::new(), ..plan }), ..run })
     }
 
     pub fn lost_hosts(&self) -> impl Iterator<Item = Host> {
