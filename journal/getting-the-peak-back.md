@@ -17,6 +17,10 @@ LTO is link-time optimisation across crates, which releases have. No change was 
 | The same | `audience-10000` | Zen 5 | Every core busy from 19 s. Stopped |
 | With idle members too, and fewer unread marks proven, no LTO | Tidewater | Zen 5 | 19 to 21 cores when calm, 27 in the raid, and all of them in the wave. 47 GB at 100 s. Stopped |
 | The same without huge pages | The same | Zen 5 | The host withheld 11 to 17 cores. Stopped at 47 s |
+| With huge pages, LTO, the changes for members who fall behind, and less kept by the lab | Tidewater | Zen 5 | The host withheld 1 to 7 cores in the first minute. Every core busy from the start of the wave, and 58 GB at 176 s. Stopped |
+| The same | `audience-5000` | Zen 5 | Every promise kept. p50 18 ms, p99 172 ms, 22.8 cores, 32 GB. The median second's p99 is 33 ms, and the worst are at rotations and while members return |
+
+**So `audience-5000` holds again, and the whole of Tidewater does not.** a0c9632e played the first at 74 ms on 16.6 cores, on another machine and without the app.
 
 ## Idle members were no longer idle
 
