@@ -19,8 +19,9 @@ LTO is link-time optimisation across crates, which releases have. No change was 
 | The same without huge pages | The same | Zen 5 | The host withheld 11 to 17 cores. Stopped at 47 s |
 | With huge pages, LTO, the changes for members who fall behind, and less kept by the lab | Tidewater | Zen 5 | The host withheld 1 to 7 cores in the first minute. Every core busy from the start of the wave, and 58 GB at 176 s. Stopped |
 | The same | `audience-5000` | Zen 5 | Every promise kept. p50 18 ms, p99 172 ms, 22.8 cores, 32 GB. The median second's p99 is 33 ms, and the worst are at rotations and while members return |
+| The same | `audience-10000` | Zen 5 | Every promise kept, and **three limits missed**: p99 1,475 ms, quiet channels 1,442 ms, silence 1.05 s. p50 57 ms, 28.5 cores, 46 GB. Up to 5 s while members return |
 
-**So `audience-5000` holds again, and the whole of Tidewater does not.** a0c9632e played the first at 74 ms on 16.6 cores, on another machine and without the app.
+**So `audience-5000` holds again, `audience-10000` is too slow, and the whole of Tidewater cannot be played.** a0c9632e played the first at 74 ms on 16.6 cores, on another machine and without the app.
 
 ## Idle members were no longer idle
 
@@ -63,10 +64,10 @@ The lab also sampled 24 of each step's staff as unshared members. It now takes 6
 
 ## What is left
 
-The profile is flat. In Tidewater's wave, in cores: readers who share 8.2, relays' shards 4.4, idle members 3.8, the 331 unshared members 3.7, newcomers and returners 2.4, stewards 1.8, the liars' fronts 1.6, and the stores' threads 2.3.
+The profile is flat. In Tidewater's wave without LTO, in cores: readers who share 8.2, relays' shards 4.4, idle members 3.8, the 331 unshared members 3.7, newcomers and returners 2.4, stewards 1.8, the liars' fronts 1.6, and the stores' threads 2.3.
 
 - The app lists who is still reading at every push of its state: 0.35 cores, or a tenth of an unshared member.
 - Filters take 0.4 cores. That is 5% of a reader who shares, and under 2% of an unshared member. Watched members were not measured.
 - Each idle member holds 370 KB for unread marks, which is 3.3 GB. The lab keeps a second copy of every record, for its thief.
 - A gap keeps its own copy of a filter's authors for each relay: 0.9 GB.
-- A delivery still writes 4.5 KB, and a rotation costs an idle member what it did.
+- A delivery still writes 4.5 KB, and a rotation costs an idle member what it did. Neither was worked on, and `tidewater-relay-killed` was not played.
