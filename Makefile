@@ -19,7 +19,7 @@ QUICK_SUITES := wire pool fold keys vectors home hostile replay
 export no_proxy := localhost,127.0.0.0/8,$(or $(no_proxy),$(NO_PROXY))
 
 .PHONY: bench plots bench-relay bench-relay-link build demo faults overload test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
-.PHONY: relay-stalls blackbox under-load test-blackbox web test-web bench-web bench-files bench-search bench-direct bench-reports browser screenshots fuzz
+.PHONY: relay-stalls blackbox under-load test-blackbox web test-web bench-web bench-files bench-search bench-opening bench-direct bench-reports browser screenshots fuzz
 .PHONY: demo-cluster test-cluster bench-cluster kafka-moot lint-kafka
 .PHONY: install dist check-install page test-site test-wasm lint-wasm
 .PHONY: test-programs test-simulated test-checker debug-moot check lint-rust lint-web lint-python
@@ -273,6 +273,11 @@ bench-files: browser build web
 bench-search: browser web
 	cargo build --release --locked -p moot -p moot-lab
 	cd web && MOOT_LAB=$(TARGET)/release/moot-lab npx playwright test --project measure-search
+
+# From opening the site again until stored messages show, and until a new one is saved.
+bench-opening: browser web
+	cargo build --release --locked -p moot -p moot-lab
+	cd web && MOOT_LAB=$(TARGET)/release/moot-lab npx playwright test --project measure-opening
 
 bench-direct: browser build
 	cd web && MOOT=$(TARGET)/release/moot npx playwright test --project measure-direct

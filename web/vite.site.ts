@@ -5,7 +5,7 @@ import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join, relative } from "node:path";
 import { fileURLToPath } from "node:url";
 import { brotliCompressSync, constants } from "node:zlib";
-import { build, defaultClientConditions, mergeConfig, type Plugin, type UserConfig } from "vite";
+import { build, mergeConfig, type Plugin, type UserConfig } from "vite";
 import app from "./vite.config.ts";
 
 /** Relays can be anywhere. Only on the member's own machine may they go without TLS. */
@@ -35,6 +35,11 @@ const HEADERS = [
 const BROTLI = { params: { [constants.BROTLI_PARAM_LGWIN]: 24 } };
 
 const alias = { "folkmoot-browser": fileURLToPath(new URL("wasm/folkmoot_browser.js", import.meta.url)) };
+
+const entry: Plugin = {
+  name: "entry",
+  transformIndexHtml: { order: "pre", handler: (html) => html.replace("/src/main.ts", "/src/site/main.ts") },
+};
 
 /** The page carries its own policy, so that a host need set nothing. `_headers` adds what only a header can say. */
 const policy: Plugin = {
@@ -85,11 +90,8 @@ const installable: Plugin = {
 
 export default mergeConfig(app, {
   mode: "site",
-  plugins: [policy, installable],
-  resolve: {
-    conditions: ["site", ...defaultClientConditions],
-    alias,
-  },
+  plugins: [entry, policy, installable],
+  resolve: { alias },
   worker: { format: "es" },
   build: { outDir: "site" },
 } satisfies UserConfig);

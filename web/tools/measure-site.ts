@@ -1,55 +1,17 @@
 // A newcomer's first minutes in the static site, at phone size, on 20 Mbit/s with a round trip of 60 ms. `make bench-web` runs it.
 
-import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { extname, join } from "node:path";
+import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type BrowserContext, chromium, test } from "@playwright/test";
 import { expect, PHONE, Tab } from "../tests/site/site.ts";
+import { changed, host, SMALL } from "./hosting.ts";
 import { slowLine } from "./line.ts";
 import { frames, open, timed, visit, WATCH_MS } from "./timing.ts";
 
-const TYPES: Record<string, string> = {
-  ".html": "text/html",
-  ".js": "text/javascript",
-  ".css": "text/css",
-  ".wasm": "application/wasm",
-  ".svg": "image/svg+xml",
-};
-
 /** Six posts in ten go to the busiest channel, which makes 100 a second. */
 const RATE = { rate: "[[0, 165]]" };
-const SMALL = {
-  members: 400,
-  admins: 3,
-  moderators: 5,
-  channels: 20,
-  epochs: 20,
-  bans: 100,
-  online_fraction: "[[0, 0.4]]",
-};
-
-/** Serves the site as the hosting guide does, and counts what it sends. */
-async function host() {
-  const sent = { bytes: 0 };
-  const server = createServer(({ url = "/", headers }, reply) => {
-    const path = join("site", url === "/" ? "index.html" : url);
-    if (!existsSync(path)) return reply.writeHead(404).end();
-    if (headers["if-none-match"]) return reply.writeHead(304).end();
-    const isPacked = existsSync(`${path}.br`);
-    const body = readFileSync(isPacked ? `${path}.br` : path);
-    sent.bytes += body.length;
-    const type = TYPES[extname(path)] ?? "application/octet-stream";
-    reply
-      .writeHead(200, { "content-type": type, etag: '"1"', ...(isPacked && { "content-encoding": "br" }) })
-      .end(body);
-  });
-  await once(server.listen(0, "127.0.0.1").unref(), "listening");
-  return { sent, address: `http://127.0.0.1:${(server.address() as AddressInfo).port}/` };
-}
 
 /** The largest process that draws a page, less its share of what it has in common with the others. */
 async function tabMegabytes(profile: BrowserContext) {
@@ -67,12 +29,8 @@ for (const [size, changes] of [
   test(`the site in a community of ${size}`, async () => {
     test.setTimeout(900_000);
     const folder = mkdtempSync(join(tmpdir(), "folkmoot-site-"));
-    let scenario = readFileSync("../scenarios/visit.toml", "utf8");
-    for (const [key, value] of Object.entries({ ...RATE, ...changes }))
-      scenario = scenario.replace(new RegExp(`^${key} = .*`, "m"), `${key} = ${value}`);
-    writeFileSync(join(folder, "visit.toml"), scenario);
     const [{ lab, invite }, { sent, address }, { down, proxy }] = await Promise.all([
-      visit(join(folder, "visit.toml")),
+      visit(changed(folder, { ...RATE, ...changes })),
       host(),
       slowLine(20, 60),
     ]);

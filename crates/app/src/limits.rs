@@ -78,6 +78,9 @@ pub const STAFF_PATIENCE: Duration = Duration::from_secs(10);
 /// How often to look for what other devices should hear of and nothing announces, such as a change of relays.
 pub const DEVICES_POLL: Duration = Duration::from_secs(2);
 
+/// A browser has one thread, and delays its sockets when many are opening. So the first round waits until the communities are open.
+pub const FIRST_ROUND_IN_A_BROWSER: Duration = Duration::from_secs(1);
+
 /// The least time between two rounds of the relays: for read marks, for a member who has come to this device or is leaving it,
 /// and for the same if no other device is known. A round costs each relay a connection.
 pub const MARKS_ROUND_GAP: Duration = Duration::from_secs(60);

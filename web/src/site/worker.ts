@@ -84,6 +84,8 @@ function serveTabs(app: App, greeting: Greeting) {
 
 async function run() {
   new BroadcastChannel(WORKERS).onmessage = () => close();
+  // The browser opens its file system while the module is compiled. A failure shows again when the home is opened.
+  navigator.storage?.getDirectory?.().catch(() => {});
   cause = "storage";
   await hold(WORKERS, undefined, "shared");
   cause = "download";

@@ -99,7 +99,8 @@ impl Account {
         let devices = Arc::new(Devices::open(home.clone()));
         grant.inspect(|grant| grant.introduce(&devices));
         _ = self.home.set((home, devices.clone()));
-        crate::spawn(keep_in_step(Arc::downgrade(self), devices));
+        let is_opening = grant.is_none() && !self.seats().is_empty();
+        crate::spawn(keep_in_step(Arc::downgrade(self), devices, is_opening));
         crate::spawn(watch_home(Arc::downgrade(self)));
         self.has_entered.notify_waiters();
         Ok(())

@@ -20,7 +20,8 @@ use futures_util::stream::FuturesUnordered;
 use super::{ACCOUNT, Devices, Wishes, notes};
 use crate::limits::{
     ALONE_ROUND_GAP, ASKED_ROUND_GAP, BECKONED_ROUND_GAP, DEVICES_POLL, FAILED_ROUND_GAP,
-    LISTING_PATIENCE, MARKS_ROUND_GAP, MENTION_ROUND_GAP, READ_MENTION_ROUND_GAP, RELIST_AFTER,
+    FIRST_ROUND_IN_A_BROWSER, LISTING_PATIENCE, MARKS_ROUND_GAP, MENTION_ROUND_GAP,
+    READ_MENTION_ROUND_GAP, RELIST_AFTER,
 };
 use crate::seat::Seat;
 use crate::{Account, lock, now_ms};
@@ -43,7 +44,10 @@ struct Rounds {
 }
 
 /// Runs for as long as the account is open.
-pub async fn keep_in_step(account: Weak<Account>, devices: Arc<Devices>) {
+pub async fn keep_in_step(account: Weak<Account>, devices: Arc<Devices>, is_opening: bool) {
+    if is_opening && cfg!(target_family = "wasm") {
+        folkmoot_runtime::host::sleep(FIRST_ROUND_IN_A_BROWSER).await;
+    }
     let (last, visited, followed) = (Instant::now(), BTreeSet::new(), BTreeSet::new());
     let mut rounds =
         Rounds { devices, last, visited, retry: None, followed, mentions: 0, mentioned: last };

@@ -1,0 +1,16 @@
+import "@fontsource-variable/fraunces/soft.css";
+import "@fontsource-variable/instrument-sans/index.css";
+import "@fontsource-variable/instrument-sans/wght-italic.css";
+import "./base.css";
+import "./controls.css";
+import "./overlays.css";
+import "./people.css";
+import "./welcome.css";
+import "./shell.css";
+import "./timeline.css";
+import "./composer.css";
+import "./files.css";
+import "./direct.css";
+import "./manage.css";
+import "./reports.css";
+import "./phone.css";
