@@ -62,4 +62,7 @@ Two more ways were weighed for the cases without standing traces, and neither wa
 
 A reader who lacks the rotation knows no more than a former member does, apart from her own key. So whatever keys she can ask for, he can too. What might do is a throwaway key that each member registers in the channel, unnamed, before anyone has left. That is a new format.
 
+**A second opinion,** by a model that wrote none of this. **The argument holds.** A sender does know when her trace would leak, and could wait for the owner's next signature. But a channel with one former member and an absent owner is healthy, and would fall silent.
+Leaving the trace out would let a deleted rotation hide posts from a whole read.
+
 The tests are in `hostile::traces`, from `a_post_in_a_private_channel` on.

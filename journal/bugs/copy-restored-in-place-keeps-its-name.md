@@ -47,3 +47,5 @@ What is left is a folder of 0fc936e or earlier whose journal came back with a ne
 | Have clients doubt an upgraded store once | They would wait in the same healthy case |
 
 So the first would close it, at a price that we may not pay, and no rule on the folder alone can. It is the threat model's relay that is rolled back without a sign, with the same remedy. The earlier release would have kept the name on that copy too.
+
+**A second opinion,** by a model that wrote none of this. **The argument holds, as a price.** The sound folder and the restored one are the same bytes, so any refusal also stops a healthy relay, once, at its upgrade from 0fc936e or earlier.

@@ -24,3 +24,12 @@ Each read compares those with the stores that the relays have, and the time is a
 **Since then** staff [write a reset](../making-tallies.md) before they give a wiped stock relay the start of the log, and a missing id in their tallies shows a loss. What is left is a stock relay that others give the log before any staff see it empty, and a post that no staff had tallied.
 
 **How it ended.** What is left [has no fix](../a-verdict-right-both-ways.md#what-cannot-be-known).
+
+## Whether waiting would do
+
+Read by a model that wrote none of this. Nothing was played. [The earlier objection](../bugs-said-to-have-no-fix-a-third-time.md#those-that-fail) is unanswered, so **"no fix" holds only if a stranger gives the log.** That is the case which the expected failure plays.
+
+In the other two our own client has seen the relays empty, and `replication/resets.rs::marking` still allows the start of the log: for `NotSwitched`, and for `NotPermitted` with every relay in reach.
+It could withhold that just while a majority is empty, until a reset is signed. No healthy community would wait, nor one whose relays are wiped in turn. On our relays the same loss already waits for the owner.
+
+The price is that after a wipe of all, the genesis lives only on devices until staff return, and an earlier community must switch its format to go on.

@@ -29,3 +29,5 @@ The switch reads all history once more for it. The test is the last step of `bla
 
 What is left is an earlier file that nobody who can read its post has noted: before the switch, or in a private channel without the owner, while its author stays away. It is lost only if every server loses it while no such reader is a running steward.
 Whoever is online then holds nothing that names the file, and cannot keep a server from being wiped. So there is nothing to wait for or to refuse.
+
+**A second opinion,** by a model that wrote none of this. **The argument holds** for waiting and refusing. For private channels without the owner it is a price: a steward who can read them could note their files, if authors tried more keys.

@@ -16,3 +16,5 @@ That would trade an open refusal for seven chances of a silent loss, so it is st
 
 **Whether it is a loss.** A move loses nothing unasked. It is refused while the old relays still have everything, and `--anyway` is the owner's word, after which reads say what is gone. `history_that_a_forced_move_leaves_behind_is_said_to_be_gone` shows that.
 It is a limit on the choice of relays. One loss does remain: a community that has been on default strfry for over three years cannot refill a wiped relay with its oldest chat, so wipes of all in turn lose that. Only the relays' operators can prevent it.
+
+**A second opinion,** by a model that wrote none of this. **The argument holds.** The move already refuses, and no client can refuse a wipe. Only that last loss is one that nobody asked for, so it is the one to list.

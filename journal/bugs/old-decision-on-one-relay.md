@@ -38,3 +38,6 @@ The older event may be on a relay that is out of reach, and nothing in reach sho
 | [A signed word that the newer one was saved](../bugs-said-to-have-no-fix-again.md#old-decision-on-one-relay) | It would close the case of one signer. It changes verdicts, so it needs another switch of format, and the same rule in checkpoints, the saved fold and the checker. It was not built |
 
 So a fix exists for one signer's decisions, and the bug stays listed. Another person's old demotion or ban is simply concurrent, and stands by the rule that settles every race between staff.
+
+**A second opinion,** by a model that wrote none of this. **The argument holds.** The narrowest wait is to refuse only when a relay is out of reach and the signer has another device.
+But a laptop beside a steward, with one relay down, is a healthy community, and its bans would wait. The signed word is the only fix, and it is not cheap.

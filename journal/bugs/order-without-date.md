@@ -36,3 +36,7 @@ With no bound on clocks that is a proof. Where relays tell the time, clocks are 
 
 So no page hides it. Each post in the API has `after`, and now so has each in `--json` and in an export. The app orders its whole window by that, and `moot read` each page.
 Before the switch of format a post names nothing, and the order holds for clocks up to 5 s apart.
+
+**A second opinion,** by a model that wrote none of this and played nothing. Both rows about the sender hold: to wait or refuse would let one fast clock hold a healthy channel. So does the proof for relays that tell no time.
+Where they do tell it, **the reader's price is overstated.** The 5 s behind a page are the start of the next older one, so a series of pages fetches them once. In most channels they hold a post or none, and a page already fetches up to 512 later messages for reactions.
+The real cost is code: an answer that is moved up to its question's page must be left off the older one. So this part is fixable and not built.

@@ -21,3 +21,15 @@ Envelopes from the last 7 s before the stores began do not count, since their se
 **Since the verdict.** Under [one verdict](../one-verdict.md) every new store leaves a doubt until a tally ends it. What is left: every relay is rolled back in place and no tallier has returned, and a plain copy of the folders in a community that has not switched its format.
 
 **Since the notes.** A relay whose [notes](../notes-outside-the-folder.md) show a rollback or an old copy dates it as a backup. A copy on another machine tells when it last served.
+
+## Whether waiting or refusing would do
+
+Read by a model that wrote none of this. Nothing was played.
+
+| Case | Verdict |
+| --- | --- |
+| Stock relays, or rollbacks with the notes | **No fix.** A new reader gets the bytes of a healthy community in which nothing was said. She would have to doubt all untallied time |
+| Plain copies before the switch of format | **There is a cheap one.** The reader knows that the store is a copy, and until when it served. `log/custody.rs::store` drops that date before the switch (`Some(u64::MAX) if is_earlier => None`), and uses it after |
+
+The objection was that a moved folder would make all history incomplete. With that date it marks only the move and the 30 s before it, and only if most relays move at once. A switched community pays just that, and its owner is asked to go on in either case.
+No send would wait longer. The price is that reads across a healthy move exit with 4 until she switches and accepts it, unless the operator ran `moot relay moved`.
