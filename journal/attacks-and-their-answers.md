@@ -356,7 +356,9 @@ These are [the assumptions](../docs/security/threat-model.md#what-no-client-can-
 - A [leave](bugs/leaver-reads-on.md) ends reading at the next rotation, which needs a steward.
 - On a shared computer, the member opens the app only by the link that this run printed. See [the argument](bugs/open-tab-gives-the-passphrase.md).
 - One relay that acknowledged a post [keeps its store](bugs/majority-restored-while-the-third-was-down.md) until the post is tallied.
-- A wiped stock relay is [seen empty by staff](a-verdict-right-both-ways.md#what-cannot-be-known), or its posts were tallied.
+- A wiped stock relay is [seen empty by staff](bugs/emptied-relays-answer-is-final.md#what-is-left), or its posts were tallied or copied back.
+- A relay that is put back [shows it](bugs/restored-public-channel-passes-for-whole.md#why-the-rest-stays), or a device that tallied its posts returns.
+- Clocks are [within 2 s](bugs/order-without-date.md#across-the-edge-of-a-page), or an answer can be on an earlier page than its question.
 - A post [reaches its relays](a-verdict-right-both-ways.md#what-an-early-tally-risks) before its date is tallied, or a steward meets it as it comes.
 - A relay in reach [answers within 8 s](bugs/page-leaves-two-slow-relays.md), or no acknowledgement was false.
 - An honest new relay is among those that [acknowledge a move's copies](attacks-on-lanes-copies-and-reports.md#limits-that-were-confirmed).

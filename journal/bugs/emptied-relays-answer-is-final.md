@@ -33,3 +33,25 @@ In the other two our own client has seen the relays empty, and `replication/rese
 It could withhold that just while a majority is empty, until a reset is signed. No healthy community would wait, nor one whose relays are wiped in turn. On our relays the same loss already waits for the owner.
 
 The price is that after a wipe of all, the genesis lives only on devices until staff return, and an earlier community must switch its format to go on.
+
+## A member's refill
+
+That argument [failed](../bugs-said-to-have-no-fix-a-third-time.md#those-that-fail), since our own client removed the sign. A member held the start of the log back only while a relay was out of reach.
+So she hid the wipe of three relays out of eight, and of relays that were wiped in turn with a private channel that she cannot copy.
+
+| A member gives a wiped stock relay the start of the log | Result |
+| --- | --- |
+| Never | Both tests pass. But a community whose relays are replaced in turn while no staff are online stops, and its genesis is on no relay, though she had copied every post. Two tests that promise otherwise failed |
+| **Only if her refill passes over nothing** | Chosen: `resets::copies_all`. Too few relays are empty or out of reach to have saved a post, and she is in every private channel that has keys |
+| Always, and staff leave a second sign that no member copies | Not built. It costs no wait, but takes a new address, a record of which relays have the sign, and a question on every connection |
+
+The price: in a community with a private channel, stock relays that are wiped while no staff are online count as empty until staff return. If most are, sends wait, as on our relays.
+The tests are `hostile::emptied_pages::a_members_refill_hides_no_wipe…` and the one after it.
+
+## What is left
+
+| Case | Why |
+| --- | --- |
+| A stranger or an altered client publishes the start of the log again | No fix. Every later reader gets the answers of a relay that never had the post. `a_relay_that_was_refilled_in_part…` plays it |
+| With no staff online, stock relays are wiped in turn, and a member who can copy every channel goes offline before she has. Or neither member of a conversation is online meanwhile | A price, and no proof. The first and third rows above would close it |
+| The community has not switched its format | A price too. Its log has no resets, so only a relay that stays empty could tell. Sends would then wait for a switch that cannot be signed without witnesses. `moot format switch` ends it |

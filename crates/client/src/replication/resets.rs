@@ -3,6 +3,8 @@
 //! A relay with feeds dates its store, but only while it is in reach. A stock relay says nothing, and is known to have been wiped
 //! only for as long as it lacks the start of the log. So staff give it that only once the log has its reset.
 
+use folkmoot_protocol::ids::Scope;
+
 use crate::core::Core;
 use crate::limits::FIRST_FILL_S;
 use crate::log::custody;
@@ -62,13 +64,16 @@ pub fn marking(core: &Core, fold: &Fold, relay: RelayId) -> Marking {
         Ok(_) => Marking::Soon,
         Err(NoReset::NotSwitched | NoReset::Recorded) => Marking::Allowed,
         // A steward would have signed it long before a member's refill ends. With none, the log must not die with the last disk.
-        Err(NoReset::NotPermitted) if !may_lack_a_holder(core) => Marking::Allowed,
+        Err(NoReset::NotPermitted) if copies_all(core, fold) => Marking::Allowed,
         Err(NoReset::NotPermitted | NoReset::TooMany { .. }) => Marking::NotByUs,
     }
 }
 
-/// Whether relays that are out of reach may be all that still have some message, which a refill would then pass over.
-fn may_lack_a_holder(core: &Core) -> bool {
-    let absent = core.net.all() - core.net.open();
-    !absent.is_empty() && (absent | core.net.emptied()).len() >= core.saved_acks()
+/// Whether our refill passes over no saved message, so that nothing is lost if the log never tells of the wipe. It would if the relays
+/// that are empty or out of reach may be all that had one, or if there is a private channel that we are not in.
+fn copies_all(core: &Core, fold: &Fold) -> bool {
+    let lacking = (core.net.all() - core.net.open()) | core.net.emptied();
+    let mut private = fold.authority.private_channels().map(Scope::Channel);
+    lacking.len() < core.saved_acks()
+        && private.all(|it| fold.scopes.contains(&it) || fold.authority.epoch(it).is_none())
 }

@@ -9,7 +9,9 @@ use folkmoot_protocol::message::Body;
 use crate::filled_gaps::stored_causes;
 use crate::flooder::read_history;
 use crate::known_bug::known_bug;
+use crate::lost_posts::loss;
 use crate::moot::*;
+use crate::moves::{VAULT, with_a_private_channel};
 use crate::traffic::BOTH_KINDS;
 use crate::witnesses::{Stopped, start, stop, stop_everyone, wipe};
 
@@ -255,6 +257,50 @@ fn a_relay_that_was_refilled_in_part_does_not_answer_for_an_absent_one() {
             false => known_bug("emptied-relays-answer-is-final", has_firm_gap(&moot)),
         }
     }
+}
+
+/// A plain member refills the relays as they are wiped, and the owner's steward comes only then.
+fn refill_after(moot: &mut Moot, wipes: &[&[usize]]) {
+    moot.restart_with_records(XAN);
+    for &relays in wipes {
+        wipe(moot, relays.iter().copied());
+        moot.wait(300);
+    }
+    stop_everyone(moot);
+    moot.restart_with_records(OWNER);
+    moot.wait(120);
+}
+
+#[test]
+fn a_members_refill_hides_no_wipe_of_all_the_stock_relays_that_saved_a_post() {
+    let mut moot = Moot::on(8, false);
+    stop_everyone(&mut moot);
+    let (others, second) = (stop(&mut moot, 3..8), moot.unix_s());
+    moot.post(XAN, "rare", moot.now().unix_ms);
+    start(&mut moot, others);
+    moot.wait(60);
+    wipe(&mut moot, 0..3);
+    refill_after(&mut moot, &[&[]]);
+    moot.restart_with_records(YUL);
+    read_history(&mut moot);
+    // They were a minority, so the read only warns.
+    let gaps = crate::filled_gaps::stored_gaps(&moot, YUL).within(&(second..=second));
+    assert!(gaps.iter().any(|gap| matches!(gap.cause, Cause::Replaced { .. })), "{gaps:?}");
+}
+
+#[test]
+fn nor_one_of_a_private_channel_that_she_cannot_copy() {
+    let mut moot = with_a_private_channel(false);
+    stop_everyone(&mut moot);
+    moot.restart_with_records(YUL);
+    moot.wait(5);
+    moot.command(YUL, Command::Send { channel: VAULT, body: Body::text("untallied") });
+    moot.wait(2);
+    stop_everyone(&mut moot);
+    let second = moot.unix_s() - 2;
+    moot.wait(60);
+    refill_after(&mut moot, &[&[0], &[1], &[2]]);
+    assert!(loss(&mut moot, VAULT).is_some_and(|gap| gap.seconds().contains(&second)));
 }
 
 #[test]
