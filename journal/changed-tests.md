@@ -781,7 +781,7 @@ These changed when [a return was shortened](a-return-in-few-round-trips.md). Eac
 | --- | --- | --- |
 | `the_key_is_fetched_while_the_packs_are_on_their_way` and `a_private_channel_is_marked_only_if…` also withhold the pieces on her path | As strict | A start now asks for those, so she never had to ask for the piece that they watch |
 | `a_refill_copies_no_junk` counts only what Ann wrote until her last post | As strict about junk and posts | Her steward leaves the mark of a comparison at a random time, which now falls within the test |
-| `a_page_is_incomplete_if_there_are_too_many_envelope_keys…` expects the message once more if a tally named it | As strict | The page then leaves a second gap, which has a fetch of its own. The count is still exact |
+| `a_page_is_incomplete_if_there_are_too_many_envelope_keys…` expects the message once more if a tally named it, and then waits 600 s and not 400 | As strict in the count, and **weaker in time** for that case | The page then leaves a second gap, whose fetch comes first and puts off the full one by 170 s |
 | The pool's test world lets lists of rotations and control events overlap other requests of their priority | **Weaker, by design** | They borrow idle places. Fetches and all other lists are still one at a time, and the total is bounded as before |
 | `whichever_request_is_dropped…` has a ban of 5 KB, and expects the sync third | As strict | A small one now comes in the list, which goes before the sync |
 | `a_gap_closes_after_a_siege_though_a_fetch…` besieges for 2.5 s first, and did for 2 | As strict | It could not set its scene, since no fetch fell in a turn. Of ten lengths from 1.5 to 3 s, four set it, and the gap closed in all four |

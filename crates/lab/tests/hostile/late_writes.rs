@@ -205,10 +205,10 @@ fn a_page_is_incomplete_if_there_are_too_many_envelope_keys_to_ask_for() {
 
     // Its gap is filled without that hurry, and in full, even if the page had come to the message's key in time.
     let on_the_page = moot.shown(YUL).len().min(1);
-    // If staff happen to have tallied the message, it is also sought as a missing one.
+    // If staff happen to have tallied the message, it is first sought as a missing one, after a wait of two minutes.
     let causes = crate::filled_gaps::stored_causes(&moot, YUL);
     let tallied = usize::from(causes.iter().any(|cause| matches!(cause, Cause::Missing { .. })));
-    moot.wait(400);
+    moot.wait(if tallied == 0 { 400 } else { 600 });
     assert_eq!(moot.shown(YUL), ["late"].repeat(on_the_page + tallied + 1));
     // Burying it has replaced every store at once, which leaves a doubt of its own.
     let mut causes = crate::filled_gaps::stored_causes(&moot, YUL);
