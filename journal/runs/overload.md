@@ -207,3 +207,11 @@ Release builds without link-time optimisation, with counters added. Single runs 
 | The same, with idle members' threads at normal priority | A first draft | **`adoption` 3,289, `delivery` 3.5 million**, and others | |
 | The same, with readers' too | A first draft | **`adoption` 4,421, `delivery` 4.6 million**, and others | |
 | `shortage` | A first draft | **`adoption` 5,727, `convergence` 2,417, `delivery` 707,000** | It used to pass, and is not excused. There is no run of "before" to compare |
+
+These were played with both changes and link-time optimisation, only to see that they run. Their eight cores were shared with builds, at a load of 150 to 440, so the times say little. `surge` was stopped a minute in, and has no result.
+
+| File | Promises broken | Limits missed |
+| --- | --- | --- |
+| `gatecrash` | none | p99 1,343 ms, limit 500; the worst second's 2,720, limit 1,000 |
+| `rift` | none | none |
+| `stampede` | **`adoption` 178, `delivery` 70, `sends_complete` 1** | Adoption 5.8 s, limit 3; catch-up 30 and 33 s; latency |
