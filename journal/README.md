@@ -48,7 +48,8 @@ What the manual leaves out is in [the workings](workings.md), [client policy in 
 - [Signature cost](signature-cost.md), [naming sets of authors](naming-sets-of-authors.md), [what the control plane costs](what-the-control-plane-costs.md), and [the same by its profile](the-control-plane-by-its-profile.md)
 - [An open app on the wire](an-open-app-on-the-wire.md): alerts and stored positions
 - [One socket for all of a member's communities](shared-sockets.md)
-- [Copying in bulk](copying-in-bulk.md)
+- [Unread marks for a screen](marks-for-a-screen.md), [a return in few round trips](a-return-in-few-round-trips.md), and [degrading gently](degrading-gently.md)
+- [Copying in bulk](copying-in-bulk.md), and [reading copies back](reading-copies-back.md)
 
 ## The relay
 
@@ -99,7 +100,8 @@ What the manual leaves out is in [the workings](workings.md), [client policy in 
 - [First runs on several machines](first-runs-on-several-machines.md), and [real faults on many](real-faults-on-many-machines.md)
 - [The peak on many machines](the-peak-on-many-machines.md)
 - [Where the time goes at the peak](where-the-time-goes.md), [what the redesigns cost](what-the-redesigns-cost.md), and [overflow checks in releases](overflow-checks.md)
-- [Members who run the app](members-who-run-the-app.md), [the peak with them](the-peak-with-the-app.md), and [playing Old Harbour whole](old-harbour.md)
+- [Members who run the app](members-who-run-the-app.md), [the peak with them](the-peak-with-the-app.md), [getting the peak back](getting-the-peak-back.md), [the same on many machines](the-app-on-many-machines.md), and [playing Old Harbour whole](old-harbour.md)
+- [Opening the site](opening-the-site.md)
 
 ## Bugs and attacks
 
@@ -127,7 +129,7 @@ What the manual leaves out is in [the workings](workings.md), [client policy in 
 - Fault scenarios [on the first transport](runs/first-transport.md), and [at 0.1.0](runs/final-runs.md) with the black box and the simulator, and [since](runs/faults.md)
 - [All checks after the bug fixes](runs/after-the-bug-fixes.md), and [after the second fixes](runs/after-the-second-fixes.md)
 - [Overload scenarios](runs/overload.md)
-- [The check of the promises under load](runs/under-load.md), and [with reports and filters](runs/reports-under-load.md)
+- [The check of the promises under load](runs/under-load.md), [with reports and filters](runs/reports-under-load.md), and [with checkpoints](runs/the-outside-check.md)
 
 ## Code that did not land
 

@@ -22,7 +22,16 @@ Envelopes from the last 7 s before the stores began do not count, since their se
 
 **Since the notes.** A relay whose [notes](../notes-outside-the-folder.md) show a rollback or an old copy dates it as a backup. A copy on another machine tells when it last served.
 
-<<<<<<< HEAD
+## Why the rest stays
+
+**Every holder is put back without a sign, and no device that saw the post returns.** Take two runs. In one, a post is saved at noon, and at one o'clock each holder's whole machine goes back to eleven. In the other, the same machines are switched off from eleven to one, and nobody posts.
+Every relay's disk, notes and answers are then the same, and so is the reader's disk. A stock relay does not even tell of the outage. So the reader must treat both alike, and to doubt the first is to doubt every quiet hour that no steward tallied, in every healthy community.
+Tallies are no way out: those from after eleven went back with the relays. A steward who returns has hers on disk, and the read then says so.
+
+**A plain copy of the folders is restored on other machines, before the switch of format.** The relay says that it is a copy and when it last served, so this is a price and no proof. It gets the same bytes as a folder that was moved.
+Believing that date takes one line in `custody::store`, and was tried. `lost_posts::a_moved_folder_has_lost_nothing_in_a_community_of_the_earlier_format` then fails, as it must. By the code, so would every read of an earlier release's folder that is first opened on a copy, and stored data has to open whole.
+Such a community cannot accept a loss either. A fix for just the folders that this release has served needs one more mark in the store and one more field in the relay's document. It was not built. `moot format switch` ends the case for later restores.
+
 ## Whether waiting or refusing would do
 
 Read by a model that wrote none of this. Nothing was played.
@@ -34,14 +43,3 @@ Read by a model that wrote none of this. Nothing was played.
 
 The objection was that a moved folder would make all history incomplete. With that date it marks only the move and the 30 s before it, and only if most relays move at once. A switched community pays just that, and its owner is asked to go on in either case.
 No send would wait longer. The price is that reads across a healthy move exit with 4 until she switches and accepts it, unless the operator ran `moot relay moved`.
-=======
-## Why the rest stays
-
-**Every holder is put back without a sign, and no device that saw the post returns.** Take two runs. In one, a post is saved at noon, and at one o'clock each holder's whole machine goes back to eleven. In the other, the same machines are switched off from eleven to one, and nobody posts.
-Every relay's disk, notes and answers are then the same, and so is the reader's disk. A stock relay does not even tell of the outage. So the reader must treat both alike, and to doubt the first is to doubt every quiet hour that no steward tallied, in every healthy community.
-Tallies are no way out: those from after eleven went back with the relays. A steward who returns has hers on disk, and the read then says so.
-
-**A plain copy of the folders is restored on other machines, before the switch of format.** The relay says that it is a copy and when it last served, so this is a price and no proof. It gets the same bytes as a folder that was moved.
-Believing that date takes one line in `custody::store`, and was tried. `lost_posts::a_moved_folder_has_lost_nothing_in_a_community_of_the_earlier_format` then fails, as it must. By the code, so would every read of an earlier release's folder that is first opened on a copy, and stored data has to open whole.
-Such a community cannot accept a loss either. A fix for just the folders that this release has served needs one more mark in the store and one more field in the relay's document. It was not built. `moot format switch` ends the case for later restores.
->>>>>>> c39f88ec (Let a member's refill hide no wipe of a stock relay)
