@@ -62,7 +62,8 @@ impl RelayProgram {
             ("connections-per-client", Some(0.0)),
             ("threads", self.relay_threads.map(|threads| threads.get() as f64)),
         ]);
-        let mut args: Vec<OsString> = vec!["relay".into(), format!("--listen={listen}").into()];
+        let mut args: Vec<OsString> =
+            vec!["relay".into(), "--open".into(), format!("--listen={listen}").into()];
         // A lying front replays whatever its relay holds.
         args.extend(["--allow-mirror=127.0.0.1".into(), "--data".into(), data.clone().into()]);
         args.push(format!("--notes={}.notes", data.display()).into());
