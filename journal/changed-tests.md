@@ -793,3 +793,27 @@ These changed when [a return was shortened](a-return-in-few-round-trips.md). Eac
 | `going_on::an_owner_who_watched_the_loss_is_not_asked` | Now `…_is_asked_once`: she must be asked, and her word must be enough | [She is always asked](the-owner-is-asked.md#she-is-always-asked) |
 | `e2e::gaps::what_was_read_while_the_relays_ran_on_temporary_folders_is_read_again` | The owner gives `relays go-on` a second time | The same |
 | `store::tests::lone_work_has_left_the_log_when_it_is_answered_…` | Replaced by `logged_work::work_is_safe_from_a_damaged_log_by_the_time_that_it_is_answered` | It asked for an empty log in one of 200 tries. The new one destroys the log at the moment of the answer, once, and asks for all the work |
+
+## The check of 8d443864 to da75568c
+
+By someone who wrote none of it, and by reading alone. [The attacks](attacks-on-marks-dozing-and-returns.md) were played on real processes.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `logged_work::*` in place of `lone_work_has_left_the_log…` | Stricter about work, and **weaker about a new folder** | The old test began with a new folder. These empty its log first, and so miss that [a new community is only in the log](attacks-on-marks-dozing-and-returns.md#found) |
+| `checkpoints.spec` lets newcomers come without a limit, and drops a failure if she has since verified | **Weaker** | An assertion that fails slowly is tried again on another newcomer. Only the test's time bounds that. Losing the press on "Try again" is stricter |
+| `e2e::checkpoints` takes up to 20 newcomers each time | **Weaker** | A client that seldom used a checkpoint would pass. The count of members is still exact |
+| The black box excuses an `unchecked` post from before every relay was wiped | **Weaker,** narrowly | Such a page is still called partial, so no wrong answer is excused |
+| Its `firm`, `report_is_private` and `decision_kept` allow for a thief and his appointees | **Weaker,** narrowly | The first applies only to events made without the succession. The others end once the reader has listed it, and never excuse the final read |
+| It asks to follow again if the app denies having the community | As strict | The refusal is recorded for a check |
+| `a_gap_closes_after_a_siege…` besieges for 2.5 s | The same assertions, but **its timing was changed after it failed** | Only four of ten lengths set its scene, so it will break again. It should besiege until a fetch falls in a turn |
+| `whichever_request_is_dropped…` has a ban of 5 KB | As strict for the fetch, and **narrower** | It no longer drops the list that brings a small ban whole, which is now the usual case |
+| The pool's world lets urgent lists overlap | **Weaker, by design** | The bound on the total is the old one |
+| `a_page_is_incomplete_if_there_are_too_many_envelope_keys…` | Slightly weaker | The count is exact, but is worked out from the client's own gaps |
+| `a_refill_copies_no_junk` | As strict about junk and posts | Later envelopes of Ann's are no longer counted |
+| `going_on::…_is_asked_once`, and the second `go-on` in `e2e::gaps` | Another promise, and a safer one | She must be asked. `so_is_one_who_was_cut_off…` was an expected failure, and must now pass in four set-ups |
+| `only_a_spoiled_checkpoint_excuses_a_late_adoption` expects fewer breaches, and expected none | Accepted | The checker now excuses less, and two cases that it must not excuse are exact |
+| `a_burst_a_little_beyond_the_lines…` must pass, on two kinds of line | Stricter | But the model relay's turns changed in the same commit, so the pass rests on the model being true |
+| Bans and a rotation may add one round trip, and might add two and four. A start may cost twice as much with age, not 2.5 times. Format 1 is played too. Filters get more odd text. `start_unread` is gone | Stricter | |
+| Two tests also withhold the pieces on her path. `idle`, `moves`, `vouching`, `file_notes`, the reports' helpers, the pagers and every `WatchUnread` | As strict | They assert the same |
+| The protocol's vectors are in a JSON file | As strict | Each group is still computed and compared, and all 67 long hex values of the old pages are in it |
