@@ -3,7 +3,7 @@
 A model that wrote neither the product nor these checks read [their changes](runs/the-outside-check.md#the-checks-own-faults) from 8d443864 to 78efef38, and two other commits that changed tests.
 It asked of each whether the old test was wrong by the documents, and whether the new one is as strict. Nothing was built or played, and the failing seeds' records were not read.
 
-**The result.** Each old test did ask for something that it should not. But four replacements excuse more than their reason covers, and one hides a loss that is listed nowhere. None of them has been tightened.
+**The result.** Each old test did ask for something that it should not. But four replacements excuse more than their reason covers, and one hides a loss that is listed nowhere. All four have [since been tightened](#the-four-tightened). The table below describes them as they were.
 
 ## The black box
 
@@ -23,6 +23,21 @@ But the check takes the warning's word that the device is on a checkpoint, and d
 
 **The loss.** A report about a thief's appointee can be sealed to the thief alone. It is called saved, and after the succession the queue is whole without it, for good. That follows [the rules](../docs/reference/reports.md#who-can-read-what), so the check may excuse it.
 But it takes no altered client, and [the fix for thefts](bugs/theft-loses-reports.md) does not name it. The reporter's device could file it again, or tell her, once that grant is void.
+
+## The four, tightened
+
+| Check | What it excuses now | Shown by |
+| --- | --- | --- |
+| `prompt_read`, `recovery` | An unchecked post that was written by 5 s after the end of a wipe of all, which began before the read | A self-test with one later wipe |
+| `report_in_queue` | A reporter whose device had listed the thief's grant, up to 1 s after she filed, and not yet the succession | A self-test of each side |
+| `Facts.firm`, `silence` | `firm` is as it was before 37d1eafe. `silence` alone waits, for a removal that an appointee put in doubt, until the device lists the succession | Seed 16000 holds, and has 9 violations without the wait. It has no self-test |
+| `reports_cost_others_nothing` | Beside a stock relay, only the admin | A self-test of each side |
+
+The three new self-tests that must be noticed all slip past the looser checks. No seed was played. Of 34 kept records, 30 were judged again, and four end too early for it.
+Those with a theft were judged by every check, and the others by these five. One verdict changed:
+
+**Seed 16024 now breaks `reports_cost_others_nothing`**, four times. Two bystanders were sent whole reports, one at a time, and 36 of the 39 sendings came from the three stock relays.
+That run was starved and ran out of time. The cause is not traced, so P7 is in doubt beside a stock relay. Seed 16033 still breaks the check as before.
 
 ## 525ea42c: the lab's checker on checkpoints
 

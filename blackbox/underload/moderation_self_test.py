@@ -4,6 +4,7 @@ from typing import Any
 
 from .decode import FILTER_TEXT
 from .filters import FLOOD
+from .owners import ACCOMPLICE
 from .self_test import Doctor as Tools
 
 RECORD = "calm-with-moderation.jsonl.xz"
@@ -45,6 +46,26 @@ class Doctor(Tools):
         self.add(dict(kind="stolen", after=self.f.all.genesis.id), t=grant["t"])
         self.drop(line for line in self.all("log", dev="m0") if line["t"] < undone_at)
         self.all("cases")[0].update(dev="m0", who="m0", disk=0, cases=[])
+
+    def lose_a_report_about_an_appointee(self, is_listed: bool) -> None:
+        self.steal(undone_at=0)
+        self.last("envelope", id="grant")["control"]["targets"] = [self.f.end.keys[ACCOMPLICE]]
+        self.all("cases")[0]["whole"] = False
+        case = self.cases(is_appeal=False)[0]
+        self.last("cases", final=True)["cases"].remove(case)
+        for text, _ in case["claims"]:
+            report = self.last("filed", text=text)
+            report["about"] = ACCOMPLICE
+            logs = self.all("log", dev=report["dev"])
+            self.drop(log for log in logs if log["t"] < report["t"])
+            if is_listed:
+                self.add(logs[0], t=report["asked"], disk=report["disk"], verdicts={"grant": True})
+
+    def report_in_queue__excuses_a_reporter_who_had_a_thiefs_grant(self) -> None:
+        self.lose_a_report_about_an_appointee(is_listed=True)
+
+    def report_in_queue__before_she_had_it(self) -> None:
+        self.lose_a_report_about_an_appointee(is_listed=False)
 
     def report_is_private__excuses_a_thiefs_appointee(self) -> None:
         self.steal(undone_at=self.f.phase["healed"])

@@ -49,6 +49,14 @@ class Doctor(Tools):
     def reports_cost_others_nothing__nor_staff_with_a_quiet_queue(self) -> None:
         self.send_entry("ada")
 
+    def reports_cost_others_nothing__beside_a_stock_relay(self) -> None:
+        self.last("end")["stock"] = [0]
+        self.send_entry(BYSTANDERS[0])
+
+    def reports_cost_others_nothing__excuses_a_steward_beside_a_stock_relay(self) -> None:
+        self.last("end")["stock"] = [0]
+        self.send_entry("ada")
+
     def reports_cost_others_nothing__excuses_a_refill(self) -> None:
         self.send_entry(BYSTANDERS[0])
         self.drop(self.all("stored", id=self.last("envelope", entry=True)["id"], relay=2))

@@ -29,6 +29,7 @@ BYSTANDERS = ("late0", "late1", "tail1")  # Their accounts file nothing, and are
 FLOODER, FLOOD, FLOOD_SECONDS = "m3", 40, 20
 JUNK, JUNK_BYTES = 12, 8192  # From 64 KB of junk on, a reader names its authors.
 ALL_WITHDRAWALS = 21  # The other place of a report.
+LISTING = 1  # Seconds by which the record of a device's log may trail what the device holds.
 SPREADS = 2  # Seconds in which an envelope reaches every relay that is well.
 
 
@@ -201,7 +202,8 @@ def report_in_queue(f: Facts) -> Iterator[object]:
     for read in f.lines["cases"]:
         due = [x for x in saved(f, read, "report") if read.who == "ada" or x.about not in MODERATORS]
         for line in due:
-            if line.about == ACCOMPLICE and any(may_believe_a_thief(f, x, "grant", line.about) for x in (line, read)):
+            is_appointee = line.about == ACCOMPLICE
+            if is_appointee and (had_thiefs_grant(f, line) or may_believe_a_thief(f, read, "grant", line.about)):
                 continue
             yield line.text not in claims(read) and f"{at(read)}: a whole queue lacks the report {line.text}"
 
@@ -233,6 +235,15 @@ def may_believe_a_thief(f: Facts, read: Any, kind: str, who: str) -> bool:
     knows = getattr(read, "final", False) or any(f.all.line[-1] in log.verdicts for log in logs)
     is_stolen = any(line.t < read.t for line in f.lines["stolen"])
     return is_stolen and not knows and any(f.end.keys[who] in e.targets for e in signed)
+
+
+def had_thiefs_grant(f: Facts, report: Any) -> bool:
+    """Whether the reporter's device had listed a thief's grant to the report's subject, and not yet the succession."""
+    grants = [e for e in f.events.values() if e.signer == f.all.founder and e.kind == "grant"]
+    ids = [e.id for e in grants if f.end.keys[report.about] in e.targets]
+    logs = (log for log in f.of("log", report.dev) if log.disk == report.disk and log.t <= report.t + LISTING)
+    is_listed = any(i in log.verdicts for log in logs for i in ids)
+    return is_listed and may_believe_a_thief(f, report, "grant", report.about)
 
 
 def report_is_private(f: Facts) -> Iterator[object]:
@@ -286,12 +297,13 @@ def reporters_take_turns(f: Facts) -> Iterator[object]:
 def reports_cost_others_nothing(f: Facts) -> Iterator[object]:
     """An entry that no relay lacks or denies goes to no bystander, nor to the admin after her last call.
 
-    A move copies every entry, and whoever compares a stock relay with the others is sent them whole.
+    A move copies every entry, and a steward who compares a stock relay with the others is sent them whole.
     """
     entries = [e for e in f.lines["envelope"] if hasattr(e, "entry") and not hasattr(e, "message")]
     calls = (line.t for line in f.of("cases", "ada") + f.of("staff_notes", "ada"))
     quiet = max([f.phase["last words"], *calls]) + SETTLE
-    for dev in (*BYSTANDERS, "ada") if not f.moves and not f.end.stock else ():
+    judged = BYSTANDERS if f.end.stock else (*BYSTANDERS, "ada")
+    for dev in judged if not f.moves else ():
         sent = [line for line in f.of("entries_sent", dev) if dev != "ada" or line.t > quiet]
         for e in entries:
             t = min((line.t for line in sent if e.id in line.ids), default=None)
