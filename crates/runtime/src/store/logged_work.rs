@@ -28,6 +28,8 @@ pub(super) struct LoggedWork {
     path: PathBuf,
     length: usize,
     last_number: u64,
+    /// The database has no card yet. The log alone may have even its tables.
+    is_new: bool,
 }
 
 impl LoggedWork {
@@ -39,7 +41,8 @@ impl LoggedWork {
             read => read.map_err(Error::at(&path))?,
         };
         let last_number = state.last_work_commit()?;
-        let mut this = Self { records: BTreeMap::new(), path, length: 0, last_number };
+        let is_new = matches!(state.card(), Ok(None));
+        let mut this = Self { records: BTreeMap::new(), path, length: 0, last_number, is_new };
         let (mut input, mut lost) = (Reader::new(&bytes), Changes::default());
         // What a crash has torn was never reported as queued.
         while let Ok(sealed) = input.read::<Box<[u8]>>()
@@ -73,6 +76,13 @@ impl LoggedWork {
         self.follow(&work);
         // A recovery key must be in no second place.
         if work.has_recovery_secret() || !self.append(state, &work, is_told) {
+            self.empty_log(state);
+        }
+    }
+
+    /// Takes a new community out of the log, since no work can be restored to a database that lacks its card.
+    pub fn secure_card(&mut self, state: &StateDatabase, committed: &Changes) {
+        if committed.card.is_some() && std::mem::take(&mut self.is_new) {
             self.empty_log(state);
         }
     }

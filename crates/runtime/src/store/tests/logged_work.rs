@@ -80,6 +80,21 @@ async fn work_is_safe_from_a_damaged_log_by_the_time_that_it_is_answered() {
     assert_eq!(found.recv().unwrap(), founders_work());
 }
 
+#[tokio::test]
+async fn a_new_community_is_safe_from_a_damaged_log_by_the_time_that_it_is_filed() {
+    let (folder, copy) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut process = Process::open(folder.path());
+    let card = Card::new(FOUNDED.0.clone(), "Harbour".into());
+    let (tell, copied) = channel();
+    let [from, to] = [&folder, &copy].map(|it| it.path().join("state.db"));
+    process.store.state_writer.set_card(card.clone());
+    process.store.state_writer.then(move |_| _ = tell.send(std::fs::copy(from, to)));
+    process.store.commit();
+    copied.recv().unwrap().unwrap();
+    let without_log = StateDatabase::open(copy.path(), FOUNDED.0.community, &identity()).unwrap();
+    assert_eq!(without_log.card().unwrap(), Some(card));
+}
+
 #[test]
 fn damage_to_any_frame_loses_no_work_and_brings_back_none_that_was_done() {
     let folder = tempdir().unwrap();
