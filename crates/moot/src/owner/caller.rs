@@ -75,6 +75,7 @@ impl Caller {
 
 /// If it cannot be printed, the command ends at its next wait. While a short command could still be run again, its guest holds
 /// the text back: until the command acts, settles or ends.
+/// JSON is held at the later stages too, each time until the next stage or the end.
 pub fn print(text: String) {
     match current() {
         Some(caller) => _ = caller.ask(Ask::Print(text)),

@@ -42,7 +42,7 @@ pub struct Guest<'a> {
     pipes: Pipes,
     /// What a short command has written to standard error, and how much of that its earlier runs did.
     notes: (Vec<String>, usize),
-    /// What this run has printed while it could still be run again, and its notes since then.
+    /// What this run has printed while [`Self::holds_output`], and its notes since then.
     held: Vec<Said>,
     is_interrupted: watch::Receiver<bool>,
 }
@@ -311,6 +311,17 @@ impl<'a> Guest<'a> {
         }
     }
 
+    /// Whether the owner's going would have something else printed in place of what the command prints now.
+    fn holds_output(&self) -> bool {
+        self.own.life == Life::Short
+            && match self.stage {
+                Stage::Reading | Stage::Repeatable => true,
+                // JSON is one value, and `cut_off` would add its own. Text tells of each step as it is done.
+                Stage::Acting | Stage::Queued(_) => self.options.json,
+                Stage::Settled(_) => false,
+            }
+    }
+
     /// Prints what was held back. It fails with an exit code.
     fn release(&mut self) -> Result<(), u8> {
         for said in std::mem::take(&mut self.held) {
@@ -339,11 +350,8 @@ impl<'a> Guest<'a> {
 
     /// `read` counts this run's inputs. It fails with an exit code.
     fn answer(&mut self, ask: Ask, read: &mut usize) -> Result<Result<String, String>, u8> {
-        let may_run_again = matches!(self.stage, Stage::Reading | Stage::Repeatable);
         match ask {
-            Ask::Print(text) if may_run_again && self.own.life == Life::Short => {
-                self.held.push(Said::Output(text))
-            }
+            Ask::Print(text) if self.holds_output() => self.held.push(Said::Output(text)),
             Ask::Print(text) => terminal::print(&text)?,
             Ask::Read(input) => {
                 if *read == self.inputs.len() {
@@ -364,5 +372,34 @@ impl<'a> Guest<'a> {
             Ask::Remember => {}
         }
         Ok(Ok(String::new()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    /// Whether a result that is printed at `stage` is held back.
+    fn is_held(flags: &[&str], life: Life, stage: Stage) -> bool {
+        let moot =
+            crate::Moot::parse_from([&["moot", "--home", "unused"], flags, &["status"]].concat());
+        let (credentials, interrupts) = (Credentials::Passphrase(None), watch::channel(false));
+        let mut guest = Guest::new(&moot.options, life, credentials, interrupts.1);
+        for ask in [Ask::Reach(stage), Ask::Print(String::new())] {
+            assert!(guest.answer(ask, &mut 0).is_ok());
+        }
+        !guest.held.is_empty()
+    }
+
+    #[test]
+    fn only_a_short_commands_json_is_held_until_it_settles() {
+        for stage in [Stage::Acting, Stage::Queued(None)] {
+            assert!(is_held(&["--json"], Life::Short, stage.clone()));
+            assert!(!is_held(&[], Life::Short, stage.clone()));
+            assert!(!is_held(&["--json"], Life::Resident, stage));
+        }
+        assert!(!is_held(&["--json"], Life::Short, Stage::Settled(Ending::default())));
     }
 }
