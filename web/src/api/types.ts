@@ -32,7 +32,7 @@ thread: string | null,
 /**
  * Only the posts that are in no thread.
  */
-withoutThreads: boolean | null, } | { "method": "watchUnread", channels: Array<string>, firstOf: Array<Array<string>>, } | { "method": "markSeen", channel: string, post: Cursor, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, 
+withoutThreads: boolean | null, } | { "method": "watchUnread", channels: Array<string>, firstOf: Array<Array<string>> | null, } | { "method": "markSeen", channel: string, post: Cursor, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, 
 /**
  * The root of the thread to post in.
  */

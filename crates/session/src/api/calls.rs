@@ -140,8 +140,7 @@ pub enum ChatCall {
     /// Others may then be missing from `unread`. A connection that never says is given all.
     WatchUnread {
         channels: Vec<Id<ChannelId>>,
-        #[serde(default)]
-        first_of: Vec<Vec<Id<ChannelId>>>,
+        first_of: Option<Vec<Vec<Id<ChannelId>>>>,
     },
     /// A post has been on screen, but not all that came before it. Its mention is read, and the mark stays.
     MarkSeen {
