@@ -3,7 +3,7 @@
 **The question for a machine of 32 idle cores.** With members who run the app, where do the memory and the cores go, and how much of each is the lab's?
 It follows [the runs that failed](the-peak-with-the-app.md#the-last-runs).
 
-All runs were on one virtual machine at a time, with 32 EPYC cores and 64 GB, and on seed 7101. Each was played once. Compare runs only within one generation of processor.
+The first runs were on one virtual machine at a time, with 32 EPYC cores and 64 GB, and on seed 7101. Each was played once. Compare runs only within one generation of processor.
 LTO is link-time optimisation across crates, which releases have. No change was timed alone, so the gains below are shares of a profile.
 
 ## The runs
@@ -21,7 +21,27 @@ LTO is link-time optimisation across crates, which releases have. No change was 
 | The same | `audience-5000` | Zen 5 | Every promise kept. p50 18 ms, p99 172 ms, 22.8 cores, 32 GB. The median second's p99 is 33 ms, and the worst are at rotations and while members return |
 | The same | `audience-10000` | Zen 5 | Every promise kept, and **three limits missed**: p99 1,475 ms, quiet channels 1,442 ms, silence 1.05 s. p50 57 ms, 28.5 cores, 46 GB. Up to 5 s while members return |
 
-**So `audience-5000` holds again, `audience-10000` is too slow, and the whole of Tidewater cannot be played.** a0c9632e played the first at 74 ms on 16.6 cores, on another machine and without the app.
+**So `audience-5000` held in these single runs, though [not when repeated](#side-by-side). `audience-10000` is too slow, and the whole of Tidewater cannot be played.** a0c9632e played the first at 74 ms on 16.6 cores, on another machine and without the app.
+
+## Side by side
+
+a0c9632e and 60d1ce95 took turns on one benchmark machine of 32 cores (EPYC, 128 GB), in the order shown. Both were release builds with LTO, played by `scripts/bench target/release NAME`.
+Only 60d1ce95's members run the app, so this compares two labs as well as two products. A run counts as spoiled if its cores waited for the host for over 100 s in all.
+Silence, adoption, returns and joins are p99s. Memory is the largest client's.
+
+### `audience-5000`
+
+| Build | p50, ms | p99, ms | Quiet channels' p99, ms | Silence, s | Adoption, s | Returns, s | Joins, s | Memory, MB | Cores | Waited for the host, s | Limits missed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a0c9632e | 17 | 143 | 150 | 0.95 | 0.25 | 2.9 | 4.2 | 34 | 18.8 | 23 | None |
+| 60d1ce95 | 123 | 2,916 | 2,884 | 1.44 | 0.76 | 10.8 | 16.8 | 86 | 26.2 | 19 | p99, quiet channels, silence |
+| a0c9632e | 17 | 98 | 97 | 0.95 | 0.35 | 2.7 | 3.8 | 41 | 17.8 | 3 | None |
+| 60d1ce95 | 29 | 1,507 | 1,442 | 1.18 | 0.58 | 10.4 | 9.9 | 87 | 25.2 | 5 | The same three |
+| a0c9632e | 16 | 78 | 83 | 0.95 | 0.18 | 2.6 | 4.0 | 35 | 16.8 | 2 | None |
+| 60d1ce95 | 33 | 1,688 | 1,458 | 1.18 | 0.24 | 7.3 | 11.9 | 80 | 25.3 | 4 | The same three |
+
+Every run kept every promise, and none was spoiled. **60d1ce95 misses three limits on this machine: its median p99 is 1,688 ms, against a0c9632e's 98.**
+The 172 ms above came from an earlier build on another machine. These runs do not tell which of the two made the difference.
 
 ## Idle members were no longer idle
 
