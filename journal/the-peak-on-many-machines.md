@@ -16,7 +16,7 @@ The client then changed once more, so the first question is put to bdc7afd7 too.
 
 ## The runs
 
-These are all that were started, each once, on the scenario's own seed. The scripts were first rehearsed on one machine with 160 members.
+There are [later runs](the-app-on-many-machines.md). These are all that were started then, each once, on the scenario's own seed. The scripts were first rehearsed on one machine with 160 members.
 The machines were VMs, new for each run, and in runs 5, 8 and 9 some had older processors. Their hosts withheld up to half of some machines' processor time.
 Traffic went through a user-space tunnel, one thread on each, with an MTU of 60,000. So two runs differ by more than their code.
 
@@ -28,9 +28,9 @@ Traffic went through a user-space tunnel, one thread on each, with an MTU of 60,
 | 4 | `town-hall` | As in 2, but brokers 6 × 4, workers 64 × 4 | a4bfe6a9, appending in batches | All held | 122, 344, 446 | **Failed** on the p99 |
 | 5 | `town-hall` | Liars 12 × 5, honest 40 × 3, brokers 18 × 3, workers 64 × 4 | The same | All held | 65, 186, 1,573 | **Failed**: we started the workers too soon |
 | 6 | Tidewater | As in 1 | fd9e105c | All held | 23, 299, 1,229 | **Failed** on the p99, and missed both goals |
-| 7 | `town-hall` | As in 5 | fd9e105c | All held | 58, 162, 471 | Passed. [The report](../results/town-hall.json) |
+| 7 | `town-hall` | As in 5 | fd9e105c | All held | 58, 162, 471 | Passed. Its report is `results/town-hall.json` at 5e543b9f |
 | 8 | Tidewater | As in 1 | fd9e105c, with the relay of 0b33b0e7 | All held | 28, 844, 1,704 | **Failed** two limits |
-| 9 | Tidewater | As in 1 | bdc7afd7 | All held | 27, 541, 1,425 | **Failed** two limits, and missed both goals. [The report](../results/many-machines.json) |
+| 9 | Tidewater | As in 1 | bdc7afd7 | All held | 27, 541, 1,425 | **Failed** two limits, and missed both goals. Its report is `results/many-machines.json` at 5e543b9f |
 
 In Tidewater nobody shared anything, and relay 3 was without power from 200 to 260 s. In `town-hall` the times are those of the 851 members who share nothing.
 Over all members, its p99 was 1,999, 418, 303 and 193 ms.
