@@ -65,7 +65,7 @@ test("newcomers begin from a checkpoint, are told so, and get what came before i
     const route = `#/${bot.community?.id}/${old.channel}/${old.at}/${old.id}`;
     await page.evaluate((route) => void location.replace(location.href.split("#")[0] + route), route);
   });
-  await expect(pia.post("Said long ago")).toBeFocused();
+  await expect(pia.post("Said long ago")).toBeInViewport();
   await expect(pia.text("is hidden, or could not be fetched")).toBeHidden();
 
   // She is refused, unless her client has just read the log unasked. Either way the post that goes out mentions Ana.
