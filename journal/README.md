@@ -119,6 +119,7 @@ What the manual leaves out is in [the workings](workings.md), [client policy in 
 - [Attacks on the fixes on a device](attacks-on-the-fixes-on-a-device.md)
 - [Attacks on the last fixes](attacks-on-the-last-fixes.md)
 - Attacks [on checkpoints](attacks-on-checkpoints.md), and [on lanes, copies and reports](attacks-on-lanes-copies-and-reports.md)
+- [Attacks on marks, dozing and returns](attacks-on-marks-dozing-and-returns.md)
 - [A review of the last changes](reviewing-the-last-changes.md)
 - [Changed tests, and who checked them](changed-tests.md)
 - [The changed checks of the black box](changed-checks-of-the-black-box.md)

@@ -817,3 +817,9 @@ By someone who wrote none of it, and by reading alone. [The attacks](attacks-on-
 | Bans and a rotation may add one round trip, and might add two and four. A start may cost twice as much with age, not 2.5 times. Format 1 is played too. Filters get more odd text. `start_unread` is gone | Stricter | |
 | Two tests also withhold the pieces on her path. `idle`, `moves`, `vouching`, `file_notes`, the reports' helpers, the pagers and every `WatchUnread` | As strict | They assert the same |
 | The protocol's vectors are in a JSON file | As strict | Each group is still computed and compared, and all 67 long hex values of the old pages are in it |
+
+One more changed after the last review, and nobody else has read it.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `checkpoints.spec` asks that a linked earlier post is on screen, and asked that it has the focus | **Weaker, after it failed** | [The fault](bugs/newcomers-first-post-is-not-pushed.md#what-else-that-run-showed) is listed as `early-link-takes-no-focus` |

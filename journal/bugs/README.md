@@ -743,3 +743,4 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Five limits that the threat model only described](limits-on-staff-keys-and-invites.md)
 - [A relay's limit held sends with no explanation](stock-limits-are-not-read.md)
 - [A stall between two readings of the clock hung a build with overflow checks](stall-between-clock-readings.md)
+- [A newcomer's first post was not pushed](newcomers-first-post-is-not-pushed.md)
