@@ -62,6 +62,53 @@ Of the new checks, those of checkpoints, the saved fold, shared sockets, newcome
 | 16032 | Starved, and was not set up in time |
 | The outside checker's 9430 and 9431 | Both held |
 
+## On the final code
+
+A release build of b6c2b1b3 without LTO played ten new seeds of each kind, all at once and beside other tests, at a load average of up to 130. Each was played once.
+A second model that wrote none of the product traced the failures from the records and the code. It replayed nothing, and changed no check.
+
+**16 of the 20 held. No failure is a leak or a loss, and no read lacked a message that it should have shown.** One is a small wrong answer: a mention that was announced twice.
+
+| Check under load | Seconds in which no deadline was judged | Result | The outside checker's load | Result |
+| --- | --- | --- | --- | --- |
+| 17000 | 30 | **Broke** `reports_cost_others_nothing` | 9500 | Held |
+| 17001 | 13 | Held | 9501 | Held |
+| 17002 | 49 | **Broke** `prompt_read`, `direct_whole_read` | 9502 | **Broke** `M2 L9 once mention` |
+| 17003 | 10 | Held | 9503 | Held |
+| 17004 | 30 | Held | 9504 | Held |
+| 17005 | 20 | **Broke** `sends_complete` | 9505 | Held |
+| 17006 | 13 | Held | 9506 | Held |
+| 17007 | 38 | Held | 9507 | Held |
+| 17008 | 40 | Held | 9508 | Held |
+| 17009 | 27 | Held | 9509 | Held |
+
+Of the checks under load, 13 had no case, among them `loss_is_told`, `hostile_staff_ousted`, `former_staff_powerless` and the four of a cluster.
+
+### A mention is announced again after a restart
+
+**The product's fault, in 1 of 60 mentions of 9502.** A post named fay, and so did its two edits. Her app fetched it after the first edit, and pushed `mention` at 0 s. It was stopped at 43 s, and pushed the same post again as it started at 48.5 s.
+
+The likely cause is from reading alone. If the edit is stored before its post, it counts as one that adds a mention. `news` in `store/message_writer.rs` sets `adds_mention` only on new posts that are not live, so the push need not advance `NotifiedOfEdits`. At the next start, `owe_notices` takes the edit for untold. The record does not show which was stored first.
+
+### Two relays down after a wipe
+
+**A false alarm of the product's, in 17002.** Relay 1 was wiped at 52 s, and relays 3 and 5 were down from 118 to 135 s. Reads in that time exited with 4, and said that two relays had not answered. Several members saw it, and the check judged one of them.
+
+The apps' pages give firm `unread` gaps that end at 55 s, just after the wipe. So the wiped relay still did not count for earlier dates, and with the two it made three that could have saved a message. That errs on the safe side, but it was over a minute after the wipe, and the warning does not name it. Why no refill or tally had settled those dates is not traced. Three relays lied until 104 s. A read at 136 s was whole.
+
+### A refill fetches a new report
+
+**A wasted download, in 17000.** Relays 6 and 5 were wiped at 34 and 37 s, and late1, an ordinary member, was refilling relay 5: it acknowledged over 300 of other people's envelopes to her. In those seconds she was sent ten other entries of reports, which the check excuses, and at 50.4 s one that was a second old, three times. All eight relays had stored it 0.9 s before.
+
+Most likely she compared listings from either side of its arrival. It is sealed to the staff, and `report_is_private` held.
+
+### Two faults of the check
+
+| Seed | Broke | What happened |
+| --- | --- | --- |
+| 17002 | `direct_whole_read` | The message that the read lacked had been deleted by its author, and both members' stores show it as deleted. The author's `delete` call began at 60.9 s, and the app was stopped at 63.7 s before the call gave a result. The check notes a deletion only from a result. The 11 messages "under keys that you were not given" are probably the stranger's junk: the read has all 18 others |
+| 17005 | `sends_complete` | A moderator queued 13 messages and two bans while she was cut off or catching up, and a thief with the owner's key banned her meanwhile. When she was back, all 13 were reported as "held until you resume or cancel it", and her commands warned of them. That fits `hold_behind`, which keeps words from someone whose removal has failed, though the record lacks the outbox's reason. The check knows no held state, and never resumes |
+
 ## Noticed, and no broken promise
 
 - On a new device that began from a checkpoint, `moot read` exits with 4 until its member runs `moot verify`. It could verify by itself, as `moot log` does.
