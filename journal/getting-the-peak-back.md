@@ -21,7 +21,7 @@ LTO is link-time optimisation across crates, which releases have. No change was 
 | The same | `audience-5000` | Zen 5 | Every promise kept. p50 18 ms, p99 172 ms, 22.8 cores, 32 GB. The median second's p99 is 33 ms, and the worst are at rotations and while members return |
 | The same | `audience-10000` | Zen 5 | Every promise kept, and **three limits missed**: p99 1,475 ms, quiet channels 1,442 ms, silence 1.05 s. p50 57 ms, 28.5 cores, 46 GB. Up to 5 s while members return |
 
-**So `audience-5000` held in these single runs, though [not when repeated](#side-by-side). `audience-10000` is too slow, and the whole of Tidewater cannot be played.** a0c9632e played the first at 74 ms on 16.6 cores, on another machine and without the app.
+**So `audience-5000` held in these single runs, though [not when repeated](#side-by-side). `audience-10000` was too slow, and broke promises when repeated. The whole of Tidewater cannot be played.** a0c9632e played the first at 74 ms on 16.6 cores, on another machine and without the app.
 
 ## Side by side
 
@@ -42,6 +42,22 @@ Silence, adoption, returns and joins are p99s. Memory is the largest client's.
 
 Every run kept every promise, and none was spoiled. **60d1ce95 misses three limits on this machine: its median p99 is 1,688 ms, against a0c9632e's 98.**
 The 172 ms above came from an earlier build on another machine. These runs do not tell which of the two made the difference.
+
+### `audience-10000`
+
+This was a fresh machine of the same kind. A p99 is infinite if over 1% of what it times never happened.
+
+| Build | p50, ms | p99, ms | Silence, s | Adoption, s | Returns, s | Joins, s | Memory, MB | Cores | Waited for the host, s | Limits missed | Promises broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a0c9632e | 1,294 | 30,933 | 23.1 | 6.9 | 46.3 | 61.6 | 35 | 27.7 | 302, **spoiled** | 5 | `delivery` 21,994, `adoption` 13,269, `convergence` 1,090 |
+| 60d1ce95 | 4,325 | Infinite | 75.5 | 51.9 | 67.1 | Infinite | 78 | 28.4 | 332, **spoiled** | 7 | `delivery` 15,918,670, `adoption` 17,028, `convergence` 15,592, `sends_complete` 9,844, `bans_batch` 8 |
+| a0c9632e | 207 | 23,331 | 28.3 | 15.2 | 50.1 | 49.6 | 38 | 25.8 | 322, **spoiled** | 5 | `delivery` 16,235, `adoption` 15,058, `convergence` 6,429 |
+| 60d1ce95 | 1,901 | Infinite | 37.7 | 5.4 | 56.1 | Infinite | 79 | 30.1 | 52 | 5 | `delivery` 4,505,291, `adoption` 48,392, `convergence` 14,137, `sends_complete` 1,510 |
+| a0c9632e | 19 | 385 | 0.95 | 0.56 | 5.2 | 2.6 | 32 | 22.6 | 147, **spoiled** | 2 | None |
+| 60d1ce95 | 1,458 | Infinite | 37.7 | 7.1 | 59.1 | Infinite | 74 | 30.4 | 20 | 6 | `delivery` 1,864,582, `adoption` 74,386, `convergence` 13,606, `sends_complete` 1,429, `bans_batch` 6 |
+
+**60d1ce95 overloads this machine and breaks promises, in its two unspoiled runs too.** In its first two runs, the insider who spams never got to attack.
+All three of a0c9632e's runs were spoiled, so they give no figure to compare with.
 
 ## Idle members were no longer idle
 
