@@ -207,6 +207,7 @@ Release builds without link-time optimisation, with counters added. Single runs 
 | The same, with idle members' threads at normal priority | A first draft | **`adoption` 3,289, `delivery` 3.5 million**, and others | |
 | The same, with readers' too | A first draft | **`adoption` 4,421, `delivery` 4.6 million**, and others | |
 | `shortage` | A first draft | **`adoption` 5,727, `convergence` 2,417, `delivery` 707,000** | It used to pass, and is not excused. There is no run of "before" to compare |
+| `shortage`, alone on twelve cores of an idle machine | b6c2b1b3 | None | It missed two limits: the p99 was 1,589 ms, and it had not recovered by the end |
 
 These were played with both changes and link-time optimisation, only to see that they run. Their eight cores were shared with builds, at a load of 150 to 440, so the times say little. `surge` was stopped a minute in, and has no result.
 
