@@ -146,7 +146,7 @@ impl Client {
         if let Accepted::Message(id) = accepted
             && let Some(item) = self.queue.get(id.into())
         {
-            self.cancel_replaced(item.subject(), item.place - 1)?;
+            self.cancel_replaced(item.subject(), item.place.saturating_sub(1))?;
         }
         Ok(accepted)
     }

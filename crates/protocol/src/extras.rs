@@ -38,7 +38,7 @@ impl Extras {
 
 impl Codec for Extras {
     fn encode(&self, out: &mut Vec<u8>) {
-        (u64::from(!self.seen.is_empty()) + self.later.len() as u64).encode(out);
+        u64::from(!self.seen.is_empty()).saturating_add(self.later.len() as u64).encode(out);
         if !self.seen.is_empty() {
             (SEEN, size_of_val(&self.seen[..]) as u64).encode(out);
             self.seen.iter().for_each(|post| post.encode(out));

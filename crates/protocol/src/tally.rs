@@ -103,7 +103,12 @@ impl Tally {
             if let Some(first) = from.filter(|&first| first < second)
                 && (held.len() >= TALLY_IDS || held.len() + ids.len() > MAX_TALLY_IDS)
             {
-                parts.push(part(first, second - 1, &std::mem::take(&mut held), &self.read));
+                parts.push(part(
+                    first,
+                    second.saturating_sub(1),
+                    &std::mem::take(&mut held),
+                    &self.read,
+                ));
                 from = Some(second);
             }
             if ids.len() > MAX_TALLY_IDS {
@@ -120,7 +125,7 @@ impl Tally {
 
     /// Which of [`TALLY_LENGTHS_S`] is the first to hold its span.
     fn length(&self) -> usize {
-        TALLY_LENGTHS_S.partition_point(|&most| most < self.until - self.from)
+        TALLY_LENGTHS_S.partition_point(|&most| most < self.until.saturating_sub(self.from))
     }
 }
 
@@ -129,7 +134,11 @@ impl Codec for Tally {
         (self.channel, (self.from, self.until)).encode(out);
         self.read.encode(out);
         let earlier = [self.from].into_iter().chain(self.ids.iter().map(|&(second, _)| second));
-        let steps = self.ids.iter().zip(earlier).map(|(&(second, id), last)| (second - last, id));
+        let steps = self
+            .ids
+            .iter()
+            .zip(earlier)
+            .map(|(&(second, id), last)| (second.saturating_sub(last), id));
         Vec::from_iter(steps).encode(out);
         self.kept_s.encode(out);
     }

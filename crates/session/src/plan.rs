@@ -132,7 +132,7 @@ pub fn staff(
             set(Field::Timeout(member.0), Setting::Number(0))
         }
         StaffCall::Timeout { member, seconds } => {
-            set(Field::Timeout(member.0), Setting::Number(now_s + u64::from(seconds)))
+            set(Field::Timeout(member.0), Setting::Number(now_s.saturating_add(u64::from(seconds))))
         }
         StaffCall::Pin { channel, post, at, on } => {
             pin(view, channel.0, post.0, on.then_some(at / 1000))?

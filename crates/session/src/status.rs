@@ -273,7 +273,7 @@ pub fn out_of_date(status: &Status) -> Option<String> {
 
 /// How far a long copy has come, as in "copying the history to wss://a.example: 40% of about 900,000 events, 2 minutes left".
 pub fn copying(Copying { relays, done, total, sent, seconds_left }: &Copying) -> String {
-    let doing = match sent * SENT_WHEN_COPYING >= *done {
+    let doing = match sent.saturating_mul(SENT_WHEN_COPYING) >= *done {
         true => "copying the history to",
         false => "checking the history on",
     };
@@ -284,9 +284,10 @@ pub fn copying(Copying { relays, done, total, sent, seconds_left }: &Copying) ->
         Some(seconds) => format!(", {} hours left", seconds.div_ceil(3_600)),
     };
     // It is not over while it is shown.
-    let percent = (done * 100 / total.max(&1)).min(99);
+    let percent = done.saturating_mul(100).checked_div(*total).unwrap_or(0).min(99);
     let step = 10_u64.pow(total.max(&1).ilog10().saturating_sub(1));
-    let about = ((total + step / 2) / step * step).to_string();
+    let least = total.saturating_sub(step.saturating_sub(1) / 2);
+    let about = least.checked_next_multiple_of(step).unwrap_or(least).to_string();
     let groups = about.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy);
     let about = Vec::from_iter(groups).join(",");
     format!("{doing} {}: {percent}% of about {about} events{left}", relays.join(", "))

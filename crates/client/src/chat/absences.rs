@@ -178,7 +178,8 @@ impl Absences {
                 );
             }
             let covered = earlier.get(&channel).copied().unwrap_or(began);
-            if covered < listening_since || covered + TRACED_SILENCE.as_secs() < heard {
+            if covered < listening_since || covered.saturating_add(TRACED_SILENCE.as_secs()) < heard
+            {
                 missed.insert(channel, covered);
             }
             self.covered.insert(channel, covered.max(heard));

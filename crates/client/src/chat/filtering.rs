@@ -58,7 +58,7 @@ impl Filtering {
             Way::Backlog | Way::History => Lane::Fetched,
         };
         let is_direct = fold.conversations.contains(content.channel);
-        let by_its_clock = at + CLOCK_TOLERANCE_MS / 1000;
+        let by_its_clock = at.saturating_add(CLOCK_TOLERANCE_MS / 1000);
         let by_itself = filters.mark(case.authority, content, (by_its_clock, set_by));
         let mark = by_itself.or_else(|| {
             (!is_direct).then(|| self.count((author, lane), &posting, (&filters, set_by)))?
@@ -91,7 +91,7 @@ impl Filtering {
                 Suspect { author, post, sent_ms, written_ms, links, text, channel, is_filtered };
             core.io.notify(Notice::Suspect(suspect));
         }
-        Some((mark?, is_only_late.then_some(case.now + READERS_PACE_WINDOW_S)))
+        Some((mark?, is_only_late.then_some(case.now.saturating_add(READERS_PACE_WINDOW_S))))
     }
 
     fn count(

@@ -58,7 +58,7 @@ impl Lost {
                 matches!(
                     event.action(),
                     Action::Admit { .. } | Action::Grant { .. } | Action::Succeed { .. }
-                ) && event.at() <= dropped + CLOCK_TOLERANCE_MS / 1000
+                ) && event.at() <= dropped.saturating_add(CLOCK_TOLERANCE_MS / 1000)
                     && fold.authority.event_rank(event.id()).is_some()
             })
         };

@@ -160,7 +160,8 @@ fn is_over(mut things: SmallVec<[(u64, u64); 32]>, most: usize, at: u64, window:
     things.sort_unstable();
     let latest = things.iter().map(|&(_, second)| second).fold(at, u64::max);
     (at..=latest).any(|end| {
-        let is_within = |&(_, second): &(u64, u64)| second <= end && end - second < window;
+        let is_within =
+            |&(_, second): &(u64, u64)| second <= end && end.saturating_sub(second) < window;
         things.chunk_by(|a, b| a.0 == b.0).filter(|same| same.iter().any(is_within)).count() > most
     })
 }

@@ -48,14 +48,15 @@ impl Turns {
         let Some(seconds) = interval_s(case) else { return Ok(()) };
         let &Message { ref content, sent_ms, .. } = case.message;
         let (&Content { channel, author, .. }, sent) = (content, sent_ms / 1000);
-        let turn = Turn { channel, author, interval: dated(case) / seconds, late: case.at > sent };
+        let interval = |second: u64| second.checked_div(seconds).unwrap_or(second);
+        let turn = Turn { channel, author, interval: interval(dated(case)), late: case.at > sent };
         if self.claim(turn, case.message) {
             return Ok(());
         }
-        let as_dated = Turn { interval: sent / seconds, late: false, ..turn };
+        let as_dated = Turn { interval: interval(sent), late: false, ..turn };
         let was_free = rules::slow_mode(case.authority, content, sent).is_none();
         let is_only_late = turn.late && (was_free || self.claim(as_dated, case.message));
-        let next = (turn.interval + 1).saturating_mul(seconds);
+        let next = turn.interval.saturating_add(1).saturating_mul(seconds);
         Err(Excess {
             next_turn: is_only_late.then(|| next.saturating_add(CHAT_LIFETIME.as_secs())),
         })
@@ -78,7 +79,7 @@ impl Turns {
 }
 
 fn dated(case: &Case<'_>) -> u64 {
-    case.at.min(case.now + CHAT_LIFETIME.as_secs())
+    case.at.min(case.now.saturating_add(CHAT_LIFETIME.as_secs()))
 }
 
 /// The length of the interval whose turn a post needs. It needs none if its author may not have been bound yet, since dating a

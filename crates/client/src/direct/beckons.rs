@@ -57,7 +57,7 @@ impl Beckons {
         else {
             return false;
         };
-        self.times += u64::from(self.own != Some(event.id));
+        self.times = self.times.saturating_add(u64::from(self.own != Some(event.id)));
         if named_ms > self.named_ms {
             self.named_ms = named_ms;
             core.io.put(Key::Beckoned, &named_ms);

@@ -108,7 +108,8 @@ impl Choices {
             return false;
         }
         let silent = core.net.all() - core.net.hearing(Topic::Mentions);
-        let missed = known + 1..self.came.unwrap_or(u64::MAX).saturating_add(MARK_SLACK_S);
+        let missed =
+            known.saturating_add(1)..self.came.unwrap_or(u64::MAX).saturating_add(MARK_SLACK_S);
         if short_lists(core, fold)
             .any(|it| missed.contains(&it.closed_s) && could_save(core, it, silent))
         {

@@ -469,7 +469,7 @@ impl Direct {
             let known = carried.max(departures.spared(&fold.authority, wiped, core.key()));
             let moves = |after| departures.lists_since(after).count();
             moves(known.max(self.own_past.salvaged_until)) > moves(came)
-                || (known + 1..=came).contains(&wiped)
+                || (known.saturating_add(1)..=came).contains(&wiped)
         };
         let lacks_choices =
             are_left_behind || self.choices.are_read() && self.choices.may_be_hidden(core, fold);

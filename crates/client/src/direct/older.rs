@@ -46,7 +46,8 @@ pub struct Older {
 impl Older {
     /// Gives a number for [`Self::take`].
     pub fn begin(&mut self, core: &mut Core, before: Option<u64>) -> u64 {
-        let before = before.unwrap_or(u64::MAX).min(core.io.latest_date_ms() / 1000 + 1);
+        let before =
+            before.unwrap_or(u64::MAX).min((core.io.latest_date_ms() / 1000).saturating_add(1));
         if self.listings.len() >= OLDER_LISTINGS
             && let Some((_, Listing { search: Some(search), .. })) = self.listings.pop_first()
         {
@@ -54,7 +55,7 @@ impl Older {
         }
         let (search, senders, page) = Default::default();
         let until = before.saturating_sub(1);
-        self.begun += 1;
+        self.begun = self.begun.saturating_add(1);
         self.listings.insert(self.begun, Listing { before, until, search, senders, page });
         core.io.raise(Change::Progress(Part::Direct));
         self.begun
@@ -96,7 +97,9 @@ impl Listing {
             self.search = None;
             let page = self.page_of(core, fold, found);
             match page.next {
-                Some(next) if page.senders.is_empty() && !page.is_partial => self.until = next - 1,
+                Some(next) if page.senders.is_empty() && !page.is_partial => {
+                    self.until = next.saturating_sub(1)
+                }
                 _ => return Some(page),
             }
         }

@@ -113,7 +113,7 @@ impl Table {
         let Some(entry) = fold.conversations.get(channel) else { return };
         let (state, dates) = (entry.state(), self.posts_ms.entry(channel).or_default());
         if dates.is_empty() && state == ConversationState::Request {
-            dates.insert(entry.closed_ms() + 1);
+            dates.insert(entry.closed_ms().saturating_add(1));
         }
         dates.insert(post_ms);
         dates.retain(|&ms| ms > entry.closed_ms());
@@ -262,7 +262,7 @@ impl Table {
         undecided.sort_unstable();
         undecided.truncate(undecided.len().saturating_sub(CONVERSATION_REQUESTS));
         let wanted = undecided.iter().filter(|&&(is_member, ..)| is_member);
-        self.drops += wanted.clone().count() as u64;
+        self.drops = self.drops.saturating_add(wanted.clone().count() as u64);
         if let Some(from) = wanted.map(|&(.., used_ms, _)| used_ms / 1000).min()
             && fold.conversations.dropped_from.is_none_or(|known| from < known)
         {

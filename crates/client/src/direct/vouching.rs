@@ -114,7 +114,7 @@ impl Vouching {
                 continue;
             }
             let has_until = if is_kept { past.vouched_until.max(past.salvaged_until) } else { 0 };
-            let lacks_earlier = (has_until + 1..=came).contains(&wiped)
+            let lacks_earlier = (has_until.saturating_add(1)..=came).contains(&wiped)
                 || departures.lists_since(has_until).count() > departures.lists_since(came).count();
             let own = if lacks_earlier { came } else { 0 };
             // A device that has all of the conversation speaks for the other too, who may never be back.

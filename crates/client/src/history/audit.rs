@@ -139,7 +139,7 @@ impl Audit {
             by_end.entry(Some(end).filter(|&end| end < now)).or_default().push(tag);
         }
         for (end, tags) in by_end {
-            let later = Asked { since: until + 1, until: end, ..asked };
+            let later = Asked { since: until.saturating_add(1), until: end, ..asked };
             let search = self.search(core, fold, keys, tags, later).sample(TALLIES_PAGE as u32);
             self.later.push(core.net.search(search, &core.io));
         }

@@ -100,7 +100,7 @@ impl PieceStore {
         self.cache.insert(Some(pusher).filter(|_| !needed), piece);
         self.last_used = Some(core.io.now);
         core.io.agenda.set_for(Part::Pieces, core.io.now + PIECES_LINGER);
-        self.version += 1;
+        self.version = self.version.saturating_add(1);
         if needed {
             self.progress = core.io.now;
             core.io.raise(Change::Keys);
@@ -153,7 +153,7 @@ impl PieceStore {
                     renewed: false,
                     denied: need.denied | answered,
                 };
-                self.version += 1;
+                self.version = self.version.saturating_add(1);
                 core.io.raise(Change::Keys);
             }
         }
@@ -161,7 +161,7 @@ impl PieceStore {
             // Whoever still needs something says so again.
             self.needs.clear();
             self.cache.shrink_to(PIECES_KEPT);
-            self.version += 1;
+            self.version = self.version.saturating_add(1);
             core.io.raise(Change::Keys);
         }
         if self.needs.is_empty() || core.net.open().is_empty() {

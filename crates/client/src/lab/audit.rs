@@ -25,7 +25,8 @@ impl Client {
     }
 
     pub(crate) fn audit(&mut self, part: Part, was_woken: bool) {
-        self.audit.turns[part as usize] += u64::from(was_woken);
+        self.audit.turns[part as usize] =
+            self.audit.turns[part as usize].saturating_add(u64::from(was_woken));
         let has_another_pass = |woken: Parts| woken != woken.after(part);
         if was_woken || !self.audit.runs_sleepers || has_another_pass(self.core.io.agenda.woken()) {
             return;

@@ -198,7 +198,10 @@ pub fn bar_to_beginning(
     let mut restrictions = rules::restrictions_on(authority, member, ChannelId([0; _]), Act::React);
     restrictions.find(|each| each.period.contains(&now)).map(|each| each.refusal).or_else(|| {
         let until = filters::waits_to_write(authority, member, peer);
-        (now < until).then(|| Refusal::Newcomer { until, left: filters::in_words(until - now) })
+        (now < until).then(|| Refusal::Newcomer {
+            until,
+            left: filters::in_words(until.saturating_sub(now)),
+        })
     })
 }
 

@@ -270,7 +270,7 @@ fn store(
         && listed_at < Some(says_began)
         && was_in_use(core, authority, id, says_began)
         // We may have seen a stock relay empty a little later than the staff who recorded that.
-        && (core.net.with_feeds().contains(id) || says_began > last + RESUME_SLACK_S)
+        && (core.net.with_feeds().contains(id) || says_began > last.saturating_add(RESUME_SLACK_S))
     {
         // A copy of a folder may be whole. Before the switch of format no tally shows that, so it is believed.
         let is_earlier = format::switch(authority).is_none_or(|switch| says_began < switch.at());
@@ -292,7 +292,9 @@ fn descent(mut resets: Vec<Reset>) -> Relay {
     let Some(Reset { began, restored_before }) = resets.pop() else { return Relay::default() };
     let mut relay = Relay { began, restored_before, ..Relay::default() };
     for earlier in resets.into_iter().rev().filter(|earlier| earlier.began < began) {
-        if relay.restored_before == 0 || earlier.began > relay.restored_before + MARK_SLACK_S {
+        if relay.restored_before == 0
+            || earlier.began > relay.restored_before.saturating_add(MARK_SLACK_S)
+        {
             continue;
         } else if earlier.restored_before == 0 {
             relay.wiped = earlier.began;

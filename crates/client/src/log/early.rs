@@ -41,7 +41,7 @@ impl Early {
         };
         let (bytes, rotations) = weigh(&received);
         (self.bytes, self.rotations) = (self.bytes + bytes, self.rotations + rotations);
-        self.count += 1;
+        self.count = self.count.saturating_add(1);
         self.lacked.entry(parent).or_default().push(self.count);
         self.events.insert(self.count, (now, received));
         None

@@ -65,7 +65,7 @@ impl Limit {
     /// What a value in the log stands for.
     pub fn read(self, value: &Value) -> u64 {
         match (value, self) {
-            (&Value::Number(stored @ 1..), _) => self.most().min(stored - 1),
+            (&Value::Number(stored @ 1..), _) => self.most().min(stored.saturating_sub(1)),
             (_, Self::Mentions) => DEFAULT_MENTIONS,
             (_, Self::Repeats) => DEFAULT_REPEATS,
             _ => 0,

@@ -355,7 +355,7 @@ pub(crate) fn next_number(authority: &Authority, unix_ms: u64) -> u64 {
         Some(&Action::Succeed { number, .. }) => number,
         _ => 0,
     };
-    let count = (last / DATES + 1).saturating_mul(DATES);
+    let count = (last / DATES).saturating_add(1).saturating_mul(DATES);
     count.saturating_add(unix_ms % DATES)
 }
 

@@ -35,7 +35,7 @@ impl Retraction {
 
     /// Whether a steward may not have had it in this Unix second.
     fn may_have_crossed(&self, second: u64) -> bool {
-        self.saved_at.is_none_or(|saved| second <= saved + RESUME_SLACK_S)
+        self.saved_at.is_none_or(|saved| second <= saved.saturating_add(RESUME_SLACK_S))
     }
 
     /// What undoes that, if it was a steward's answer to the request, given before the retraction could arrive. It is dated just

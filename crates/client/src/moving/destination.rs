@@ -32,7 +32,7 @@ impl Destination {
     pub fn unreached(&self, view: &View) -> Option<Vec<String>> {
         let (list, lists) =
             (view.relay_list(), RelayList::history(view.authority()).count() as u64);
-        let is_ours = lists <= self.lists + LISTS_OF_A_MOVE
+        let is_ours = lists <= self.lists.saturating_add(LISTS_OF_A_MOVE)
             && self.relays.iter().all(|url| list.listed.contains(url))
             && list.listed.iter().all(|url| self.relays.contains(url) || self.from.contains(url));
         let is_left = |url: &String| list.listed.contains(url) || list.former.contains(url);

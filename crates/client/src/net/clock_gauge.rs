@@ -46,13 +46,13 @@ impl Bisection {
             Some(offered);
         let stride = offered.abs().saturating_mul(GAUGE_GROWTH).max(GAUGE_FIRST_STRIDE_S);
         match (self.too_old, self.new_enough) {
-            (Some(old), Some(new)) if new - old <= 1 => {
-                Err(self.has_been_taken.then_some(new + EPHEMERAL_LIFETIME_S))
+            (Some(old), Some(new)) if new.saturating_sub(old) <= 1 => {
+                Err(self.has_been_taken.then_some(new.saturating_add(EPHEMERAL_LIFETIME_S)))
             }
             (Some(old), Some(new)) => Ok(old.midpoint(new)),
             _ if stride > GAUGE_RANGE_S => Err(None),
-            (Some(_), None) => Ok(offered + stride),
-            (None, _) => Ok(offered - stride),
+            (Some(_), None) => Ok(offered.saturating_add(stride)),
+            (None, _) => Ok(offered.saturating_sub(stride)),
         }
     }
 }
@@ -101,7 +101,7 @@ impl Net {
             Ok(offset_s) => {
                 relay.gauge = Some(Gauge { offset_s, offer: None, heard: io.now, ..gauge })
             }
-            Err(clock_s) => relay.gauged_ms = clock_s.map(|seconds| seconds * 1000),
+            Err(clock_s) => relay.gauged_ms = clock_s.map(|seconds| seconds.saturating_mul(1000)),
         }
         self.raise(Change::Relays);
     }

@@ -96,9 +96,9 @@ impl SlowMode {
         let others_ms = channel.heard.iter().rfind(is_another).map(|&(ms, _)| ms);
         let until = own_ms.max(others_ms).map(|ms| ms.saturating_add(seconds.saturating_mul(1000)));
         match (until.and_then(|until| until.checked_sub(core.io.unix_ms())), channel.look) {
-            (Some(wait), _) => {
-                core.io.wake_at(core.io.now + Duration::from_millis(wait + 1).min(ATTENTIVE))
-            }
+            (Some(wait), _) => core.io.wake_at(
+                core.io.now + Duration::from_millis(wait.saturating_add(1)).min(ATTENTIVE),
+            ),
             (None, Look::Done { ended }) if core.io.now <= ended + OWN_POSTS_FRESH => {
                 return None;
             }
@@ -164,7 +164,9 @@ impl SlowMode {
 /// Whether the member's posts from the Unix second `from` on have come unasked.
 fn has_followed(core: &Core, following: &Following, channel: ChannelId, from: u64) -> bool {
     following.running().any(|(each, began)| each == channel && began <= from)
-        && following.until_ms().is_some_and(|ms| ms / 1000 + RESUME_SLACK_S >= core.io.unix_s())
+        && following
+            .until_ms()
+            .is_some_and(|ms| (ms / 1000).saturating_add(RESUME_SLACK_S) >= core.io.unix_s())
 }
 
 enum Ending {

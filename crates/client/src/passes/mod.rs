@@ -115,8 +115,9 @@ impl Passes {
         let listing = rules::has_powers(&fold.authority, core.key())
             .then(|| listing(core, fold, keys, epoch));
         let undated = |each: &Listing| Listing { version: (0, 0), ..each.clone() };
-        self.listings +=
-            u64::from(listing.as_ref().map(undated) != self.listing.as_ref().map(undated));
+        self.listings = self.listings.saturating_add(u64::from(
+            listing.as_ref().map(undated) != self.listing.as_ref().map(undated),
+        ));
         self.listing = listing;
     }
 }

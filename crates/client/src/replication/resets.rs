@@ -28,7 +28,7 @@ pub fn owed(core: &Core, fold: &Fold, relay: RelayId) -> Option<(String, Reset)>
     let awaits_first_fill = || {
         is_stock
             && core.net.store_began(relay).is_none()
-            && second < listed_s + FIRST_FILL_S
+            && second < listed_s.saturating_add(FIRST_FILL_S)
             && !super::witnesses::was_filled(&fold.authority, &url)
     };
     let is_owed = format::is_switched(&fold.authority)

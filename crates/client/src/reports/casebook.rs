@@ -53,7 +53,7 @@ impl Filed {
 
     /// When it was written. Nobody has the last word for good by a date in the future.
     pub fn at_ms(&self) -> u64 {
-        self.entry.at_ms.min((self.date + FILED_SLACK_S).saturating_mul(1000))
+        self.entry.at_ms.min(self.date.saturating_add(FILED_SLACK_S).saturating_mul(1000))
     }
 
     pub fn ruling(&self) -> Option<Ruling> {

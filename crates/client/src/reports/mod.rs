@@ -251,7 +251,7 @@ impl Reports {
         }
         let first = asked.unwrap_or(u64::MAX).min(window_start(core));
         let clocks = if core.net.tells_time() { MARK_SLACK_S } else { UNCORRECTED_SLACK_S };
-        let slack = FILING_LIFETIME.as_secs() + clocks;
+        let slack = FILING_LIFETIME.as_secs().saturating_add(clocks);
         let mark = self.mark().filter(|mark| asked.is_none_or(|asked| mark.from <= asked));
         mark.map_or(first, |mark| mark.until.min(core.io.unix_s()).saturating_sub(slack))
     }

@@ -149,7 +149,7 @@ impl Reading {
         let is_known = authority.has_owned(author)
             || authority.is_banned(author)
             || !authority.admissions(Scope::Community, author).is_empty();
-        if !is_known || event.created_at > core.io.unix_s() + UNCORRECTED_SLACK_S {
+        if !is_known || event.created_at > core.io.unix_s().saturating_add(UNCORRECTED_SLACK_S) {
             return false;
         }
         let most = allowance(authority, author);

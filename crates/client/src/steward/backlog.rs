@@ -148,7 +148,7 @@ impl Backlog {
         let (until, list) = (self.checkpoint.until, fold.relay_list_edit());
         let listed_at = list.and_then(|edit| fold.authority.event(edit)).map(|edit| edit.at());
         !core.net.expired_at(until, core.io.unix_s()).is_empty()
-            || listed_at > Some(until + REQUESTS_OVERLAP.as_secs())
+            || listed_at > Some(until.saturating_add(REQUESTS_OVERLAP.as_secs()))
     }
 
     /// For once the stream has been read. `founded` is the date of the genesis. Gives the retractions that an earlier run has stored.

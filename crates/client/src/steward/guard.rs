@@ -100,7 +100,8 @@ impl Guard {
         let lockdown = (most_joins > 0 && joins >= most_joins).then_some((Field::Lockdown, now));
         let is_due = self.flooders.values().min().is_some_and(|&at| core.io.due(at + TURN * turn));
         let flooders = self.flooders.keys().filter(|_| is_due).take(MAX_EDITS / 2);
-        let timeouts = flooders.map(|&flooder| (Field::Timeout(flooder), now + timeout));
+        let timeouts =
+            flooders.map(|&flooder| (Field::Timeout(flooder), now.saturating_add(timeout)));
         let mut settings = Vec::from_iter(lockdown.into_iter().chain(timeouts));
         if settings.is_empty() {
             return;

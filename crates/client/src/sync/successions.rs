@@ -36,7 +36,8 @@ impl Successions {
                 self.missed.retain(|_, &mut at| core.io.now < at + MISSED_TOGETHER);
                 self.missed.insert(incoming.event.id, core.io.now);
             }
-            self.has_postdated |= incoming.event.created_at > core.io.unix_s() + POSTDATED_S;
+            self.has_postdated |=
+                incoming.event.created_at > core.io.unix_s().saturating_add(POSTDATED_S);
             core.io.raise(Change::Progress(Part::Sync));
         }
     }

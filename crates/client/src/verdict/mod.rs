@@ -81,7 +81,9 @@ fn stretches(
     edges.extend(read.values().flatten().flat_map(evidence::edges_of));
     edges.retain(|edge| seconds.contains(edge));
     edges.extend((!seconds.is_empty()).then_some(*seconds.start()));
-    let lasts = Vec::from_iter(edges.iter().skip(1).map(|edge| edge - 1).chain([*seconds.end()]));
+    let lasts = Vec::from_iter(
+        edges.iter().skip(1).map(|edge| edge.saturating_sub(1)).chain([*seconds.end()]),
+    );
     edges.into_iter().zip(lasts)
 }
 

@@ -121,7 +121,7 @@ fn has_an_entity_before_its_path(link: &str) -> bool {
         return begins_with_an_entity(rest);
     }
     // A login may come before the host, with brackets in it.
-    let mut open = 0;
+    let mut open = 0_usize;
     for (at, c) in rest.char_indices() {
         match c {
             '&' if begins_with_an_entity(&rest[at..]) => return true,

@@ -69,7 +69,7 @@ fn may_have_capital_i(ascii: &[u8]) -> bool {
 }
 
 fn flag_letter(c: char) -> Option<char> {
-    ('🇦'..='🇿').contains(&c).then(|| char::from(b'A' + (c as u32 - '🇦' as u32) as u8))
+    ('🇦'..='🇿').contains(&c).then(|| char::from(b'A'.saturating_add((c as u32 - '🇦' as u32) as u8)))
 }
 
 /// The rest of a word in one direction.

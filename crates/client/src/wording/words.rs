@@ -93,7 +93,8 @@ impl Words {
             // In Turkish it is no disguise.
             letters.iter_mut().filter(|it| it.lower == 'ı').for_each(|it| it.glyph = 'ı');
         }
-        let (mut latin, mut native, mut faint, mut is_any_mixed) = (0, 0, 0, false);
+        let (mut latin, mut native, mut faint, mut is_any_mixed) =
+            (0_usize, 0_usize, 0_usize, false);
         for word in words(&letters) {
             match Script::of(word) {
                 Script::Latin => latin += 1,

@@ -317,7 +317,8 @@ fn progress(doing: &'static str, name: &str) -> impl Watcher + use<> {
             && told.elapsed() >= EXPLAIN
         {
             *told = Instant::now();
-            note(noted(format_args!("{doing} {name}: {}%", done * 100 / total)));
+            let percent = done.saturating_mul(100).checked_div(total).unwrap_or(100);
+            note(noted(format_args!("{doing} {name}: {percent}%")));
         }
     }
 }

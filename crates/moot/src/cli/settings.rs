@@ -82,7 +82,8 @@ impl Command {
             Self::Relays { change, anyway } => relays::run(session, change, anyway).await,
             Self::Format { change } => format::run(session, change).await,
             Self::Settings { name, description, quorum, history, web_app } => {
-                let majority = session.community.view().await?.relays().len() as u64 / 2 + 1;
+                let majority =
+                    (session.community.view().await?.relays().len() as u64 / 2).saturating_add(1);
                 ensure!(
                     quorum.is_none_or(|quorum| quorum <= majority),
                     "the quorum can be at most a majority of the relays, which is {majority}"

@@ -128,7 +128,7 @@ impl io::Read for Pipe<'_> {
         let text = self.caller.ask(Ask::ReadPipe { number, path, at, length })?;
         let bytes = BASE64.decode_to_vec(text).map_err(io::Error::other)?;
         let read = io::Read::read(&mut bytes.as_slice(), buffer)?;
-        self.at += read as u64;
+        self.at = self.at.saturating_add(read as u64);
         Ok(read)
     }
 }

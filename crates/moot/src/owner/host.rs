@@ -79,7 +79,7 @@ impl Visit {
     fn new(house: Arc<House>) -> Self {
         let mut number = 0;
         house.state.send_modify(|state| {
-            (number, state.next) = (state.next, state.next + 1);
+            (number, state.next) = (state.next, state.next.saturating_add(1));
             state.running.insert(number);
         });
         Self { house, number }

@@ -35,7 +35,7 @@ impl Pipes {
     ) -> Result<Vec<u8>, String> {
         let drain = || NewFile::open(path).map(|file| file.contents).map_err(cause);
         let contents = self.read.entry(number).or_insert_with(drain).clone()?;
-        let end = contents.size().min(at + length as u64);
+        let end = contents.size().min(at.saturating_add(length as u64));
         contents.read(at.min(end)..end).map_err(cause)
     }
 

@@ -28,7 +28,8 @@ impl Held {
             return;
         }
         let reach = (config.clock_slack + config.sweep_interval + config.poll_timeout).as_secs();
-        let (oldest, newest) = ((unix_ms / 1000).saturating_sub(reach), unix_ms / 1000 + reach);
+        let (oldest, newest) =
+            ((unix_ms / 1000).saturating_sub(reach), (unix_ms / 1000).saturating_add(reach));
         let address = envelope.addresses.iter().find(|each| filter.addresses.contains(each));
         if let Some(&address) = address.filter(|_| envelope.created_at <= newest) {
             self.envelopes.insert((envelope.created_at, id, address));

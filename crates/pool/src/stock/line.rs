@@ -82,7 +82,9 @@ impl Line {
     pub fn measure(&mut self, answer: &Transfer) {
         let (bytes, took) = (answer.bytes - answer.first_bytes, answer.last_at - answer.first_at);
         if bytes >= MEASURABLE_BYTES {
-            let carried = (bytes as u128 * ANSWER_TIME.as_micros()).checked_div(took.as_micros());
+            let carried = (bytes as u128)
+                .saturating_mul(ANSWER_TIME.as_micros())
+                .checked_div(took.as_micros());
             self.bytes = carried.and_then(|bytes| bytes.try_into().ok());
         }
     }

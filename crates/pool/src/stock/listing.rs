@@ -110,7 +110,11 @@ impl Listing {
                 true => self.split(oldest, ALL_BUCKETS, &buckets_seen),
                 false => self.crowded.push((oldest, ALL_BUCKETS)),
             }
-            if oldest > self.since { Rest::Until(Some(oldest - 1)) } else { Rest::Exhausted }
+            if oldest > self.since {
+                Rest::Until(Some(oldest.saturating_sub(1)))
+            } else {
+                Rest::Exhausted
+            }
         };
     }
 
@@ -121,10 +125,11 @@ impl Listing {
         let only = seen.first().filter(|only| seen.len() == 1 && (first..=last).contains(only));
         if let Some(&only) = only {
             // Halving would bring the same page eight more times.
-            self.crowded.extend((first < only).then(|| (second, first..=only - 1)));
-            self.crowded.extend((only < last).then(|| (second, only + 1..=last)));
+            self.crowded.extend((first < only).then(|| (second, first..=only.saturating_sub(1))));
+            self.crowded.extend((only < last).then(|| (second, only.saturating_add(1)..=last)));
         } else if first < last {
-            self.crowded.extend([(second, first..=middle), (second, middle + 1..=last)]);
+            self.crowded
+                .extend([(second, first..=middle), (second, middle.saturating_add(1)..=last)]);
         }
         self.truncated |= only.is_some() || first == last;
     }

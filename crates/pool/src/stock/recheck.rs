@@ -178,7 +178,7 @@ impl Recheck {
         context: &Context,
     ) {
         done.busy.retain(|&(of, _), date| of != subject || *date >= since);
-        let latest = context.unix_ms / 1000 + context.config.clock_slack.as_secs();
+        let latest = (context.unix_ms / 1000).saturating_add(context.config.clock_slack.as_secs());
         let (mut apart, limit) = (Vec::new(), NEWEST.min(self.page_size));
         for (feed, tier) in &self.streams.control {
             let place = match (subject, &self.streams.rotations) {
@@ -194,7 +194,7 @@ impl Recheck {
             for (&(_, author), &date) in done.busy.iter().filter(|((of, _), _)| *of == subject) {
                 // Whoever dates things far ahead hides nothing but their own events.
                 if rest.remove(&author) && date < latest && apart.len() < APART {
-                    apart.push(question(date + 1, [author].into()));
+                    apart.push(question(date.saturating_add(1), [author].into()));
                 }
             }
             if !rest.is_empty() || tier.authors.is_empty() {

@@ -33,7 +33,7 @@ pub struct Seen {
 /// The size of the page to ask for instead of this full one, if it may have ended in the middle of a burst.
 pub fn burst_page(page: &[Seen]) -> Option<usize> {
     let dates = || page.iter().map(|seen| seen.date);
-    let is_burst = dates().max()? - dates().min()? <= BURST_S
+    let is_burst = dates().max()?.saturating_sub(dates().min()?) <= BURST_S
         && page.iter().map(|seen| seen.bytes).sum::<usize>() <= page.len() * BURST_ENVELOPE_BYTES;
     let longer = (page.len() + BURST_STEP).min(LONGEST_BURST_PAGE);
     (is_burst && longer > page.len()).then_some(longer)

@@ -36,7 +36,11 @@ stored!(Checksum { 0 });
 impl Checksum {
     pub fn with(self, id: EventId, slot: Slot) -> Self {
         let id = id.0.first_chunk().copied().map_or(0, u128::from_le_bytes);
-        Self(self.0.wrapping_add(id.wrapping_mul(2 * u128::from(slot) + 1)))
+        Self(
+            self.0.wrapping_add(
+                id.wrapping_mul(u128::from(slot).saturating_mul(2).saturating_add(1)),
+            ),
+        )
     }
 }
 

@@ -323,7 +323,12 @@ impl Graph {
         parents.iter().for_each(|&parent| past.insert(parent));
         let before = parents.iter().map(|&parent| self[parent].offset).max().unwrap_or(0);
         let traced = self.trace(event, &past);
-        Some(Node { event: event.clone(), past, offset: before + event.size() as u64, traced })
+        Some(Node {
+            event: event.clone(),
+            past,
+            offset: before.saturating_add(event.size() as u64),
+            traced,
+        })
     }
 
     /// Rule 1, but for whether the grant counts.

@@ -19,6 +19,7 @@ mod age_tests;
 mod changes;
 mod editions;
 mod epochs;
+#[allow(clippy::arithmetic_side_effects, reason = "its numbers are places in our own fold")]
 mod event_set;
 mod graph;
 mod heads;

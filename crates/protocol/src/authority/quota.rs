@@ -132,7 +132,7 @@ impl Parking {
 
     pub fn park(&mut self, graph: &Graph, event: Arc<ControlEvent>, sponsor: Sponsor) {
         let (id, ticket) = (event.id(), self.next_ticket);
-        self.next_ticket += 1;
+        self.next_ticket = self.next_ticket.saturating_add(1);
         for &parent in event.parents().iter().filter(|&&parent| graph.slot(parent).is_none()) {
             self.edges.insert((parent, id));
             self.missing.set(parent.0, !self.events.contains(&parent.0));

@@ -205,7 +205,7 @@ impl Entries {
             .filter(|new| !graph.mentions(Scope::Community, new.member).iter().any(is_another_use));
         let sole = sole.count() as u64;
         let uses = self.invite_uses.or_default(invite);
-        *uses = if authorised { *uses + sole } else { *uses - sole };
+        *uses = if authorised { uses.saturating_add(sole) } else { uses.saturating_sub(sole) };
         self.counted.set(slot, authorised);
     }
 }

@@ -12,5 +12,5 @@ pub fn made() -> u64 {
 }
 
 pub(super) fn count_one() {
-    VISITS.set(made() + 1);
+    VISITS.set(made().saturating_add(1));
 }

@@ -25,7 +25,7 @@ pub(super) fn padded_size(size: u64) -> u64 {
 /// The size of the ciphertext, which is all that a server learns of a file.
 pub fn sealed_size(size: u64) -> u64 {
     let padded = padded_size(size);
-    padded.saturating_add(padded.div_ceil(CHUNK_BYTES as u64) * TAG_BYTES as u64)
+    padded.saturating_add(padded.div_ceil(CHUNK_BYTES as u64).saturating_mul(TAG_BYTES as u64))
 }
 
 /// What sealing and opening have in common.
@@ -74,13 +74,13 @@ impl Sealer {
 
     /// Appends to `out` the ciphertext of any chunks that `plaintext` completes.
     pub fn push(&mut self, plaintext: &[u8], out: &mut Vec<u8>) {
-        self.size += plaintext.len() as u64;
+        self.size = self.size.saturating_add(plaintext.len() as u64);
         self.take(plaintext, out);
     }
 
     /// Appends the rest, which is at most a chunk and the padding.
     pub fn finish(mut self, out: &mut Vec<u8>) -> Blob {
-        self.take(&vec![0; (padded_size(self.size) - self.size) as usize], out);
+        self.take(&vec![0; padded_size(self.size).saturating_sub(self.size) as usize], out);
         self.seal(true, out);
         let hash = FileHash(self.chunks.ciphertext.finalize().into());
         Blob { key: self.key, hash, size: self.size }
@@ -141,12 +141,15 @@ impl Opener {
     pub fn skipping(blob: &impl Ciphertext, chunks: u32) -> (Self, u64) {
         let chunks = if blob.key().is_some() { chunks } else { 0 };
         let (mut opener, length) = (Self::new(blob), (CHUNK_BYTES + TAG_BYTES) as u64);
-        let chunks = u64::from(chunks).min((opener.ciphertext_left - 1) / length);
+        let chunks =
+            u64::from(chunks).min(opener.ciphertext_left.div_ceil(length).saturating_sub(1));
         opener.hash.take_if(|_| chunks > 0);
         opener.chunks.number = chunks as u32;
-        opener.ciphertext_left -= chunks * length;
-        opener.plaintext_left = blob.size().saturating_sub(chunks * CHUNK_BYTES as u64);
-        (opener, chunks * length)
+        opener.ciphertext_left =
+            opener.ciphertext_left.saturating_sub(chunks.saturating_mul(length));
+        opener.plaintext_left =
+            blob.size().saturating_sub(chunks.saturating_mul(CHUNK_BYTES as u64));
+        (opener, chunks.saturating_mul(length))
     }
 
     /// How many chunks it has opened or skipped.
@@ -163,7 +166,7 @@ impl Opener {
             } else if !self.chunks.fill(&mut input, length as usize) {
                 break;
             }
-            self.ciphertext_left -= length;
+            self.ciphertext_left = self.ciphertext_left.saturating_sub(length);
             let Chunks { ciphertext, number, chunk } = &mut self.chunks;
             ciphertext.update(&chunk);
             if let Some(stream) = &self.stream {
@@ -172,7 +175,7 @@ impl Opener {
                 opened.map_err(|_| BadFile::Altered)?;
                 let unpadded = self.plaintext_left.min(chunk.len() as u64);
                 out.extend_from_slice(&chunk[..unpadded as usize]);
-                self.plaintext_left -= unpadded;
+                self.plaintext_left = self.plaintext_left.saturating_sub(unpadded);
             }
             self.chunks.advance();
         }

@@ -31,9 +31,9 @@ pub fn authorization(
         Verb::Delete => ("delete", "Delete a file"),
     };
     // To the minute, so that a token does not show how its author's clock is set.
-    let now_s = now_s - now_s % 60;
+    let now_s = now_s.saturating_sub(now_s % 60);
     let (author, date) = (key.public(), now_s.saturating_sub(SLACK_S));
-    let expiry = (now_s + SLACK_S).to_string();
+    let expiry = now_s.saturating_add(SLACK_S).to_string();
     let mut tags = vec![json!(["t", verb]), json!(["x", hash]), json!(["expiration", expiry])];
     if let Some(write_key) = write_key {
         let text = |bytes: &[u8]| base64_simd::URL_SAFE_NO_PAD.encode_to_string(bytes);

@@ -109,7 +109,7 @@ fn holds(mut node: Option<&Node>, member: &MemberKey) -> bool {
             return members.contains(member);
         }
         node = parent.child(position.digit(depth)).map(Arc::as_ref);
-        depth += COHORT_BITS;
+        depth = depth.saturating_add(COHORT_BITS);
     }
     false
 }

@@ -48,7 +48,7 @@ impl<'a> Deal<'a> {
         let next_route = ROUTE_DEPTHS.into_iter().find(|&depth| depth > prefix.depth());
         let cut = match making.cost.bytes <= room {
             true => u8::MAX,
-            false => next_route.unwrap_or(prefix.depth() + COHORT_BITS),
+            false => next_route.unwrap_or(prefix.depth().saturating_add(COHORT_BITS)),
         };
         let below = at_depth(cut, prefix, making);
         let deal = |&(place, making): &(Prefix, &Making<'_>)| self.piece(place, making);

@@ -46,7 +46,10 @@ impl Prefix {
     }
 
     pub fn child(self, digit: u8) -> Self {
-        Self { depth: self.depth + COHORT_BITS, bits: self.bits << COHORT_BITS | u64::from(digit) }
+        Self {
+            depth: self.depth.saturating_add(COHORT_BITS),
+            bits: self.bits << COHORT_BITS | u64::from(digit),
+        }
     }
 
     pub fn contains(self, position: TreePosition) -> bool {
@@ -56,7 +59,7 @@ impl Prefix {
     /// The longest route that everyone under this prefix listens on.
     pub fn route(self) -> Self {
         let depth = ROUTE_DEPTHS.into_iter().rfind(|&depth| depth <= self.depth).unwrap_or(0);
-        Self { depth, bits: self.bits >> (self.depth - depth) }
+        Self { depth, bits: self.bits >> self.depth.saturating_sub(depth) }
     }
 }
 

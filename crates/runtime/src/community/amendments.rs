@@ -14,7 +14,7 @@ use crate::store::{Job, Stream};
 
 /// The Unix second from which a post may have edits or a deletion. A copy that was sealed again is dated after those.
 pub(super) fn amendable_from(post: Cursor) -> u64 {
-    post.second().min(post.id.written_ms(post.at_ms) / 1000 + POST_SKEW_S)
+    post.second().min((post.id.written_ms(post.at_ms) / 1000).saturating_add(POST_SKEW_S))
 }
 
 #[test]
@@ -193,7 +193,11 @@ impl Community {
             };
             reached = Some(*whole.start());
             // More can still come for the last few seconds.
-            let recent = Gap { from: whole.end() + 1, until: u64::MAX, cause: Cause::Unfetched };
+            let recent = Gap {
+                from: whole.end().saturating_add(1),
+                until: u64::MAX,
+                cause: Cause::Unfetched,
+            };
             for (channel, mut left) in left {
                 left.extend([recent.clone()]);
                 let seconds = *whole.start()..=gap.until;

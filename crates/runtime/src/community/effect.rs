@@ -94,7 +94,7 @@ impl Community {
                 if *whole.start() <= since {
                     return true;
                 }
-                until = Some(whole.start() - 1);
+                until = Some(whole.start().saturating_sub(1));
             }
             false
         };

@@ -77,7 +77,11 @@ impl Community {
             match runs.get(server.name()).copied() {
                 None if has_started && round.run.is_none() => round.due_s = now_s,
                 run @ Some(_) if run != round.run => {
-                    round = Round::new(server, run, now_s + rand::rng().random_range(0..=spread_s));
+                    round = Round::new(
+                        server,
+                        run,
+                        now_s.saturating_add(rand::rng().random_range(0..=spread_s)),
+                    );
                     self.note_round(&round).await?;
                 }
                 _ => {}
@@ -93,7 +97,7 @@ impl Community {
             return Ok(());
         }
         // So that a server which hangs does not hold up each command.
-        round.due_s = signer.now_s + TENDING_RETRY.as_secs();
+        round.due_s = signer.now_s.saturating_add(TENDING_RETRY.as_secs());
         round.left = round.left.min(copies.len() as u64);
         for some in copies[..round.left as usize].rchunks(DELETIONS_PER_NOTE) {
             self.note_round(&round).await?;
@@ -105,9 +109,9 @@ impl Community {
                 }
                 return self.note_round(&round).await;
             }
-            round.left -= some.len() as u64;
+            round.left = round.left.saturating_sub(some.len() as u64);
         }
-        let next = Round::new(server, round.run, signer.now_s + DELETIONS_AGAIN_S);
+        let next = Round::new(server, round.run, signer.now_s.saturating_add(DELETIONS_AGAIN_S));
         self.note_round(&next).await
     }
 
@@ -131,7 +135,8 @@ impl Community {
 
     pub(super) async fn remember_deletion(&self, server: &Server, copy: Owned) -> Result<()> {
         let run = self.server_runs().await?.remove(server.name());
-        let first = Round::new(server, run, self.signer().await?.now_s + DELETIONS_AGAIN_S);
+        let first =
+            Round::new(server, run, self.signer().await?.now_s.saturating_add(DELETIONS_AGAIN_S));
         self.edit_deleted(|Deleted { copies, rounds, .. }| {
             remember(copies, copy);
             rounds.extend(rounds.iter().all(|it| it.server != first.server).then_some(first));

@@ -32,7 +32,9 @@ impl Community {
         for gap in gaps.iter().filter(|gap| gap.cause == Cause::Unfetched && gap.from < oldest) {
             let within =
                 wanted.iter().filter(|it| gap.from <= *it.end() && *it.start() <= gap.until);
-            ends.extend(within.map(|seconds| gap.until.min(*seconds.end()).min(oldest - 1)));
+            ends.extend(
+                within.map(|seconds| gap.until.min(*seconds.end()).min(oldest.saturating_sub(1))),
+            );
         }
         if ends.is_empty() {
             return Ok(false);
@@ -55,9 +57,9 @@ impl Community {
 fn first_copy_seconds(post: &Post) -> Option<[RangeInclusive<u64>; 2]> {
     let written_ms = post.id.written_ms(post.at_ms);
     let (written, sent) = (written_ms / 1000, post.cursor().second());
-    (written_ms + PROMPTLY_SENT_MS < post.at_ms).then(|| {
+    (written_ms.saturating_add(PROMPTLY_SENT_MS) < post.at_ms).then(|| {
         [
-            written..=sent.min(written + POST_SKEW_S),
+            written..=sent.min(written.saturating_add(POST_SKEW_S)),
             written.max(sent.saturating_sub(LOOK_BEHIND_S))..=sent,
         ]
     })

@@ -103,7 +103,7 @@ impl Community {
                 lack.stopped = None;
                 break;
             }
-            until = Some(from - 1);
+            until = Some(from.saturating_sub(1));
         }
 
         let mut stretch = cut(pager.stored(one_more).await?);
@@ -135,7 +135,8 @@ impl Community {
         let (written, oldest) = seconds.clone().into_inner();
         let lack = self.fetch_post(channel, root, written..=written, give_up()).await?;
         // It is dated when it was sent, which may be long after it was written.
-        let later = self.gaps(channel).await?.within(&(written + POST_SKEW_S..=oldest));
+        let later =
+            self.gaps(channel).await?.within(&(written.saturating_add(POST_SKEW_S)..=oldest));
         if lack.stopped.is_some() || later.is_empty() {
             return Ok(lack);
         }

@@ -91,7 +91,7 @@ impl Community {
             } else if until.is_some_and(|until| until < first) {
                 return None;
             }
-            until = Some(first - 1);
+            until = Some(first.saturating_sub(1));
         }
     }
 }

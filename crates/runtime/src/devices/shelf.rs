@@ -70,8 +70,9 @@ impl Shelf {
         let signer = nostr::SecretKey::from_slice(&SecretKey::from_seed(&secret).secret().0);
         let signer = Keys::new(signer.expect("both are secp256k1 keys"));
         let ours = SystemClock::default().now().unix_ms;
-        let correction_ms =
-            info.unix_ms.map_or(correction_ms, |theirs| theirs as i64 - ours as i64);
+        let correction_ms = info
+            .unix_ms
+            .map_or(correction_ms, |theirs| (theirs as i64).saturating_sub(ours as i64));
         let (slots, news) = Default::default();
         let mut shelf = Self { socket, secret, signer, correction_ms, slots, news };
         patiently(shelf.list(SubscriptionId::new(WATCH))).await?;

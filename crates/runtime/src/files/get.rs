@@ -141,7 +141,8 @@ impl Blossom {
         let mut sink = Box::new(Sink { opener: Opener::new(blob), spool, keep: Keep::Plaintext });
         let damaged = |_| Error::invalid("this device's copy of that file is damaged");
         for at in (0..sealed.size()).step_by(BLOCK_BYTES) {
-            let (sealed, end) = (sealed.clone(), sealed.size().min(at + BLOCK_BYTES as u64));
+            let (sealed, end) =
+                (sealed.clone(), sealed.size().min(at.saturating_add(BLOCK_BYTES as u64)));
             sink = blocking(move || sink.feed(&sealed.read(at..end)?)).await?.map_err(damaged)?;
         }
         sink.opener.finish().map_err(damaged)?;
@@ -162,12 +163,12 @@ impl Blossom {
         let expected = sealed_size(blob.size());
         let spool = SpoolWriter::new(&self.folder, expected).await?;
         let mut sink = Box::new(Sink { opener: Opener::new(blob), spool, keep });
-        let (mut block, mut received, mut is_over) = (Vec::new(), 0, false);
+        let (mut block, mut received, mut is_over) = (Vec::new(), 0_u64, false);
         while !is_over {
             match reply.chunk().await {
                 Ok(Some(chunk)) => {
                     meter.add(chunk.len() as u64);
-                    received += chunk.len() as u64;
+                    received = received.saturating_add(chunk.len() as u64);
                     block.extend_from_slice(&chunk);
                 }
                 Ok(None) => is_over = true,

@@ -11,6 +11,10 @@
 mod get;
 mod limits;
 mod lists;
+#[allow(
+    clippy::arithmetic_side_effects,
+    reason = "its numbers are places in a file of the member's own"
+)]
 mod metadata;
 mod picture;
 #[cfg_attr(target_family = "wasm", path = "platform/browser.rs")]

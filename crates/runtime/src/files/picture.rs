@@ -50,9 +50,10 @@ impl<'a> Cursor<'a> {
 impl Read for Cursor<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let start = self.at.min(self.spool.size());
-        let bytes = self.spool.read(start..self.spool.size().min(start + into.len() as u64));
+        let bytes =
+            self.spool.read(start..self.spool.size().min(start.saturating_add(into.len() as u64)));
         let length = bytes.map_err(io::Error::other)?.as_slice().read(into)?;
-        self.at += length as u64;
+        self.at = self.at.saturating_add(length as u64);
         Ok(length)
     }
 }

@@ -137,9 +137,10 @@ impl Blossom {
             let mut moved = Vec::from_iter(race.runners.iter().map(|runner| runner.bytes));
             moved.sort_unstable();
             let under_way: u64 = moved.iter().rev().take(needed - stored).sum();
-            let total = needed as u64 * sealed.size();
+            let total = (needed as u64).saturating_mul(sealed.size());
             watch(Transferred {
-                done: total.min(stored as u64 * sealed.size() + under_way),
+                done: total
+                    .min((stored as u64).saturating_mul(sealed.size()).saturating_add(under_way)),
                 total,
             });
 

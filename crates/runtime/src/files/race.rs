@@ -80,7 +80,7 @@ impl<'a, T> Race<'a, T> {
                 let earned = Duration::from_secs_f64(moved as f64 / pace.bytes_per_s as f64);
                 (at + earned).min(now + pace.grace)
             };
-            runner.bytes += moved;
+            runner.bytes = runner.bytes.saturating_add(moved);
             runner.lags_at = put_off(runner.lags_at, self.brisk);
             runner.fails_at = put_off(runner.fails_at, LEAST_PACE);
         }

@@ -60,7 +60,7 @@ impl Signer {
 
     fn token(&self, verb: Verb, file: &Owned, server: &Server) -> (&'static str, String) {
         let write_key = self.write_key.as_ref().filter(|_| server.relay.is_some());
-        let now_s = self.now_s + self.since.elapsed().as_secs();
+        let now_s = self.now_s.saturating_add(self.since.elapsed().as_secs());
         ("authorization", authorization(&file.uploader, verb, file.hash, write_key, now_s))
     }
 }
@@ -114,7 +114,8 @@ struct Offer {
 impl Offer {
     /// Whether it still has what was uploaded for a post of this age.
     fn keeps(&self, age_s: u64) -> bool {
-        self.retention_s.is_none_or(|kept| age_s + DRAFT_LIFETIME_S.min(kept / 2) < kept)
+        self.retention_s
+            .is_none_or(|kept| age_s.saturating_add(DRAFT_LIFETIME_S.min(kept / 2)) < kept)
     }
 }
 

@@ -68,7 +68,7 @@ impl Line {
             unreachable!("a pool begins by connecting")
         };
         pool.handle_connected(now, connection, info.features);
-        let correction_ms = now.unix_ms as i64 - unix_ms as i64;
+        let correction_ms = (now.unix_ms as i64).saturating_sub(unix_ms as i64);
         let (accepted, delivered, incarnation, notice) = Default::default();
         Ok(Self {
             pool,

@@ -76,8 +76,9 @@ impl Home {
         let longest_s = in_reach.map(|relay| relay.retention_s.unwrap_or(u64::MAX)).max();
         let now_ms = SystemClock::default().now().unix_ms;
         let now_s = now_ms.saturating_add_signed(community.clock_correction_ms().await?) / 1000;
-        let kept_from =
-            (now_s + RELAY_CHECK_AGE_SLACK_S).saturating_sub(longest_s.unwrap_or(u64::MAX));
+        let kept_from = now_s
+            .saturating_add(RELAY_CHECK_AGE_SLACK_S)
+            .saturating_sub(longest_s.unwrap_or(u64::MAX));
         let oldest = genesis.map(|genesis| genesis.at().max(kept_from)).filter(|_| !anyway);
         let owner = community.address().await?.member_key(self.identity().key());
         self.check(relays, &view.relays(), oldest, Some(&owner)).await

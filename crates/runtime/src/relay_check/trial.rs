@@ -206,7 +206,7 @@ impl Trial {
 
     fn listen(&mut self, id: StreamId, class: Class, address: Tag) {
         // What is stored there has been read back once, which is enough.
-        let since = [(address.into(), self.unix_s() + 1)].into();
+        let since = [(address.into(), self.unix_s().saturating_add(1))].into();
         let backlog = Backlog { since, most: LEAST_PAGE as u32, ..Backlog::default() };
         let stream =
             Stream { filter: self.filter(address).into(), class, backlog, junk: JUNK, batch: None };

@@ -65,7 +65,7 @@ impl LoggedWork {
 
     /// Commits changes, under the next number if they touch work. [`Self::copy`] must follow.
     pub fn commit(&self, state: &StateDatabase, changes: &mut Changes) -> Result<()> {
-        changes.work_number = changes.has_work().then_some(self.last_number + 1);
+        changes.work_number = changes.has_work().then_some(self.last_number.saturating_add(1));
         state.commit(changes)
     }
 

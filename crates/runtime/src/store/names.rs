@@ -51,7 +51,7 @@ impl Renamings {
     }
 
     pub fn note(&mut self, member: MemberKey) {
-        let number = self.count() + 1;
+        let number = self.count().saturating_add(1);
         if let Some(earlier) = self.numbers.insert(member, number) {
             self.by_number.remove(&earlier);
         }
@@ -60,7 +60,10 @@ impl Renamings {
 
     /// Those after the first `known`, and how many there have been.
     pub fn since(&self, known: u64) -> (BTreeSet<MemberKey>, u64) {
-        (self.by_number.range(known + 1..).map(|(_, &member)| member).collect(), self.count())
+        (
+            self.by_number.range(known.saturating_add(1)..).map(|(_, &member)| member).collect(),
+            self.count(),
+        )
     }
 }
 

@@ -32,7 +32,8 @@ pub(crate) async fn keep(folder: &Path, (blob, sealed): &(Blob, Spool)) -> Resul
     for at in (0..sealed.size()).step_by(BLOCK_BYTES) {
         let sealed = sealed.clone();
         database = blocking(move || {
-            let bytes = sealed.read(at..sealed.size().min(at + BLOCK_BYTES as u64))?;
+            let bytes =
+                sealed.read(at..sealed.size().min(at.saturating_add(BLOCK_BYTES as u64)))?;
             database.execute("REPLACE INTO blocks VALUES (?, ?)", params![at, bytes])?;
             Ok(database)
         })

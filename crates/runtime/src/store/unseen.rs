@@ -102,7 +102,7 @@ impl Archive {
             return Ok(());
         }
         let is_direct = view.is_some_and(|view| view.conversation(content.channel).is_some());
-        let as_mention = 1 + u8::from(waits);
+        let as_mention = u8::from(waits).saturating_add(1);
         let (author, channel) = (content.author.0, content.channel.0);
         match &content.body {
             Body::Post { .. } | Body::RichPost { .. } => {
@@ -127,7 +127,8 @@ impl Archive {
                     ) AND NOT EXISTS (SELECT 1 FROM amendments WHERE (target, channel, author, kind) = (?1, ?3, ?2, 'delete'))";
                 let (written, at) = (time(of.written_ms(content.written_ms)), time(arrival.at_ms));
                 let second = of.written_ms(content.written_ms) / 1000;
-                let seconds = second.saturating_sub(POST_SKEW_S)..=second + POST_SKEW_S;
+                let seconds =
+                    second.saturating_sub(POST_SKEW_S)..=second.saturating_add(POST_SKEW_S);
                 let is_kept_out = |view: &View| view.was_kept_out(content.channel, seconds);
                 let may_never_come = !waits && view.is_some_and(is_kept_out);
                 let as_mention = if may_never_come { AWAITS_ITS_POST } else { as_mention };

@@ -50,7 +50,7 @@ impl Archive {
         let sql = "SELECT serial, (SELECT ifnull(max(serial), 0) FROM posts) FROM indexed";
         let (indexed, last): (u64, u64) = self.database.query_row(sql, [], |row| row.try_into())?;
         if indexed < last && (indexed > 0 || searching) {
-            let until = last.min(indexed + MOST_POSTS_PER_INDEXING);
+            let until = last.min(indexed.saturating_add(MOST_POSTS_PER_INDEXING));
             let add = "INSERT INTO search (rowid, text)
                 SELECT version, spaced(words) FROM versions WHERE post > ? AND post <= ? ORDER BY version";
             self.run(add, [indexed, until])?;

@@ -42,7 +42,7 @@ impl Gap {
     pub fn all(channel: ChannelId, gaps: Gaps) -> impl Iterator<Item = Self> {
         gaps.into_iter().map(move |gap| {
             let (from, firm) = (to_ms(gap.from), gap.is_firm());
-            let until = gap.until.checked_add(1).map(|after| to_ms(after) - 1);
+            let until = gap.until.checked_add(1).map(|after| to_ms(after).saturating_sub(1));
             let (cause, relays) = match gap.cause {
                 Cause::Unfetched => (GapCause::Unfetched, Vec::new()),
                 Cause::Skipped => (GapCause::Skipped, Vec::new()),

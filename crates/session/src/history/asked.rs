@@ -26,9 +26,9 @@ impl Asked {
             self.seconds.clone().filter(|seconds| seconds.contains(&second))?.into_inner();
         for gap in gaps.iter().filter(|gap| gap.is_unasked()) {
             if gap.until < second {
-                first = first.max(gap.until + 1);
+                first = first.max(gap.until.saturating_add(1));
             } else if second < gap.from {
-                last = last.min(gap.from - 1);
+                last = last.min(gap.from.saturating_sub(1));
             } else {
                 return None;
             }

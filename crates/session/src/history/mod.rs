@@ -212,8 +212,9 @@ impl<S: Source> Reading<'_, S> {
             Page::Before(cursor) => cursor.second(),
             page => *self.stored().await?.seconds(page).end(),
         };
-        let last = last.min(now_s + RESUME_SLACK_S);
-        if last + RESUME_SLACK_S >= now_s && last >= self.source.asked(|asked| asked.fetched_until)
+        let last = last.min(now_s.saturating_add(RESUME_SLACK_S));
+        if last.saturating_add(RESUME_SLACK_S) >= now_s
+            && last >= self.source.asked(|asked| asked.fetched_until)
         {
             let gaps = self.source.gaps().await?;
             if self.source.asked(|asked| asked.around(last, &gaps)).is_some() {
@@ -234,7 +235,7 @@ impl<S: Source> Reading<'_, S> {
             if span.first == 0 || self.is_enough(&stretch) {
                 return Ok(Some(stretch));
             }
-            until = Some(span.first - 1);
+            until = Some(span.first.saturating_sub(1));
         }
     }
 
@@ -245,15 +246,16 @@ impl<S: Source> Reading<'_, S> {
         // The page ends no later than it would if the store had no holes.
         let Stretch { posts, more, .. } = self.stored().await?;
         let last = posts.last().filter(|_| more);
-        let mut width = last.map_or(u64::MAX, |post| post.cursor().second() - from);
+        let mut width = last.map_or(u64::MAX, |post| post.cursor().second().saturating_sub(from));
         loop {
             let now_s = self.source.now_s();
             let until = Some(from.saturating_add(width)).filter(|&until| until < now_s);
             let Some(span) = self.cover(Some(from), until).await? else { return Ok(None) };
             if span.first > from {
                 // The channel was probably about as busy then as in what was fetched.
-                let next = span.first - 1;
-                width = until.unwrap_or(now_s).saturating_sub(next).min(next - from) / 2;
+                let next = span.first.saturating_sub(1);
+                width =
+                    until.unwrap_or(now_s).saturating_sub(next).min(next.saturating_sub(from)) / 2;
                 continue;
             }
             self.rely_on(&span);
@@ -263,7 +265,8 @@ impl<S: Source> Reading<'_, S> {
             if span.last == u64::MAX || self.is_enough(&stretch) {
                 return Ok(Some(stretch));
             }
-            (from, width) = (span.last + 1, width.saturating_add(1).saturating_mul(WIDENING));
+            (from, width) =
+                (span.last.saturating_add(1), width.saturating_add(1).saturating_mul(WIDENING));
         }
     }
 

@@ -71,7 +71,7 @@ pub fn arrivals(now: &Describer, since: u64, until: u64, steps: NonZeroUsize) ->
     let members = now.roster.members().map(|listed| &listed.member);
     let times = members.chain(&departed).map(|member| to_ms(member.joined_at));
     for at in times.filter(|at| (since..until).contains(at)) {
-        counts[((at - since) / step) as usize] += 1;
+        counts[at.saturating_sub(since).checked_div(step).unwrap_or(0) as usize] += 1;
     }
     counts
 }

@@ -78,7 +78,7 @@ impl Directory {
         let mut basis: Basis = (readable.collect(), newest.collect());
         basis.0.sort_unstable();
         if basis != self.basis {
-            (self.basis, self.version) = (basis, self.version + 1);
+            (self.basis, self.version) = (basis, self.version.saturating_add(1));
             self.make_sets();
         }
     }

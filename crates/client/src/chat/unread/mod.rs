@@ -282,7 +282,8 @@ impl Unread {
                     watches.retain(|&(channel, watch)| {
                         !((is_whole || watch.is_current) && is_quiet(channel, watch.since()))
                     });
-                    answered_s = now.saturating_sub((core.io.now - as_of).as_secs() + 1);
+                    answered_s =
+                        now.saturating_sub((core.io.now - as_of).as_secs().saturating_add(1));
                     offset = Some(told);
                 }
                 _ => {

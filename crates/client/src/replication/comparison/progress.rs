@@ -98,7 +98,9 @@ impl Comparisons {
             return;
         }
         let each = long.iter().map(|&ticket| self.done_and_total(core, fold, ticket));
-        let (done, total) = each.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
+        let (done, total) = each.fold((0_u64, 0_u64), |sum, one| {
+            (sum.0.saturating_add(one.0), sum.1.saturating_add(one.1))
+        });
         let relays = core.net.urls_of(long.iter().flat_map(|&it| self.filling(it)).collect());
         let sent = long.iter().map(|ticket| self.jobs[ticket].copied.copies() as u64).sum();
         let seconds_left = self.meter.seconds_left(core.io.now, done, total);
@@ -157,7 +159,9 @@ impl Comparisons {
             (None, _) => met as u128,
             (_, Total::Counted(Some(total))) => total as u128,
             (Some(None), _) => met as u128,
-            (Some(Some(until)), _) => met as u128 * age(terms.since.max(founded_s)) / age(until),
+            (Some(Some(until)), _) => {
+                (met as u128).saturating_mul(age(terms.since.max(founded_s))).div_ceil(age(until))
+            }
         };
         (done as u64, total.max(met as u128).min(u32::MAX.into()) as u64)
     }
@@ -169,7 +173,8 @@ impl Meter {
         self.samples.push_back((now, done));
         self.samples.drain(..self.samples.len().saturating_sub(PROGRESS_SAMPLES));
         let &(since, earlier) = self.samples.front()?;
-        let left_ms = u128::from(total.saturating_sub(done)) * (now - since).as_millis();
-        Some(left_ms.checked_div((done - earlier).into())?.div_ceil(1000) as u64)
+        let left_ms =
+            u128::from(total.saturating_sub(done)).saturating_mul((now - since).as_millis());
+        Some(left_ms.checked_div(done.saturating_sub(earlier).into())?.div_ceil(1000) as u64)
     }
 }

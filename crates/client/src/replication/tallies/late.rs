@@ -170,7 +170,9 @@ impl Late {
         }
         let received = BTreeSet::from_iter(&self.received);
         tally.ids.retain(|(_, id)| !received.contains(id));
-        let near = tally.ids.chunk_by(|earlier, later| later.0 - earlier.0 <= LATE_FINDS_APART_S);
+        let near = tally
+            .ids
+            .chunk_by(|earlier, later| later.0.saturating_sub(earlier.0) <= LATE_FINDS_APART_S);
         let gaps = near.map(|ids| Gap {
             from: ids[0].0,
             until: ids[ids.len() - 1].0,

@@ -205,7 +205,7 @@ impl Tallies {
 
     /// Whether the time before the last change is still to be tallied.
     fn is_fresh(&self, core: &Core) -> bool {
-        self.changed_s + CHANGES_TALLIED_S > core.io.unix_s()
+        self.changed_s.saturating_add(CHANGES_TALLIED_S) > core.io.unix_s()
     }
 
     fn drive_scope(
@@ -217,7 +217,8 @@ impl Tallies {
     ) {
         let asking = self.requests.iter_mut().filter(|request| request.left.contains(&scope));
         // A request waits the few seconds in which messages can still be saved as they were before a change.
-        let changed_s = Some(self.changed_s).filter(|&it| it <= core.io.unix_s() + UNCITED_S);
+        let changed_s =
+            Some(self.changed_s).filter(|&it| it <= core.io.unix_s().saturating_add(UNCITED_S));
         let until_s = planning::last_claimable(core).max(changed_s.unwrap_or(0));
         let asked_s = asking.map(|it| *it.until_s.get_or_insert(until_s)).max();
         let is_ours =
@@ -294,7 +295,8 @@ impl Tallies {
         let is_unclaimed = heeds && progress.claimed_s <= changed_s && until < changed_s;
         let reaches_present =
             owed_s > Some(until) || is_unclaimed && core.io.due(planning::end_of(core, changed_s));
-        let is_imminent = is_unclaimed && changed_s <= core.io.unix_s() + DATE_AHEAD_S + 1;
+        let is_imminent = is_unclaimed
+            && changed_s <= core.io.unix_s().saturating_add(DATE_AHEAD_S).saturating_add(1);
         let is_urgent = owed_s.is_some()
             || reaches_present
             || heeds
@@ -315,7 +317,8 @@ impl Tallies {
         let last = if reaches_present { core.io.unix_s().saturating_sub(1) } else { until };
         let plan = if goes_on && progress.next_s <= last {
             duty.heeded_s = changed_s;
-            let is_daily = progress.next_s > 0 && progress.signed_s + SILENCES_SIGNED_S <= until;
+            let is_daily =
+                progress.next_s > 0 && progress.signed_s.saturating_add(SILENCES_SIGNED_S) <= until;
             Some(Plan {
                 kind: if duty.has_kept_up { Kind::KeepingUp } else { Kind::Returning },
                 seconds: progress.next_s..=last,
@@ -330,7 +333,8 @@ impl Tallies {
                 planning::claimable_at(core, progress.next_s).min(core.io.now + TALLY_EVERY);
             return core.io.due(duty.retry_at);
         } else {
-            let wanted_before = asked_s.map(|_| u64::MAX).or(is_fresh.then_some(changed_s + 1));
+            let wanted_before =
+                asked_s.map(|_| u64::MAX).or(is_fresh.then_some(changed_s.saturating_add(1)));
             duty.may_go_back = false;
             planning::going_back(core, fold, (progress, &outlook.sight), wanted_before.unwrap_or(0))
         };

@@ -70,7 +70,8 @@ impl LastChange {
             let relisted = changes.map(|it| custody::saves_until(&it[0].1, &it[1].1, it[1].0.at()));
             // A relay can date its store as it likes.
             let latest = replaced.chain(relisted).max().unwrap_or(0);
-            *self = Self { stores, second: latest.min(core.io.unix_s() + MARK_SLACK_S) };
+            *self =
+                Self { stores, second: latest.min(core.io.unix_s().saturating_add(MARK_SLACK_S)) };
         }
         self.second
     }
@@ -83,12 +84,15 @@ pub fn last_claimable(core: &Core) -> u64 {
 
 /// When a Unix second becomes that.
 pub fn claimable_at(core: &Core, second: u64) -> Duration {
-    end_of(core, second + lag_s(core) - 1)
+    end_of(core, second.saturating_add(lag_s(core)).saturating_sub(1))
 }
 
 /// When a Unix second is over.
 pub fn end_of(core: &Core, second: u64) -> Duration {
-    core.io.now + Duration::from_millis(((second + 1) * 1000).saturating_sub(core.io.unix_ms()))
+    core.io.now
+        + Duration::from_millis(
+            second.saturating_add(1).saturating_mul(1000).saturating_sub(core.io.unix_ms()),
+        )
 }
 
 fn lag_s(core: &Core) -> u64 {
@@ -102,7 +106,9 @@ pub fn is_outdated(
     sight: &Sight,
     channels: &[ChannelId],
 ) -> bool {
-    let is_old = |it| rules::first_second(&fold.authority, it) + MARK_SLACK_S < progress.next_s;
+    let is_old = |it| {
+        rules::first_second(&fold.authority, it).saturating_add(MARK_SLACK_S) < progress.next_s
+    };
     sight.opened_before(progress.next_s) > progress.rotations
         || progress.unasked(channels).any(is_old)
 }

@@ -26,7 +26,7 @@ impl Findings {
     /// Takes out the time after the Unix second `last`, and gives its tallies.
     pub fn take_after(&mut self, last: u64) -> Vec<Tally> {
         let (from, until) = self.seconds.clone().into_inner();
-        let later = from.max(last + 1)..=until;
+        let later = from.max(last.saturating_add(1))..=until;
         let tallies = self.ids.iter().filter(|_| !later.is_empty()).flat_map(|(&channel, ids)| {
             Tally::new(channel, later.clone(), self.read.clone(), ids.clone()).cut()
         });
@@ -77,7 +77,7 @@ impl Progress {
         let silent_from = BTreeMap::from_iter(std::mem::take(&mut self.silent_from));
         let is_continued = from == self.next_s;
         self.signed_s = if self.next_s == 0 { until } else { self.signed_s };
-        self.next_s = until + 1;
+        self.next_s = until.saturating_add(1);
         self.add(read);
         for (channel, ids) in ids {
             let from = silent_from.get(&channel).copied().filter(|_| is_continued).unwrap_or(from);
@@ -105,7 +105,7 @@ impl Progress {
         let mut tallies = Vec::new();
         for (channel, from) in self.silent_from.iter_mut().filter(|it| it.1 < self.next_s) {
             let (channel, from) = (*channel, std::mem::replace(from, self.next_s));
-            let (until, read) = (self.next_s - 1, self.read.clone());
+            let (until, read) = (self.next_s.saturating_sub(1), self.read.clone());
             tallies.extend(Tally::new(channel, from..=until, read, Vec::new()).cut());
         }
         (self.signed_s, self.claimed_s) = (self.next_s, self.claimed_s.max(self.next_s));
@@ -116,12 +116,15 @@ impl Progress {
         self.read.extend(more);
         self.read.sort_unstable();
         self.read.dedup_by(|later, earlier| {
-            let touches = later.source == earlier.source && later.from <= earlier.until + 1;
+            let touches =
+                later.source == earlier.source && later.from <= earlier.until.saturating_add(1);
             earlier.until = if touches { earlier.until.max(later.until) } else { earlier.until };
             touches
         });
         if self.read.len() > KEPT_READS {
-            self.read.sort_unstable_by_key(|read| std::cmp::Reverse(read.until - read.from));
+            self.read.sort_unstable_by_key(|read| {
+                std::cmp::Reverse(read.until.saturating_sub(read.from))
+            });
             self.read.truncate(KEPT_READS);
             self.read.sort_unstable();
         }
@@ -134,12 +137,12 @@ impl Progress {
         turns: impl IntoIterator<Item = u64>,
         is_wanted: impl Fn(u64, &BTreeSet<Source>) -> bool,
     ) -> Option<RangeInclusive<u64>> {
-        let own = self.read.iter().flat_map(|read| [read.from, read.until + 1]);
+        let own = self.read.iter().flat_map(|read| [read.from, read.until.saturating_add(1)]);
         let starts = BTreeSet::from_iter(own.chain(turns).chain([0]));
         let (mut end, mut found) = (self.next_s, None::<RangeInclusive<u64>>);
         for &start in starts.range(..self.next_s).rev() {
             if is_wanted(start, &self.sources_at(start)) {
-                found = Some(start..=found.map_or(end - 1, |later| *later.end()));
+                found = Some(start..=found.map_or(end.saturating_sub(1), |later| *later.end()));
             } else if found.is_some() {
                 break;
             }

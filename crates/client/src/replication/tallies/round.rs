@@ -121,7 +121,8 @@ impl Round {
         let sight = &outlook.sight;
         if relays.is_empty()
             || !fold.is_settled()
-            || sight.opened_before(until + 1) != self.outlook.sight.opened_before(until + 1)
+            || sight.opened_before(until.saturating_add(1))
+                != self.outlook.sight.opened_before(until.saturating_add(1))
         {
             return None;
         }
@@ -139,7 +140,7 @@ impl Round {
             Kind::Back => progress.go_back(findings),
             _ if findings.seconds.is_empty() => Vec::new(),
             Kind::KeepingUp | Kind::Returning => {
-                progress.rotations = sight.opened_before(self.plan.settled + 1);
+                progress.rotations = sight.opened_before(self.plan.settled.saturating_add(1));
                 progress.go_on(findings)
             }
         };
@@ -147,7 +148,7 @@ impl Round {
             tallies.extend(progress.sign_silences());
         }
         if until > self.plan.settled {
-            progress.claimed_s = until + 1;
+            progress.claimed_s = until.saturating_add(1);
         }
         tallies.extend(early);
         Some(Outcome { tallies, progress, has_found_any, cost })

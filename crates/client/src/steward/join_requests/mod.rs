@@ -176,7 +176,7 @@ impl JoinRequests {
                     if known.is_none_or(|known| known.invite != invite) {
                         self.by_invite.insert(invite, taken + 1);
                     }
-                    self.version += 1;
+                    self.version = self.version.saturating_add(1);
                 }
             }
             _ if self.leaves.len() < KEPT_REQUESTS
@@ -206,7 +206,7 @@ impl JoinRequests {
         for join in self.joins.values_mut() {
             join.tags.extend(tags(fold, join.identity, keys.iter()));
         }
-        self.version += 1;
+        self.version = self.version.saturating_add(1);
     }
 
     fn is_retracted(&self, member: MemberKey, round: u32, at: u64) -> bool {
@@ -236,7 +236,7 @@ impl JoinRequests {
                 .leaves
                 .extract_if(theirs, |_, leave| (leave.round, leave.at) <= (round, at))
                 .count();
-        self.version += ended as u64;
+        self.version = self.version.saturating_add(ended as u64);
         ended > 0
     }
 
@@ -277,10 +277,13 @@ impl JoinRequests {
     /// Has `members` admitted as if they needed no approval, unless they have asked since the Unix second `at`.
     pub fn note_approval(&mut self, core: &Core, by: MemberKey, at: u64, members: &[MemberKey]) {
         for member in members {
-            let join = self.joins.get_mut(member).filter(|join| join.at <= at + RESUME_SLACK_S);
+            let join = self
+                .joins
+                .get_mut(member)
+                .filter(|join| join.at <= at.saturating_add(RESUME_SLACK_S));
             join.into_iter().for_each(|join| join.approved_by = Some(by));
         }
-        (self.due, self.version) = (Some(core.io.now), self.version + 1);
+        (self.due, self.version) = (Some(core.io.now), self.version.saturating_add(1));
     }
 
     pub fn is_leaving(&self, member: MemberKey) -> bool {
@@ -303,15 +306,15 @@ impl JoinRequests {
 
     /// Fails if admitting all of `members` would take an invite past its limit. Staff must then choose among them.
     pub fn check_room(&self, fold: &Fold, members: &BTreeSet<MemberKey>) -> Result<(), Refusal> {
-        let mut wanted: BTreeMap<(InviteId, u64), u64> = BTreeMap::new();
+        let mut wanted: BTreeMap<(InviteId, u64), usize> = BTreeMap::new();
         for (&member, join) in members.iter().filter_map(|key| self.joins.get_key_value(key)) {
             if let Some(left) = uses_left(fold, member, join) {
                 *wanted.entry((join.invite, left)).or_default() += 1;
             }
         }
-        match wanted.into_iter().find(|&((_, left), applicants)| applicants > left) {
+        match wanted.into_iter().find(|&((_, left), applicants)| applicants as u64 > left) {
             Some(((invite, left), applicants)) => {
-                Err(Refusal::TooFewUses { invite, left, applicants })
+                Err(Refusal::TooFewUses { invite, left, applicants: applicants as u64 })
             }
             None => Ok(()),
         }

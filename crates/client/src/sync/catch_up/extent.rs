@@ -40,14 +40,14 @@ impl Extent {
         let mut samples = std::mem::take(&mut self.samples);
         let known = fold.authority.frontier().max(self.bytes) / OFFSET_BUCKET_BYTES;
         // From the start, since the search ends early only once it has found the bucket of each.
-        for bucket in 0..known + EXTENT_BUCKETS {
+        for bucket in 0..known.saturating_add(EXTENT_BUCKETS) {
             if samples.is_empty() {
                 break;
             }
             let (address, before) = (core.at(Place::Loose(bucket)), samples.len());
             samples.retain(|addresses| !addresses.contains(&address));
             if samples.len() < before && bucket >= known {
-                self.bytes = (bucket + 1) * OFFSET_BUCKET_BYTES;
+                self.bytes = bucket.saturating_add(1).saturating_mul(OFFSET_BUCKET_BYTES);
             }
         }
     }

@@ -128,7 +128,7 @@ impl CatchUp {
         let climbed = (fold.authority.frontier().saturating_sub(from.1)) / OFFSET_BUCKET_BYTES;
         let is_found =
             fold.is_settled() && self.sought_for.iter().all(|&id| fold.authority.is_placed(id));
-        let goes_on = matches!(phase, Phase::Packs(count) if climbed > count * 3 / 4);
+        let goes_on = matches!(phase, Phase::Packs(count) if climbed > count.saturating_mul(3) / 4);
         // On a slow line the search ahead may have run out of time before its turn came.
         let is_of_use = |ahead| {
             core.net.is_running(ahead)
@@ -246,7 +246,8 @@ impl CatchUp {
         let phase = Phase::Packs(count);
         match ahead.zip(self.pass.as_mut()) {
             Some(((search, first), pass)) => {
-                let (from, began) = ((finds, first * OFFSET_BUCKET_BYTES), core.io.now);
+                let (from, began) =
+                    ((finds, first.saturating_mul(OFFSET_BUCKET_BYTES)), core.io.now);
                 *pass = Pass { phase, search, from, began, ahead: None, ..*pass };
                 // It may have ended already.
                 core.io.raise(Change::Progress(Part::Sync));
@@ -257,8 +258,10 @@ impl CatchUp {
             self.extent.ask(core);
         }
         if !self.is_paced() {
-            let first = ahead.map_or(frontier / OFFSET_BUCKET_BYTES, |(_, first)| first) + count;
-            let search = self.in_buckets(core, Place::Packs, first..first + count);
+            let first = ahead
+                .map_or(frontier / OFFSET_BUCKET_BYTES, |(_, first)| first)
+                .saturating_add(count);
+            let search = self.in_buckets(core, Place::Packs, first..first.saturating_add(count));
             let search = core.net.search(search.on(self.thrifty(core)), &core.io);
             self.pass.iter_mut().for_each(|pass| pass.ahead = Some((search, first)));
         }
@@ -282,8 +285,11 @@ impl CatchUp {
 
     fn begin(&mut self, core: &mut Core, fold: &Fold, log: &Log, phase: Phase, from: (u64, u64)) {
         // A branch that was signed far from ours lies below our frontier, so each pass starts lower.
-        let reach =
-            if self.fruitless == 0 { (1 << self.effort.saturating_sub(1).min(8)) - 1 } else { 0 };
+        let reach = if self.fruitless == 0 {
+            (1_u64 << self.effort.saturating_sub(1).min(8)).saturating_sub(1)
+        } else {
+            0
+        };
         let authority = &fold.authority;
         let bucket = authority.frontier() / OFFSET_BUCKET_BYTES;
         let base = authority.base().and_then(|base| authority.offset(base)).unwrap_or(0);
@@ -302,11 +308,14 @@ impl CatchUp {
         let led = |search: Search, count| if is_returning { search.led(count) } else { search };
         let search = match phase {
             Phase::Packs(count) => {
-                let packs = self.in_buckets(core, Place::Packs, first..bucket + count).on(thrifty);
+                let packs = self
+                    .in_buckets(core, Place::Packs, first..bucket.saturating_add(count))
+                    .on(thrifty);
                 if count == FIRST_PACK_BUCKETS { led(packs, LED_PACKS) } else { packs }
             }
             Phase::Loose => {
-                let search = self.in_buckets(core, Place::Loose, first..bucket + loose);
+                let search =
+                    self.in_buckets(core, Place::Loose, first..bucket.saturating_add(loose));
                 if self.has_led_loose { search } else { led(search, LED_LOOSE) }
             }
             Phase::Signer(signer) => {

@@ -371,7 +371,9 @@ impl Provisional {
         // A clock that has been set back must not put it off.
         let waited_s = core.io.unix_s().checked_sub(self.began_s).unwrap_or(u64::MAX);
         if !is_hurried && waited_s < VERIFY_AFTER_S {
-            core.io.wake_at(core.io.now + Duration::from_secs(VERIFY_AFTER_S - waited_s));
+            core.io.wake_at(
+                core.io.now + Duration::from_secs(VERIFY_AFTER_S.saturating_sub(waited_s)),
+            );
             return false;
         }
         let Claim { evidence: Evidence { warrant, .. }, voucher, offer } = &self.claim;

@@ -39,11 +39,11 @@ struct Pace {
 
 impl Pace {
     fn note(&mut self, bytes: usize, now: Duration) {
-        self.bytes += bytes as u64;
+        self.bytes = self.bytes.saturating_add(bytes as u64);
         let by_bytes = Duration::from_secs(self.bytes) / PACED_BYTES_PER_S;
         let took = now - self.began;
-        self.speed = self.bytes * 1000 / (took.as_millis() as u64).max(1);
-        let is_crowded = self.speed * u64::from(CROWDED_SLOWDOWN) < self.best_speed;
+        self.speed = self.bytes.saturating_mul(1000).div_ceil((took.as_millis() as u64).max(1));
+        let is_crowded = self.speed.saturating_mul(u64::from(CROWDED_SLOWDOWN)) < self.best_speed;
         let share = if is_crowded { CROWDED_SHARE } else { PACED_SHARE };
         self.rests_until = self.began + by_bytes.max(took * share);
     }
@@ -53,7 +53,7 @@ impl Pace {
     fn begin(&mut self, search: Option<SearchId>, now: Duration) {
         let best_speed = match self.best_speed {
             0 => (PACED_BYTES_PER_S * PACED_SHARE).into(),
-            best => self.speed.max(best - best / 4).max(1),
+            best => self.speed.max(best.saturating_sub(best / 4)).max(1),
         };
         *self = Self { search, began: now, best_speed, ..Self::default() };
     }

@@ -174,7 +174,8 @@ impl Signer {
             return;
         };
         self.dates.pop_front();
-        if last - first <= BURST_S && last >= now.saturating_sub(UNCORRECTED_SLACK_S) {
+        if last.saturating_sub(first) <= BURST_S && last >= now.saturating_sub(UNCORRECTED_SLACK_S)
+        {
             let ends_in = last.saturating_add(BURST_ENDS_S).saturating_sub(now).min(BURST_ENDS_S);
             let list_at = core.io.now + Duration::from_secs(ends_in);
             let since = first.saturating_sub(BURST_S);

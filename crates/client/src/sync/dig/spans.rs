@@ -129,7 +129,7 @@ fn mark_date(authority: &Authority, mark: &ControlEvent, now: u64) -> Option<u64
         let parents = mark.parents().iter().filter_map(|&id| authority.event(id));
         parents.map(|parent| parent.at()).max().unwrap_or(0).min(mark.at())
     });
-    date.filter(|&date| date <= now + UNCORRECTED_SLACK_S)
+    date.filter(|&date| date <= now.saturating_add(UNCORRECTED_SLACK_S))
 }
 
 #[cfg(test)]

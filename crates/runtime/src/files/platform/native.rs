@@ -66,7 +66,8 @@ impl Spool {
 
     /// It blocks.
     pub fn read(&self, bytes: Range<u64>) -> Result<Vec<u8>> {
-        let ((file, path), mut read) = (&*self.file, vec![0; (bytes.end - bytes.start) as usize]);
+        let ((file, path), mut read) =
+            (&*self.file, vec![0; bytes.end.saturating_sub(bytes.start) as usize]);
         file.read_exact_at(&mut read, bytes.start).map_err(Error::at(path))?;
         self.veil.apply(bytes.start, &mut read);
         Ok(read)
@@ -77,7 +78,9 @@ impl Spool {
         let (spool, size) = (self.clone(), self.size);
         stream::iter((0..size).step_by(BLOCK_BYTES)).then(move |at| {
             let spool = spool.clone();
-            blocking(move || Ok(spool.read(at..size.min(at + BLOCK_BYTES as u64))?.into()))
+            blocking(move || {
+                Ok(spool.read(at..size.min(at.saturating_add(BLOCK_BYTES as u64)))?.into())
+            })
         })
     }
 
@@ -138,7 +141,7 @@ impl SpoolWriter {
         if self.veil.0.is_some() {
             self.veil.apply(self.size, bytes.to_mut());
         }
-        self.size += bytes.len() as u64;
+        self.size = self.size.saturating_add(bytes.len() as u64);
         self.file.write_all(&bytes).map_err(Error::at(&self.folder))
     }
 
@@ -153,7 +156,7 @@ impl SpoolWriter {
 
 /// Reads no further than is needed to see that it is too large.
 fn spool_pipe(pipe: impl Read, path: &Path) -> Result<Spool> {
-    let mut pipe = BufReader::with_capacity(BLOCK_BYTES, pipe.take(MAX_FILE_BYTES as u64 + 1));
+    let mut pipe = BufReader::with_capacity(BLOCK_BYTES, pipe.take((MAX_FILE_BYTES + 1) as u64));
     let mut spool = SpoolWriter::create(&std::env::temp_dir(), true)?;
     while let bytes @ [_, ..] = pipe.fill_buf().map_err(Error::at(path))? {
         spool.write(bytes)?;

@@ -132,7 +132,12 @@ impl Slice {
     pub fn root_named(&self, name: PageName) -> Root {
         let events = self.end().events;
         let links = self.tail.last().map_or(events, |row| row.0);
-        Root { name, events, epochs: self.last_paged + self.moving.len() as u64, links }
+        Root {
+            name,
+            events,
+            epochs: self.last_paged.saturating_add(self.moving.len() as u64),
+            links,
+        }
     }
 }
 
@@ -180,7 +185,7 @@ impl StateDatabase {
         if !self.still_has(slice)? || slice.root.is_some() && slice.root != self.root()? {
             return Ok(false);
         }
-        for (serial, key) in (slice.last_paged + 1..).zip(&slice.moving) {
+        for (serial, key) in (slice.last_paged.saturating_add(1)..).zip(&slice.moving) {
             let copy = "INSERT INTO paged_epochs SELECT ?, sealed FROM records WHERE tag = ?";
             if transaction.prepare_cached(copy)?.execute(params![serial, self.tag(key)])? == 0 {
                 return Ok(false);

@@ -34,7 +34,7 @@ impl StateDatabase {
         let serials = parents_first(&rows);
         let moved = rows.iter().zip(&serials).position(|(row, serial)| row.0 != *serial);
         let Some((first, (last, _))) = moved.zip(rows.last()) else { return Ok(false) };
-        for (new, old) in (last + 1..).zip(&serials[first..]) {
+        for (new, old) in (last.saturating_add(1)..).zip(&serials[first..]) {
             let sql = "UPDATE control SET serial = ? WHERE serial = ?";
             transaction.prepare_cached(sql)?.execute(params![new, old])?;
         }
