@@ -213,7 +213,7 @@ impl Client {
             Part::Steward => self.drive_steward(pass),
             Part::Staff => self.drive_staff(pass),
             Part::Dealer => self.drive_dealer(pass),
-            Part::Signer => self.signer.drive(core, &self.fold),
+            Part::Signer => self.signer.drive(core, &mut self.fold),
             Part::Pieces => self.pieces.drive(core),
             Part::Replication => self.drive_replication(pass),
             Part::Moving => {
@@ -513,10 +513,6 @@ impl Client {
         let place = self.steward.place_in_line(&self.core, &self.fold, Scope::Community);
         if place.is_some_and(|place| place < 2) {
             self.catch_up.dig.audit(&mut self.core, &self.fold);
-        }
-        // A head of our own that was never saved may have been overtaken since, which is for the signer to judge.
-        if self.signer.unsaved() == 0 {
-            self.replication.pass_on.lost_past.offer_heads(&mut self.core, &self.fold);
         }
         let line = |core: &_, scope| self.steward.place_in_line(core, &self.fold, scope);
         self.replication.drive(&mut self.core, &self.fold, &mut self.keys, &self.epochs, &line);

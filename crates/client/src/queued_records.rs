@@ -24,9 +24,21 @@ impl Client {
                 key => others.push((key, value)),
             }
         }
+        // Commands sort as they were given, and a wish waited for them.
+        others.sort_by_key(|(key, _)| (!matches!(key, Key::Staff(_)), key.to_bytes()));
+        let mut others = others.into_iter().peekable();
         messages.sort_by_key(|stored| stored.content.written_ms);
         for stored in messages.iter().filter(|stored| stored.is_unsaved()) {
             if self.queue.get(stored.content.id().into()).is_none() {
+                // A message goes behind any removal that its author may have counted on.
+                let may_precede =
+                    |(_, at)| at == u64::MAX || at <= stored.content.written_ms / 1000;
+                while let Some((key, value)) = others.next_if(|(key, value)| {
+                    matches!(key, Key::Staff(_))
+                        && earlier::read_order(value).is_ok_and(may_precede)
+                }) {
+                    self.migrate_record(key, value)?;
+                }
                 let item = self.queue.read_message(&mut self.core, &self.fold, stored);
                 self.migrate(item);
             }
@@ -43,9 +55,7 @@ impl Client {
             (item.map_or(0, |it| it.place), item.is_some_and(|it| it.held.is_some()), stored)
         });
         self.outbox.restore(placed.collect());
-        // Commands sort as they were given, and a wish waited for them.
-        others.sort_by_key(|(key, _)| (!matches!(key, Key::Staff(_)), key.to_bytes()));
-        others.into_iter().try_for_each(|(key, value)| self.migrate_record(key, value))?;
+        others.try_for_each(|(key, value)| self.migrate_record(key, value))?;
 
         let commands = self.queue.active().filter(|item| item.command().is_some());
         for id in Vec::from_iter(commands.map(|item| item.id)) {
@@ -112,5 +122,35 @@ impl Client {
         self.core.io.delete(key);
         item.into_iter().for_each(|item| self.migrate(item));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkmoot_protocol::ids::ChannelId;
+    use folkmoot_protocol::message::Content;
+
+    use super::*;
+    use crate::StaffCommand;
+    use crate::queue::Known;
+    use crate::testing::{founder, key};
+
+    /// Only the messages behind a ban are held with it.
+    #[test]
+    fn an_earlier_versions_messages_and_commands_keep_the_order_in_which_they_were_given() {
+        let mut client = founder();
+        let post = |written_ms| {
+            let (author, name, channel) = (key(0).public(), String::new(), ChannelId([1; 16]));
+            let (nonce, body, extras) = (Default::default(), Body::text("hi"), Default::default());
+            let content = Content { author, name, channel, written_ms, nonce, body, extras };
+            let unsaved = Codec::from_bytes(&[0]).unwrap();
+            Stored { content, round: 0, stage: unsaved, mentioned: Vec::new(), sealed: None }
+        };
+        let (targets, reason) = (vec![key(1).public()], String::new());
+        let order = (StaffCommand::Ban { targets, purge: false, reason }, Known::only([]));
+        let ban = (Key::Staff([7; 16]).to_bytes(), (order, 20_u64).to_bytes());
+        client.restore_queue(&[ban], vec![post(10_000), post(20_500)]).unwrap();
+        let kinds = Vec::from_iter(client.queue.items().map(|item| item.is_message()));
+        assert_eq!(kinds, [true, false, true]);
     }
 }

@@ -149,7 +149,7 @@ impl Client {
                 self.signer.put_back(&mut self.core, &mut self.fold, event.clone());
                 continue;
             }
-            self.signer.discard(&mut self.core, event.id());
+            self.signer.discard(&mut self.core, &mut self.fold, event.id());
             self.forestall_return(event, &known);
             let command = match event.action() {
                 Action::Succeed { .. }

@@ -134,3 +134,15 @@ fn only_its_owner_changes_what_is_lent() {
     }
     assert!(faults.is_empty(), "{faults:#?}");
 }
+
+/// An envelope that a part made for itself could hold an event that is withheld, delayed or overtaken.
+#[test]
+fn control_events_leave_only_by_the_gate() {
+    let ways =
+        ["Payload::Control(Box", "Payload::Pack(pack", ".control(", ".control_quietly(", ".packs("];
+    let makers =
+        sources(&root()).into_iter().filter(|(_, it)| ways.iter().any(|way| it.contains(way)));
+    let mut makers = Vec::from_iter(makers.map(|(file, _)| file));
+    makers.sort();
+    assert_eq!(makers, ["log/gate.rs", "signing/mod.rs"]);
+}

@@ -24,7 +24,7 @@ use crate::record::Key;
 use crate::wake::{Change, Part};
 use crate::{ConversationState, Refusal};
 
-/// Says that we have written to `peer` from `sent_ms` on. `None` while we lack the current key.
+/// Says that we have written to `peer` from `sent_ms` on. `None` while we lack the current key, or no relay has it.
 pub fn seal(
     core: &mut Core,
     fold: &Fold,
@@ -32,7 +32,8 @@ pub fn seal(
     peer: MemberKey,
     sent_ms: u64,
 ) -> Option<Envelope> {
-    let epoch = fold.authority.epoch(Scope::Community)?;
+    let epoch =
+        fold.authority.epoch(Scope::Community).filter(|it| !fold.unpublished.contains(it))?;
     let to = keys.keyring.destination(&fold.authority, epoch)?;
     let (key, date) = (SecretKey::random(&mut core.io.rng), core.io.unix_s());
     let (here, rng) = ((core.address.community, &core.address.control), &mut core.io.rng);

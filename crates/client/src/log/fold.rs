@@ -23,6 +23,8 @@ pub struct Fold {
     pub vouched: Lent<Option<Arc<Vouched>>, Owner>,
     /// Some rotations that the relays have shown, and that it [takes to precede its base](Authority::seems_covered).
     pub covered_rotations: Lent<BTreeSet<EventId>, Owner>,
+    /// Our events that no relay is known to have. See [`gate`](super::gate).
+    pub unpublished: Lent<BTreeSet<EventId>, Owner>,
     /// When the events arrived that claim to be much older.
     pub arrivals: Lent<Arc<Arrivals>, Owner>,
     pub conversations: Lent<Arc<Conversations>, Owner>,
@@ -55,6 +57,7 @@ impl Fold {
             authority: Lent::new(authority, OWNER),
             vouched: Lent::default(),
             covered_rotations: Lent::default(),
+            unpublished: Lent::default(),
             arrivals: Lent::default(),
             conversations: Lent::default(),
             filters: Lent::default(),

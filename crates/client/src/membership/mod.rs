@@ -18,6 +18,7 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{InviteId, PublicKey, Scope};
 use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::request::{Ask, Endorsement};
+use folkmoot_protocol::wire::Place;
 
 use self::decisions::{Decision, Position};
 use self::offer::Offer;
@@ -28,6 +29,7 @@ use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::fold::Fold;
+use crate::log::gate::{self, At, By};
 use crate::log::unverified;
 use crate::log::{invites, rules};
 use crate::record::Key;
@@ -491,9 +493,10 @@ fn show_newest(core: &mut Core, fold: &Fold, keys: &Keys) {
             newest.extend(authority.event(tip));
         }
     }
-    for event in &newest {
-        let envelope = core.anonymously(|publisher, rng| publisher.control_quietly(event, rng));
-        core.post(Priority::Control, envelope);
+    newest.retain(|event| fold.published(event.id()).is_some());
+    for id in newest.iter().map(|event| event.id()) {
+        let copy = gate::envelope(core, fold, id, By::Anyone, At::Only(Place::Event(id)));
+        copy.into_iter().for_each(|copy| core.post(Priority::Control, copy));
     }
     let ids: Vec<_> = newest.iter().map(|event| event.id()).collect();
     for events in ids.chunks(MAX_PARENTS).chain(ids.is_empty().then_some(&[][..])) {

@@ -50,6 +50,12 @@ pub enum Found<T> {
     Asked(T),
 }
 
+/// For [`Key::Staff`]: the command, what its author knew, and the Unix second in which she gave it.
+pub fn read_order(record: &[u8]) -> Result<((StaffCommand, Known), u64), DecodeError> {
+    // The first stored no time. Their commands are signed as they stand.
+    Codec::from_bytes(record).or_else(|_| Codec::from_bytes(record).map(|order| (order, u64::MAX)))
+}
+
 impl Queue {
     /// For [`Key::Staff`].
     pub fn read_command(
@@ -59,10 +65,7 @@ impl Queue {
         name: [u8; 16],
         record: &[u8],
     ) -> Result<Item, DecodeError> {
-        type Order = (StaffCommand, Known);
-        // The first stored no time. Their commands are signed as they stand.
-        let ((command, log), given_s) = <(Order, u64)>::from_bytes(record)
-            .or_else(|_| Order::from_bytes(record).map(|order| (order, u64::MAX)))?;
+        let ((command, log), given_s) = read_order(record)?;
         let mut item = Item { given_s, ..self.draft_command(core, fold, name, command) };
         item.basis.log = log;
         Ok(item)

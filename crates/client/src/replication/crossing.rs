@@ -8,13 +8,13 @@ use std::sync::Arc;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::ids::EventId;
-use folkmoot_protocol::pack::pack;
-use folkmoot_protocol::wire::{Envelope, Payload, Place};
+use folkmoot_protocol::wire::{Envelope, Place};
 
 use super::refill;
 use crate::core::Core;
 use crate::limits::{CARRIED_BRANCH_BYTES, PACK_AT_BYTES};
 use crate::log::fold::Fold;
+use crate::log::gate;
 
 /// `tip` and its newest past, back to where it forks from `other`. If no fork is known, most of it may not be needed.
 pub fn branch(core: &mut Core, fold: &Fold, tip: EventId, other: Option<EventId>) -> Vec<Envelope> {
@@ -26,7 +26,7 @@ pub fn branch(core: &mut Core, fold: &Fold, tip: EventId, other: Option<EventId>
     let sought =
         sought.filter(|&id| is_on_branch(authority, id, tip, other) && !markers.contains(&id));
     let places = Vec::from_iter(sought.map(Place::Event));
-    packs(core, &newest_of_branch(authority, tip, other), &places)
+    gate::packs_at(core, fold, &newest_of_branch(authority, tip, other), &places)
 }
 
 fn is_on_branch(authority: &Authority, id: EventId, tip: EventId, other: Option<EventId>) -> bool {
@@ -35,7 +35,7 @@ fn is_on_branch(authority: &Authority, id: EventId, tip: EventId, other: Option<
 }
 
 /// The events that [`branch`] packs, the oldest first.
-pub fn newest_of_branch(
+fn newest_of_branch(
     authority: &Authority,
     tip: EventId,
     other: Option<EventId>,
@@ -50,12 +50,4 @@ pub fn newest_of_branch(
     let mut events = Vec::from_iter(fitting.cloned());
     events.sort_by_key(|event| authority.offset(event.id()));
     events
-}
-
-pub fn packs(core: &mut Core, events: &[Arc<ControlEvent>], places: &[Place<'_>]) -> Vec<Envelope> {
-    let packs = pack(events).into_iter().filter(|_| !places.is_empty());
-    let payloads = packs.map(|pack| Payload::Pack(pack.bytes.into()));
-    core.anonymously(|publisher, rng| {
-        payloads.map(|it| publisher.payload(&it, places, rng)).collect()
-    })
 }

@@ -16,11 +16,12 @@ use folkmoot_protocol::pack::unpack;
 use folkmoot_protocol::wire::{Payload, Place, Received};
 
 use super::pass_on::envelope_from_disk;
-use super::{crossing, holding, refill};
+use super::{holding, refill};
 use crate::Connection;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::fold::Fold;
+use crate::log::gate;
 use crate::net::{Purpose, RelayId, RelaySet, Search, SearchId};
 use crate::wake::{Change, Part};
 
@@ -272,7 +273,7 @@ impl Visit {
         } else if answer == Answer::Lacking {
             let places =
                 BTreeSet::from([question.event, question.top]).into_iter().map(Place::Event);
-            for pack in crossing::packs(core, events, &Vec::from_iter(places)) {
+            for pack in gate::packs_at(core, fold, events, &Vec::from_iter(places)) {
                 core.net.post(
                     Priority::Rotation,
                     pack,

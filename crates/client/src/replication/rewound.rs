@@ -6,15 +6,14 @@
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::control::Unverified;
-use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::request::Ask;
-use folkmoot_protocol::wire::{Payload, Place};
+use folkmoot_protocol::wire::Place;
 
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::{ASK_AGAIN, OWNERS_WORD_AGAIN, PROBE_AGAIN};
 use crate::log::fold::Fold;
+use crate::log::gate::{self, At, By};
 use crate::net::{Purpose, Search, SearchId};
 use crate::wake::Change;
 
@@ -85,16 +84,12 @@ pub struct OwnersWord {
 
 impl OwnersWord {
     pub fn give(&mut self, core: &mut Core, fold: &Fold) {
-        let current =
-            fold.authority.epoch(Scope::Community).and_then(|it| fold.authority.event(it));
         let is_sure = core.is_owner(fold) && fold.is_settled() && core.has_witnesses();
-        let Some(rotation) = current.filter(|_| is_sure && self.next <= core.io.now) else {
-            return;
-        };
-        self.next = core.io.now + OWNERS_WORD_AGAIN;
-        let (publisher, rng) = core.as_staff();
-        let payload = Payload::Control(Box::new(Unverified::clone(rotation)));
-        let word = publisher.payload(&payload, &[Place::Word], rng);
-        core.post(Priority::Control, word);
+        if let Some(epoch) = fold.published_epoch().filter(|_| is_sure && self.next <= core.io.now)
+            && let Some(word) = gate::envelope(core, fold, epoch, By::Us, At::Only(Place::Word))
+        {
+            self.next = core.io.now + OWNERS_WORD_AGAIN;
+            core.post(Priority::Control, word);
+        }
     }
 }

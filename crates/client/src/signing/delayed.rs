@@ -14,8 +14,9 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use super::{Signer, Unsaved};
 use crate::core::Core;
 use crate::io::Io;
-use crate::limits::{REFRESH, WATCHED};
+use crate::limits::{FRESH, REFRESH, WATCHED};
 use crate::log::fold::Fold;
+use crate::log::gate;
 use crate::net::Topic;
 use crate::record::Key;
 use crate::wake::Change;
@@ -92,16 +93,20 @@ impl Signer {
 
     /// A list of relays decides where we read, and a change of owner whom we listen to. So they could hide their own rivals.
     pub fn suspend_what_hides_rivals(&mut self, core: &mut Core, fold: &mut Fold) -> bool {
-        let hides = |action: &Action| {
-            matches!(action, Action::Succeed { .. }) || RelayList::set_by(action).is_some()
+        // The relays may have stored a list and not answered, so they are read first, unless it has taken us to others.
+        let lately = core.io.now.saturating_sub(FRESH);
+        let has_read = core.net.read_since(lately).len() >= core.net.quorum();
+        let hides = |event: &ControlEvent| {
+            matches!(event.action(), Action::Succeed { .. })
+                || RelayList::set_by(event.action()).is_some()
+                    && (has_read || core.net.list_edit() == Some(event.id()))
         };
         // Without its first list, a community has no relays to read.
         let is_first = |event: &ControlEvent| {
             let first = fold.authority.first_edit(Field::Relays);
             first.is_some_and(|first| first.id() == event.id())
         };
-        let found =
-            self.unpublished(core, fold).find(|event| hides(event.action()) && !is_first(event));
+        let found = self.unpublished(core, fold).find(|event| hides(event) && !is_first(event));
         let found = found.map(|event| event.id()).filter(|_| !self.has_emergency());
         found.is_some_and(|id| self.suspend_from(core, fold, id))
     }
@@ -176,8 +181,9 @@ impl Signer {
         self.unsaved.extract_if(.., |each| each.is_suspended).map(|each| each.event).collect()
     }
 
-    pub fn discard(&mut self, core: &mut Core, id: EventId) {
+    pub fn discard(&mut self, core: &mut Core, fold: &mut Fold, id: EventId) {
         self.log.unheard.remove(&id);
+        gate::open(core, fold, id);
         core.io.outputs.push_back(Output::Store(Write::Discard(id)));
         core.io.delete(Key::Unsaved(id));
     }

@@ -28,9 +28,9 @@ use crate::Refusal;
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
-use crate::log::Log;
 use crate::log::fold::Fold;
 use crate::log::relay_list::{RelayList, saving_relays};
+use crate::log::{Log, gate, newcomers};
 use crate::net::batching::is_throttled;
 use crate::record::Key;
 use crate::wake::{Change, Part};
@@ -40,6 +40,8 @@ struct Unsaved {
     event: Arc<ControlEvent>,
     /// Its envelope, and when that was made.
     sent: Option<(NostrId, Duration)>,
+    /// When it was signed, or read from the disk.
+    taken_on: Duration,
     /// When it was signed, or last found not to be [overtaken](delayed), if that was in this run.
     checked: Option<Duration>,
     /// A relay has acknowledged it in this run.
@@ -50,9 +52,10 @@ struct Unsaved {
 }
 
 impl Unsaved {
-    fn new(fold: &Fold, event: Arc<ControlEvent>, checked: Option<Duration>) -> Self {
+    fn new(fold: &Fold, event: Arc<ControlEvent>, now: Duration) -> Self {
         let is_orphan = !fold.authority.is_placed(event.id());
-        Self { event, sent: None, checked, was_taken: false, is_suspended: false, is_orphan }
+        let (taken_on, checked, was_taken, is_suspended) = (now, Some(now), false, false);
+        Self { event, sent: None, taken_on, checked, was_taken, is_suspended, is_orphan }
     }
 }
 
@@ -106,7 +109,11 @@ impl Signer {
                 Signed::Event(event, step) => {
                     self.log.record_own(core, fold, &step);
                     self.log.unheard.insert(event.id());
-                    self.unsaved.push(Unsaved::new(fold, event, Some(core.io.now)));
+                    // What was withheld has waited for this, whoever asked for it.
+                    if matches!(event.action(), Action::Rotate { scope: Scope::Community, .. }) {
+                        self.withheld_until = Duration::ZERO;
+                    }
+                    self.unsaved.push(Unsaved::new(fold, event, core.io.now));
                 }
                 Signed::WithRecoveryKey(key) => self.recovery_key = Some(key),
                 Signed::WithheldUntil(time) => self.withheld_until = time,
@@ -178,12 +185,15 @@ impl Signer {
         core.io.raise(Change::Progress(Part::Signer));
     }
 
-    pub fn drive(&mut self, core: &mut Core, fold: &Fold) {
+    pub fn drive(&mut self, core: &mut Core, fold: &mut Fold) {
         if self.unsaved.is_empty() && self.recovery_key.is_none() {
             return;
         }
         self.unsaved.retain_mut(|Unsaved { event, sent, was_taken, .. }| {
-            *was_taken |= sent.is_some_and(|(envelope, _)| core.net.acks(&envelope) > 0);
+            if sent.is_some_and(|(envelope, _)| core.net.acks(&envelope) > 0) {
+                *was_taken = true;
+                gate::open(core, fold, event.id());
+            }
             let change = fold.list_change.as_ref().filter(|change| change.edit == event.id());
             if change.zip(*sent).is_some_and(|(it, (id, _))| it.is_known_by(core.net.acks(&id))) {
                 core.net.set_list_in_doubt(false);
@@ -215,22 +225,13 @@ impl Signer {
             priorities[index] = priorities[index + 1].min(priority(unsaved.event.action()));
         }
         let is_offline = core.net.open().is_empty();
-        for Unsaved { event, sent, .. } in &mut self.unsaved {
-            // The pool would send it as soon as it reconnects.
-            let may_be_delayed = |core: &Core, envelope| {
-                is_offline && delayed::is_decision(event.action()) && core.net.acks(&envelope) == 0
-            };
-            if let Some((envelope, _)) =
-                sent.take_if(|sent| may_be_delayed(core, sent.0) || needs_replacing(core, *sent))
-            {
-                core.net.withdraw(&envelope);
-            }
-        }
+        self.withdraw_stale(core, fold, is_offline);
         let has_delayed = self.has_delayed(core);
         if !std::mem::replace(&mut self.was_delayed, has_delayed) && has_delayed {
             core.io.raise(Change::Progress(Part::Sync));
         }
         let may_publish = core.io.due(self.withheld_until) && !is_offline && !has_delayed;
+        let going = if may_publish { self.first_to_wait(core, fold) } else { 0 };
         let may_be_polled = (core.net.all() - core.net.with_feeds()).len() > 1;
         let last_removal = self.unsaved.iter().rposition(|each| each.event.action().is_removal());
         let last = self.unsaved.len().saturating_sub(1);
@@ -255,7 +256,7 @@ impl Signer {
                     let rest = Duration::from_millis(1000 - core.io.unix_ms() % 1000);
                     core.io.wake_at(core.io.now + rest);
                 }
-                None if may_publish => {
+                None if index < going => {
                     self.latest.count(core.io.unix_s());
                     unsaved.sent = Some((
                         publish(core, fold, &unsaved.event, priority, self.recovery_key.as_ref()),
@@ -265,6 +266,51 @@ impl Signer {
                 None => {}
             }
         }
+    }
+
+    fn withdraw_stale(&mut self, core: &mut Core, fold: &mut Fold, is_offline: bool) {
+        let mut follows_a_decision = false;
+        for Unsaved { event, sent, .. } in &mut self.unsaved {
+            // The pool would send it as soon as it reconnects, and what follows it too.
+            let is_unsent = is_offline && fold.unpublished.contains(&event.id());
+            follows_a_decision |= is_unsent && delayed::is_decision(event.action());
+            if let Some((envelope, _)) =
+                sent.take_if(|sent| is_unsent && follows_a_decision || needs_replacing(core, *sent))
+            {
+                core.net.withdraw(&envelope);
+                // Whoever acknowledged it may have lied.
+                if self.log.unheard.contains(&event.id()) {
+                    gate::close(fold, event.id());
+                }
+            }
+        }
+    }
+
+    /// The place of the first unsaved event that may not be offered yet. Those after it would be of no use without it.
+    fn first_to_wait(&self, core: &mut Core, fold: &Fold) -> usize {
+        let is_decision = |each: &Unsaved| delayed::is_decision(each.event.action());
+        let is_unanswered = |each: &&Unsaved| {
+            each.sent.is_some() && is_decision(each) && fold.unpublished.contains(&each.event.id())
+        };
+        let mut new = self.unsaved.iter().enumerate().filter(|(_, each)| {
+            each.sent.is_none() && !each.is_suspended && fold.unpublished.contains(&each.event.id())
+        });
+        let waiting = new.find(|&(index, Unsaved { event, taken_on, .. })| match event.action() {
+            // A relay that limits our rate could take it and not the decision, which may then be overtaken.
+            Action::Rotate { .. } => (self.unsaved[..index].iter().filter(is_unanswered))
+                .any(|earlier| fold.authority.in_past(earlier.event.id(), event.id())),
+            // It would hold everyone's sends until our rotation, so it goes out with that. It holds up no ban for long.
+            _ if newcomers::is_half_done(&fold.authority, event) => {
+                let is_pressed = self.unsaved[index..].iter().any(|later| {
+                    is_decision(later) || matches!(later.event.action(), Action::Rotate { .. })
+                });
+                !core
+                    .io
+                    .due(*taken_on + if is_pressed { ADMISSION_WAITS } else { CONTROL_LIFETIME })
+            }
+            _ => false,
+        });
+        waiting.map_or(self.unsaved.len(), |(index, _)| index)
     }
 }
 

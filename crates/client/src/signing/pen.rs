@@ -152,14 +152,6 @@ impl<'a> Pen<'a> {
         self.signed.push(Signed::WithheldUntil(time));
     }
 
-    pub fn withheld_until(&self) -> Duration {
-        let newest = self.signed.iter().rev().find_map(|each| match each {
-            Signed::WithheldUntil(time) => Some(*time),
-            _ => None,
-        });
-        newest.unwrap_or(self.signer.withheld_until)
-    }
-
     pub fn unsaved(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
         let new = self.signed.iter().filter_map(|each| match each {
             Signed::Event(event, _) => Some(event),
@@ -219,7 +211,7 @@ mod tests {
         pen.withhold_until(secs(3));
         assert!(fold.authority.in_past(ids[0], ids[1]));
         assert!(!pen.is_saved(ids[0]) && !pen.is_saved(ids[1]));
-        assert_eq!((signer.unsaved(), pen.withheld_until()), (before, secs(3)));
+        assert_eq!(signer.unsaved(), before);
 
         signer.take(core, fold, pen.finish());
         assert_eq!(Vec::from_iter(signer.unsaved_ids().skip(before)), ids);

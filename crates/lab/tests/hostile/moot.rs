@@ -21,7 +21,7 @@ use folkmoot_protocol::keys;
 use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing, epoch_ref};
 use folkmoot_protocol::publish::{Destination, Publisher};
 use folkmoot_protocol::request::{Ask, Request};
-use folkmoot_protocol::wire::Envelope;
+use folkmoot_protocol::wire::{Envelope, Place};
 use moot_lab::simulate::{Relay, RelayPlot};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -132,6 +132,8 @@ pub struct Moot {
     pub discarded: usize,
     /// The relays to which every event is lost on the way.
     pub swallowing: Vec<usize>,
+    /// If set, that happens only to the events that are filed there.
+    pub swallowing_at: Option<Place<'static>>,
     /// The relays that refuse every event, each with its reason.
     pub refusing: BTreeMap<usize, &'static str>,
     /// The limit that every relay sets on the members' events.
@@ -252,6 +254,7 @@ impl Moot {
             discarding_only: None,
             discarded: 0,
             swallowing: Vec::new(),
+            swallowing_at: None,
             refusing: BTreeMap::new(),
             throttle: None,
             relay_lag: BTreeMap::new(),
@@ -591,7 +594,11 @@ impl Moot {
         let now = self.unix();
         let Some(server) = &mut self.relays[relay] else { return };
         let event = text.strip_prefix(r#"["EVENT",{"id":""#);
-        if event.is_some() && self.swallowing.contains(&relay) {
+        let is_at = |place| text.contains(&self.address.control.address(place).to_string());
+        if event.is_some()
+            && self.swallowing.contains(&relay)
+            && self.swallowing_at.is_none_or(is_at)
+        {
             return;
         }
         if let Some((event, reason)) = event.zip(self.refusing.get(&relay))

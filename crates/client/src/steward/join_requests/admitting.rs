@@ -16,7 +16,7 @@ use crate::keys::Keys;
 use crate::keys::request_keys::RequestKeys;
 use crate::limits::*;
 use crate::log::fold::Fold;
-use crate::log::{newcomers, rules};
+use crate::log::rules;
 use crate::net::batching::Batches;
 use crate::signing::{Pen, Reread, seal_text};
 use crate::steward::invite_limits::Places;
@@ -138,11 +138,6 @@ impl JoinRequests {
         let events = actions.into_iter().map(|(admit, members)| {
             let admission = pen.sign(core, fold, admit)?;
             key_delivery.welcome(Scope::Community, members);
-            // It would hold everyone's sends until our rotation, so it goes out with that.
-            let is_half_done = |it| newcomers::is_half_done(&fold.authority, it);
-            if fold.authority.event(admission).is_some_and(is_half_done) {
-                pen.withhold_until(core.io.now + ADMISSION_WAITS);
-            }
             Ok(admission)
         });
         let events = events.collect();
