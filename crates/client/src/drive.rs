@@ -380,7 +380,7 @@ impl Client {
             || has_queued
                 && (self.staff.shuts_anyone_out(&self.fold) || self.signer.has_delayed(&self.core));
         let in_doubt = in_doubt || self.awaits_a_conversation();
-        let wait = self.await_lockout(has_queued).or(in_doubt.then_some(Hold::CatchingUp));
+        let wait = in_doubt.then_some(Hold::CatchingUp).or(self.await_lockout(has_queued));
         let outside = self.standing.refusal().filter(|_| readiness.has_heard_all());
         self.outbox.drive(
             &mut self.core,

@@ -5,12 +5,8 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::{Body, Content};
 
 use crate::queue::judge::REMOVAL_FAILED;
-use crate::queue::{FailedRemoval, Item};
-use crate::signing::actions::check;
-use crate::wake::{Change, Part};
-use crate::{Client, Hold, Progress, StaffCommand, Work};
-
-const ROTATE: StaffCommand = StaffCommand::Rotate(Scope::Community);
+use crate::queue::FailedRemoval;
+use crate::{Client, Hold, Progress};
 
 impl Client {
     pub(crate) fn note_overdue_removals(&mut self) {
@@ -37,7 +33,7 @@ impl Client {
         self.hold_work(held.collect());
     }
 
-    /// Why queued messages must wait for such a removal. It has the key changed for them, if the member may.
+    /// Why queued messages must wait for such a removal. The key changes when it would have without them.
     pub(crate) fn await_lockout(&mut self, has_queued: bool) -> Option<Hold> {
         if !has_queued && !self.fold.news.has(|action| matches!(action, Action::Rotate { .. })) {
             return None;
@@ -48,21 +44,12 @@ impl Client {
         for removal in std::mem::take(&mut queue.failed_removals) {
             self.hold_behind(&removal);
         }
-        let Self { core, fold, keys, queue, staff, .. } = self;
         if !has_queued {
             return None;
-        } else if queue.has_late_removal(core) {
+        } else if self.queue.has_late_removal(&self.core) {
             return Some(Hold::CatchingUp);
-        }
-        let is_queued = queue.active().chain(queue.held()).any(|it| it.command() == Some(&ROTATE));
-        if awaits && !is_queued && check(core, fold, keys, &ROTATE).is_ok() {
-            // In front, since a resignation may be next.
-            let (place, draft) =
-                (queue.room_in_front(1), queue.draft(core, fold, Work::Staff(ROTATE)));
-            let item = Item { place, ..draft };
-            staff.take_on(&item, None);
-            queue.push_unwatched(core, item);
-            core.io.raise(Change::Progress(Part::Staff));
+        } else if awaits {
+            self.steward.await_lockout(&mut self.core);
         }
         awaits.then_some(Hold::AwaitingRotation)
     }

@@ -445,7 +445,9 @@ impl Queue {
                 .any(|other| other.is_message() || is_earlier(other) && other.is_signed_later()),
             // A mention of everyone counts only if its call follows within her term.
             Work::Staff(StaffCommand::Resign) => going.any(|other| match &other.work {
-                Work::Message { .. } | Work::File(_) => is_earlier(other),
+                // She may have to make the key that a later one waits for.
+                Work::Message { .. } => is_earlier(other) || !self.late_removals.is_empty(),
+                Work::File(_) => is_earlier(other),
                 Work::Staff(StaffCommand::Edit(edits)) => {
                     edits.iter().any(|(field, _)| matches!(field, Field::Call(..)))
                 }

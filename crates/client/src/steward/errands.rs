@@ -65,6 +65,13 @@ impl Steward {
         None
     }
 
+    /// The member's messages wait for the rotation that follows a removal. She makes it if no steward does.
+    pub fn await_lockout(&mut self, core: &mut Core) {
+        if self.rotators.get_mut(&Scope::Community).is_some_and(|rotator| rotator.stand_in()) {
+            core.io.raise(Change::Progress(Part::Steward));
+        }
+    }
+
     /// `None` while the requests are still being read.
     fn approve(
         &mut self,

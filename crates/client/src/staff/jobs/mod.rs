@@ -112,6 +112,15 @@ impl Job {
         scopes.filter(|&scope| sealing_epoch(&fold.authority, &keys.keyring, scope).is_none())
     }
 
+    /// Whether it waits for others: for relays to take its keys, or for stewards.
+    fn may_wait_long(&self) -> bool {
+        matches!(self.command, StaffCommand::Rotate(_) | StaffCommand::Approve(_))
+    }
+
+    fn is_pardon(&self) -> bool {
+        matches!(self.command, StaffCommand::Unban(_) | StaffCommand::Restore(_))
+    }
+
     fn changes_relays(&self) -> bool {
         let StaffCommand::Edit(edits) = &self.command else { return false };
         edits.iter().any(|(field, _)| *field == Field::Relays)

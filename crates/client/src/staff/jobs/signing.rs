@@ -1,8 +1,10 @@
 //! Signing the jobs at the front of the queue.
 
+use std::collections::{BTreeSet, VecDeque};
+
 use folkmoot_protocol::control::{Action, Permissions};
 use folkmoot_protocol::crypto;
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::keys::TextError;
 
@@ -39,6 +41,7 @@ impl Jobs {
     ) {
         let (keys, steward) = (turn.keys, turn.steward);
         self.let_remedy_overtake_rotation(core, turn.fold, keys);
+        self.let_removals_overtake_rotation(turn.fold);
         self.join_before_naming(core, turn.fold, keys);
         loop {
             if !self.let_others_pass(turn.fold, turn.queue) {
@@ -50,9 +53,7 @@ impl Jobs {
         let fold = &*turn.fold;
         let is_removal = |job: &&Job| removals::can_share(fold, &job.command);
         let count = self.jobs.iter().take_while(is_removal).count();
-        let is_pardon =
-            |job: &&Job| matches!(job.command, StaffCommand::Unban(_) | StaffCommand::Restore(_));
-        let pardons = self.jobs.iter().take_while(is_pardon).count();
+        let pardons = self.jobs.iter().take_while(|job| job.is_pardon()).count();
         if count > 0 {
             // Waiting for more must not hold up another command, or make these miss our own rotation.
             let is_urgent = count < self.jobs.len()
@@ -122,13 +123,27 @@ impl Jobs {
     /// Full relays can too, so neither must a change of relays. They can keep an approval waiting as well.
     fn let_remedy_overtake_rotation(&mut self, core: &Core, fold: &Fold, keys: &Keys) {
         let is_remedy = |job: &Job| job.changes_relays() || job.ends_a_term(core, fold, keys);
-        let may_wait =
-            |job: &Job| matches!(job.command, StaffCommand::Rotate(_) | StaffCommand::Approve(_));
-        if self.jobs.front().is_some_and(may_wait)
+        if self.jobs.front().is_some_and(Job::may_wait_long)
             && let Some(remedy) = self.jobs.iter().rposition(is_remedy)
         {
-            self.jobs.make_contiguous()[..=remedy].sort_by_key(may_wait);
+            self.jobs.make_contiguous()[..=remedy].sort_by_key(Job::may_wait_long);
         }
+    }
+
+    /// Nor must a kick or a ban. They pass whatever is not about their targets, and take the pardons along to keep their order.
+    fn let_removals_overtake_rotation(&mut self, fold: &Fold) {
+        if !self.jobs.front().is_some_and(Job::may_wait_long) {
+            return;
+        }
+        let mut named = BTreeSet::new();
+        let (passing, staying): (VecDeque<_>, _) = self.jobs.drain(..).partition(|job| {
+            let accounts = accounts_of(&job.command);
+            let passes = (removals::can_share(fold, &job.command) || job.is_pardon())
+                && accounts.iter().all(|account| !named.contains(account));
+            named.extend(accounts.into_iter().filter(|_| !passes));
+            passes
+        });
+        self.jobs = passing.into_iter().chain(staying).collect();
     }
 
     /// 0.1.0 queued a private channel's name ahead of its maker's place in it, which sealing the name needs.
@@ -178,6 +193,21 @@ impl Jobs {
             }
         }
         has_signed
+    }
+}
+
+/// The accounts that a command is about.
+fn accounts_of(command: &StaffCommand) -> Vec<MemberKey> {
+    use StaffCommand::*;
+    match command {
+        Revoking { removal, .. } => accounts_of(removal),
+        Grant { to: one, .. } | Demote(one) | Dismiss(one) => vec![*one],
+        Kick { targets: all, .. } | Ban { targets: all, .. } | Unban(all) | Restore(all) => {
+            all.clone()
+        }
+        AddToChannel { members: all, .. } | GiveRole { members: all, .. } => all.clone(),
+        Approve(all) | Decline(all) => all.clone(),
+        Rotate(_) | Resign | Invite(_) | Edit(_) | SealedEdit(_) => Vec::new(),
     }
 }
 
