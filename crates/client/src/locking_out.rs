@@ -4,8 +4,8 @@ use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::{Body, Content};
 
-use crate::queue::judge::REMOVAL_FAILED;
 use crate::queue::FailedRemoval;
+use crate::queue::judge::REMOVAL_FAILED;
 use crate::{Client, Hold, Progress};
 
 impl Client {

@@ -16,6 +16,8 @@ pub struct Status {
     pub has_backlog: bool,
     /// That is worth waiting for. It is not once the rest has waited some seconds for a key, which may never come.
     pub is_backlog_coming: bool,
+    /// Chat is coming many seconds after it was saved, so following a channel says nothing of what lies beyond its mark.
+    pub is_chat_late: bool,
     /// The relays have told of every direct conversation that this member has, and of every block.
     pub knows_conversations: bool,
     /// More mentions were missed than a backlog brings, and the older ones are still being fetched.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use crate::io::Io;
-use crate::limits::{CHAT_LIFETIME, CLOCK_SPREAD_MS, DATED_AHEAD_MS};
+use crate::limits::{CHAT_LIFETIME, CLOCK_SPREAD_MS, CLOCK_TOLERANCE_MS, DATED_AHEAD_MS};
 
 pub fn is_plausible(ms: u64, now_ms: u64) -> bool {
     ms <= now_ms + CLOCK_SPREAD_MS
@@ -43,6 +43,12 @@ impl Dates {
         let now_ms = io.unix_ms();
         let wait_ms = after_ms.saturating_add(1).saturating_sub(now_ms + DATED_AHEAD_MS);
         (wait_ms > 0 && is_plausible(after_ms, now_ms)).then(|| Duration::from_millis(wait_ms))
+    }
+
+    /// The same for a message that must follow all that we have dated. Each takes a millisecond, so a burst runs ahead of the clock.
+    pub fn wait_to_go_on(&self, io: &Io) -> Option<Duration> {
+        let is_far_ahead = self.last_ms >= io.unix_ms() + CLOCK_TOLERANCE_MS;
+        Self::wait_to_follow(self.last_ms, io).filter(|_| is_far_ahead)
     }
 
     pub fn note_sealed(&mut self, before: Option<Date>, date: Date) {

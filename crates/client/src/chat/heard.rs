@@ -9,9 +9,10 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use folkmoot_pool::WRONG_CLOCK_S;
-use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::ids::{ChannelId, Scope};
 
 use crate::core::Core;
+use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::custody;
 use crate::log::fold::Fold;
@@ -83,10 +84,11 @@ impl Heard {
     }
 
     /// The Unix seconds in which following brings every saved message of a channel, once its mark has passed them. They end where
-    /// enough relays to save one have been left lagging. The relays at `lost` do not count.
+    /// enough relays to save one have been left lagging, or at a key that is long in coming. The relays at `lost` do not count.
     pub fn whole(
         &self,
         core: &Core,
+        (fold, keys): (&Fold, &Keys),
         channel: ChannelId,
         lost: &[String],
     ) -> Option<RangeInclusive<u64>> {
@@ -96,6 +98,15 @@ impl Heard {
         lagging.sort_unstable();
         let end =
             lagging.get(core.saved_acks() - 1).map_or(u64::MAX, |from| from.saturating_sub(1));
+        let scopes = [Scope::Community, fold.scope_of(channel)]
+            .into_iter()
+            .filter(|it| fold.scopes.contains(it));
+        let unopened = scopes
+            .filter_map(|scope| fold.authority.epoch(scope))
+            .filter(|&epoch| keys.keyring.secret(epoch).is_none())
+            .filter_map(|epoch| Some(fold.authority.event(epoch)?.at()))
+            .filter(|at| at.abs_diff(core.io.unix_s()) >= CHAT_LAG.as_secs());
+        let end = unopened.map(|at| at.saturating_sub(RESUME_SLACK_S)).fold(end, u64::min);
         Some(owed.fold(self.began[&channel], u64::min)..=end)
     }
 

@@ -101,6 +101,7 @@ impl Community {
                 Some(Hold::Offline { .. } | Hold::RelaysEmptied { .. } | Hold::Unconfirmed)
             )
             && !status.has_backlog
+            && !status.is_chat_late
             && !lock(&self.0.dispatch.waiting).are_relays_silent
             && !self.0.dispatch.store.message_writer.has_overflowed();
         let mut follows = lock(&self.0.dispatch.waiting).follows.clone();
