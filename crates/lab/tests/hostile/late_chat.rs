@@ -37,7 +37,8 @@ fn follow_a_burst(moot: &mut Moot) -> Vec<(u64, bool)> {
 fn a_follower_on_a_thin_line_says_that_it_is_behind() {
     for (relays, feeds) in [(1, true), (3, true), (8, true), (1, false), (3, false)] {
         let mut moot = audited(relays, feeds);
-        moot.members[YUL].line = Some(15_000);
+        // A relay without feeds sends it all whole, and must be done before its answer to a sync is overdue.
+        moot.members[YUL].line = Some(if feeds { 15_000 } else { 25_000 * relays as u32 });
         let seen = follow_a_burst(&mut moot);
         let mut far_behind = seen.iter().filter(|(age, _)| *age > RESUME_SLACK_S).peekable();
         assert!(far_behind.peek().is_some(), "the line was fast enough");
