@@ -130,7 +130,7 @@ impl Client {
         let events = self.signer.take_suspended();
         let first_place = self.queue.room_in_front(events.len());
         for (index, event) in events.iter().enumerate() {
-            let place = first_place + index as u64;
+            let place = first_place.saturating_add(index as u64);
             let mut known = Known::by_signer_of(events[..=index].iter().map(Arc::as_ref));
             let authority = self.fold.authority.clone();
             let is_lost = known.is_lost(&authority);

@@ -9,7 +9,7 @@ use crate::io::Io;
 use crate::limits::{CHAT_LIFETIME, CLOCK_SPREAD_MS, CLOCK_TOLERANCE_MS, DATED_AHEAD_MS};
 
 pub fn is_plausible(ms: u64, now_ms: u64) -> bool {
-    ms <= now_ms + CLOCK_SPREAD_MS
+    ms <= now_ms.saturating_add(CLOCK_SPREAD_MS)
 }
 
 /// A message's date, and when it was given that.
@@ -33,15 +33,18 @@ impl Dates {
         let is_fresh =
             |date: &Date| io.now < date.given + CHAT_LIFETIME && date.ms >= self.replacement_ms;
         let now_ms = io.unix_ms();
-        let after = |ms| if is_plausible(ms, now_ms) { now_ms.max(ms + 1) } else { now_ms };
-        let ms = after(after_ms).min(now_ms + DATED_AHEAD_MS).max(after(self.last_ms));
+        let after =
+            |ms| if is_plausible(ms, now_ms) { now_ms.max(ms.saturating_add(1)) } else { now_ms };
+        let ms =
+            after(after_ms).min(now_ms.saturating_add(DATED_AHEAD_MS)).max(after(self.last_ms));
         before.filter(is_fresh).unwrap_or(Date { ms, given: io.now })
     }
 
     /// How long it is until a message can be dated after the posts of `after_ms`, if it cannot now.
     pub fn wait_to_follow(after_ms: u64, io: &Io) -> Option<Duration> {
         let now_ms = io.unix_ms();
-        let wait_ms = after_ms.saturating_add(1).saturating_sub(now_ms + DATED_AHEAD_MS);
+        let wait_ms =
+            after_ms.saturating_add(1).saturating_sub(now_ms.saturating_add(DATED_AHEAD_MS));
         (wait_ms > 0 && is_plausible(after_ms, now_ms)).then(|| Duration::from_millis(wait_ms))
     }
 

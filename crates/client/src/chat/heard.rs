@@ -191,7 +191,8 @@ impl Heard {
         newest_first.sort_unstable_by(|a, b| b.cmp(a));
         let Some(&quorum) = newest_first.get(core.net.quorum().saturating_sub(1)) else { return };
         self.report_losses(core, fold);
-        let prompt = dates.values().copied().filter(|date| date + LAGGING_S >= quorum);
+        let prompt =
+            dates.values().copied().filter(|date| date.saturating_add(LAGGING_S) >= quorum);
         let until = prompt.min().unwrap_or(quorum);
         let heard: BTreeMap<_, _> =
             core.net.all_urls().map(|(relay, url)| (url, dates.get(&relay).copied())).collect();
@@ -207,7 +208,9 @@ impl Heard {
             for (url, &date) in &heard {
                 let from = unread_from.entry(url.clone()).or_insert(self.began[&channel]);
                 *from = date.map_or(*from, |date| date.saturating_sub(RESUME_SLACK_S).max(*from));
-                lagging.extend((*from + RESUME_SLACK_S < until).then(|| (url.clone(), *from)));
+                lagging.extend(
+                    (from.saturating_add(RESUME_SLACK_S) < until).then(|| (url.clone(), *from)),
+                );
             }
             if self.stored.get(&channel).map_or(!lagging.is_empty(), |stored| *stored != lagging) {
                 core.io.put(Key::Lagging(channel), &lagging);

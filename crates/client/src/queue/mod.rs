@@ -251,7 +251,7 @@ impl Queue {
                 (WorkId(u128::from_be_bytes(name) as u64), name)
             }
         };
-        let place = self.sequence.last().map_or(FIRST_PLACE, |(last, _)| last + 1);
+        let place = self.sequence.last().map_or(FIRST_PLACE, |(last, _)| last.saturating_add(1));
         let (basis, given_s) = (Basis::new(Known::now(&fold.authority)), core.io.unix_s());
         Item {
             id,

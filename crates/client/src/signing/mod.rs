@@ -253,7 +253,8 @@ impl Signer {
                     && priority != Priority::Rotation
                     && self.latest.is_full(core.io.unix_s()) =>
                 {
-                    let rest = Duration::from_millis(1000 - core.io.unix_ms() % 1000);
+                    let rest =
+                        Duration::from_millis(1000_u64.saturating_sub(core.io.unix_ms() % 1000));
                     core.io.wake_at(core.io.now + rest);
                 }
                 None if index < going => {

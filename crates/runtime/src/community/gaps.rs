@@ -54,7 +54,7 @@ impl Community {
         };
         let correction_ms = self.clock_correction_ms().await?;
         let now = SystemClock::default().now().unix_ms.saturating_add_signed(correction_ms) / 1000;
-        let gap = Gap { from: open.from, until: now + 1, cause: Cause::Skipped };
+        let gap = Gap { from: open.from, until: now.saturating_add(1), cause: Cause::Skipped };
         Ok((now.saturating_sub(open.from) <= RECENT_PAGE_S).then_some(gap))
     }
 

@@ -32,7 +32,7 @@ fn as_of(mut command: StaffCommand, given_s: u64, now_s: u64) -> StaffCommand {
     for (field, setting) in edits.iter_mut().filter(|_| !is_near(now_s)) {
         match (field, setting) {
             (Field::Timeout(_), Setting::Number(until)) if *until > given_s => {
-                *until = now_s.saturating_add(*until - given_s)
+                *until = now_s.saturating_add(until.saturating_sub(given_s))
             }
             (Field::Lockdown | Field::ChannelAnnouncementOnly(_), Setting::Number(since))
                 if *since > 0 && is_near(*since) =>

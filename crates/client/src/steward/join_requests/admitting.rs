@@ -54,7 +54,7 @@ impl JoinRequests {
         if let Some((&invite, surplus)) = surplus.first_key_value() {
             self.abandon_approval(core, fold);
             let applicants = wanted[&invite].len() as u64;
-            let left = applicants - surplus.len() as u64;
+            let left = applicants.saturating_sub(surplus.len() as u64);
             return Some(Err(Refusal::TooFewUses { invite, left, applicants }));
         }
         let events = self.admit(core, fold, keys, pen, key_delivery, &members)?;
@@ -97,7 +97,7 @@ impl JoinRequests {
         let joins = members.iter().filter_map(|member| self.joins.get(member));
         let fresh = joins.filter(|join| join.is_fresh && join.approved_by.is_none()).count();
         let is_done = self.admit(core, fold, keys, pen, delivery, members).is_some();
-        self.fresh_joins += if is_done { fresh as u64 } else { 0 };
+        self.fresh_joins = self.fresh_joins.saturating_add(if is_done { fresh as u64 } else { 0 });
         is_done
     }
 
@@ -142,7 +142,7 @@ impl JoinRequests {
         });
         let events = events.collect();
         self.keep_joins(|member, _| !members.contains(&member));
-        self.version += 1;
+        self.version = self.version.saturating_add(1);
         Some(events)
     }
 
@@ -171,7 +171,7 @@ impl JoinRequests {
                 .has(|action| !matches!(action, Action::Rotate { .. } | Action::Merge { .. }))
         {
             self.due = Some(core.io.now);
-            self.version += 1;
+            self.version = self.version.saturating_add(1);
         }
         if !self.due.is_some_and(|due| core.io.due(due.max(self.rest_until)))
             || !presence.is_informed()
@@ -288,7 +288,7 @@ impl JoinRequests {
         free.retain(|&(&member, join)| {
             let Some(left) = uses_left(fold, member, join) else { return true };
             let taken = uses.entry(join.invite).or_default();
-            *taken += 1;
+            *taken = taken.saturating_add(1);
             *taken <= left
         });
         free.into_iter().map(|(&member, join)| (member, admissible_at(member, join))).collect()
