@@ -1,11 +1,13 @@
 //! `moot relay`: runs a relay, or moves events in and out of its data directory.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::pin::pin;
+use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -17,6 +19,13 @@ use folkmoot_runtime::Home;
 use serde_json::json;
 
 use crate::cli::Options;
+
+/// A few such events fill the writer's queue, and each is held whole in memory.
+const MOST_EVENT_BYTES: usize = 16 << 20;
+/// Far beyond any machine, and far below what the relay's sums can hold.
+const MOST_EGRESS_MBIT: f64 = 1e6;
+const MOST_RATE: f64 = 1e9;
+const MOST_THREADS: NonZeroUsize = NonZeroUsize::new(1_024).expect("it is not 0");
 
 #[derive(Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -39,7 +48,7 @@ pub struct Args {
     #[arg(long, value_name = "IP")]
     allow_mirror: Vec<IpAddr>,
     /// Threads that serve connections [default: one for each core, up to 4]
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = within(NonZeroUsize::MIN, MOST_THREADS))]
     threads: Option<NonZeroUsize>,
     /// How long live events may be gathered into one write to a busy connection
     #[arg(long, value_name = "MS", default_value_t = Config::BATCH_DELAY_MS)]
@@ -111,6 +120,7 @@ enum Transfer {
 struct LimitArgs {
     /// The largest event
     #[arg(long, value_name = "BYTES", default_value_t = Limits::DEFAULT.max_event_bytes)]
+    #[arg(value_parser = within(1, MOST_EVENT_BYTES))]
     max_event_bytes: usize,
     /// Stored events returned for one filter
     #[arg(long, value_name = "N", default_value_t = Limits::DEFAULT.max_results_per_query)]
@@ -119,14 +129,14 @@ struct LimitArgs {
     #[arg(long, value_name = "N", default_value_t = Limits::DEFAULT.max_subscriptions)]
     max_subscriptions: usize,
     /// Events a second from one connection (0: no limit)
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = within(0.0, MOST_RATE))]
     #[arg(default_value_t = Limits::DEFAULT.events_per_connection_s.unwrap_or_default())]
     events_per_connection_s: f64,
     /// Events that one connection may send at once
     #[arg(long, value_name = "N", default_value_t = Limits::DEFAULT.burst_events)]
     burst_events: u32,
     /// Old envelopes a second that all clients together may publish in bulk, as in a refill (0: no limit)
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = within(0.0, MOST_RATE))]
     #[arg(default_value_t = Limits::DEFAULT.copies_per_s.unwrap_or_default())]
     copies_per_s: f64,
     /// Connections from one address (0: no limit)
@@ -134,7 +144,7 @@ struct LimitArgs {
     #[arg(default_value_t = Limits::DEFAULT.connections_per_client.unwrap_or_default())]
     connections_per_client: usize,
     /// One address may publish as much as this many connections (0: no limit)
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = within(0.0, MOST_RATE))]
     #[arg(default_value_t = Limits::DEFAULT.publishers_per_client.unwrap_or_default())]
     publishers_per_client: f64,
     /// Values in all the subscriptions and feeds of one address (0: no limit)
@@ -153,6 +163,7 @@ struct LimitArgs {
     idle_close_s: Duration,
     /// The most to send to all clients together, in megabits a second (0: find the link's speed)
     #[arg(long, value_name = "MBIT", default_value_t = 0.0)]
+    #[arg(value_parser = within(0.0, MOST_EGRESS_MBIT))]
     egress_mbit: f64,
     /// Drop a reader that is this far behind the live events
     #[arg(long, value_name = "BYTES", default_value_t = Limits::DEFAULT.max_backlog_bytes)]
@@ -173,7 +184,7 @@ struct LimitArgs {
     #[arg(long, value_name = "SIZE", default_value_t = 0, value_parser = size)]
     max_storage_bytes: u64,
     /// The part of the free room that one address may fill (0: no limit)
-    #[arg(long, value_name = "PART", value_parser = part)]
+    #[arg(long, value_name = "PART", value_parser = within(0.0, 1.0))]
     #[arg(default_value_t = Limits::DEFAULT.storage_per_client.unwrap_or_default())]
     storage_per_client: f64,
     /// With --carry, what everyone else may store together
@@ -261,10 +272,14 @@ fn size(text: &str) -> Result<u64, String> {
     Ok(text.parse::<bytesize::ByteSize>()?.as_u64())
 }
 
-fn part(text: &str) -> anyhow::Result<f64> {
-    Some(text.parse()?)
-        .filter(|part| (0.0..=1.0).contains(part))
-        .context("give a number from 0 to 1")
+fn within<T>(least: T, most: T) -> impl Fn(&str) -> Result<T, String> + Clone
+where
+    T: FromStr + PartialOrd + Display + Copy,
+{
+    move |text| {
+        let number = text.parse().ok().filter(|number| (least..=most).contains(number));
+        number.ok_or_else(|| format!("give a number from {least} to {most}"))
+    }
 }
 
 fn unless_zero<T: Default + PartialOrd>(limit: T) -> Option<T> {

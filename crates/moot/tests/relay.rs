@@ -231,3 +231,20 @@ fn a_few_addresses_that_take_every_connection_keep_no_member_out() {
         member.publish(&envelope(name, now(), 9)).unwrap();
     }
 }
+
+#[test]
+fn a_number_out_of_range_is_refused_at_the_start_and_the_largest_in_range_serves() {
+    let (data, huge) = (tempfile::tempdir().unwrap(), &*u64::MAX.to_string());
+    let rates = ["events-per-connection-s", "copies-per-s", "publishers-per-client", "egress-mbit"];
+    let rates = rates.into_iter().flat_map(|flag| [huge, "inf", "NaN", "-1"].map(|it| (flag, it)));
+    let others = [("max-event-bytes", huge), ("max-event-bytes", "0"), ("threads", huge)];
+    for (flag, value) in rates.chain(others) {
+        // A relay that takes the number ends too, for want of --open.
+        let args = [&format!("--{flag}={value}"), "--url=wss://relay.example.org"];
+        let said = String::from_utf8(moot_relay(&args, data.path()).output().unwrap().stderr);
+        assert!(said.unwrap().contains("give a number from"), "--{flag} {value}");
+    }
+    let relay = Process::start(data.path(), &["--max-event-bytes=16777216", "--egress-mbit=1e6"]);
+    Client::connect(&relay.url).publish(&envelope("large limits", now(), 2_000)).unwrap();
+    assert_eq!(metric(&relay.url, "refusing_events"), 0);
+}
