@@ -11,6 +11,7 @@ mod polling;
 mod publishing;
 mod queries;
 mod random;
+mod refills;
 mod resuming;
 mod shortage;
 mod stock;
