@@ -688,6 +688,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Chat overtakes its author's ban](chat-overtakes-a-ban.md)
 - [A waiting ban held its target's posts only during the search](waiting-ban-holds-posts-too-briefly.md)
 - [After a pause, new chat overtook the chat that was held](new-chat-overtakes-held-chat.md)
+- [Beside four silent relays, a member who had dozed marked every post](dozer-marks-every-post.md)
 - [A saved staff action cited an event that was then discarded](saved-action-cites-a-discarded-one.md)
 - [A queued staff action was set aside for an older one](queued-action-is-settled-by-an-older-one.md)
 - [A queued staff action cited a discarded event, and never counted](queued-action-loses-its-parent.md)
