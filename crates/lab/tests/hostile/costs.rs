@@ -24,11 +24,11 @@ use crate::moot::*;
 
 #[derive(Debug, Default, Clone, Copy)]
 pub struct Cost {
-    bytes_in: usize,
+    pub bytes_in: usize,
     pub bytes_out: usize,
     pub largest_out: usize,
-    frames_in: usize,
-    opens: usize,
+    pub frames_in: usize,
+    pub opens: usize,
     pub lists: usize,
     pub fetches: usize,
     syncs: usize,
@@ -73,7 +73,7 @@ impl Cost {
         }
     }
 
-    fn requests(&self) -> usize {
+    pub fn requests(&self) -> usize {
         self.opens + self.lists + self.fetches + self.syncs
     }
 }
