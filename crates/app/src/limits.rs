@@ -33,11 +33,17 @@ pub const MAX_PAGE: usize = 1000;
 /// A post after a quiet spell does not wait.
 pub const POSTS_GAP: Duration = Duration::from_millis(50);
 
+/// Updates that are taken in before a batch that is due goes out.
+pub const UPDATES_AT_ONCE: usize = 1_024;
+
 /// The least time between two pushes of a community's state, which a ban wave changes many times a second.
 pub const STATE_GAP: Duration = Duration::from_millis(150);
 
-/// How often to look at what changes without notice, such as which relays are connected.
-pub const STATE_POLL: Duration = Duration::from_secs(1);
+/// How soon the state is read again after a failure.
+pub const STATE_RETRY: Duration = Duration::from_secs(1);
+
+/// The least time between two counts of unread posts for the sake of the log.
+pub const UNREAD_GAP: Duration = Duration::from_secs(1);
 
 /// How long a page has to say which unread marks it shows, before all are looked for.
 pub const SIGHT_PATIENCE: Duration = Duration::from_secs(3);
@@ -45,7 +51,7 @@ pub const SIGHT_PATIENCE: Duration = Duration::from_secs(3);
 /// The channels in one such call. A page names each about once, and a community has a few thousand at most.
 pub const MAX_SIGHT: usize = 65_536;
 
-/// How often the stored channels' unread posts are counted though nothing was announced, as when an absent post is deleted.
+/// How soon the stored channels' unread posts are counted after a change that was not announced, as when an absent post is deleted.
 pub const UNREAD_RECOUNT: Duration = Duration::from_secs(10);
 
 /// After updating the roster, rest this many times as long as it took. Churn then costs 5% of a core at any size.

@@ -3,6 +3,7 @@
 //! The marks of all channels are read once. After that only those are read again that something has touched.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use foldhash::{HashMap, HashSet};
@@ -15,7 +16,7 @@ use folkmoot_session::timeline::{Mark, MarksOf, Update};
 
 use super::Seat;
 use crate::audience::{Sight, Wanted};
-use crate::limits::{SIGHT_PATIENCE, STATE_POLL, UNREAD_RECOUNT};
+use crate::limits::{SIGHT_PATIENCE, UNREAD_GAP, UNREAD_RECOUNT};
 use crate::lock;
 
 /// Which marks must be read again, beside those of single channels.
@@ -23,7 +24,9 @@ use crate::lock;
 enum Doubt {
     #[default]
     None,
-    /// The log may have hidden posts or shown them again. In a ban wave that is always so.
+    /// The log may have hidden posts. In a ban wave that is always so.
+    UnreadSoon,
+    /// It may also have shown some again.
     StoredSoon,
     Stored,
     All,
@@ -69,6 +72,13 @@ impl News {
         true
     }
 
+    /// For a [routine](folkmoot_session::present::is_routine) event.
+    pub fn note_routine(&mut self, update: &Update) {
+        if matches!(update, Update::Control(event) if bears_on_posts(event.action())) {
+            self.doubt = self.doubt.max(Doubt::UnreadSoon);
+        }
+    }
+
     pub fn note_read(&mut self, channel: ChannelId) {
         self.touched.insert(channel);
         self.stirred.insert(channel, false);
@@ -93,7 +103,12 @@ pub struct Marks {
     stored: HashMap<ChannelId, Mark>,
     stirring: HashSet<ChannelId>,
     doubt: Doubt,
+    /// When the marks of all stored channels were last read, and when at least those with unread posts were.
     counted_at: Instant,
+    checked_at: Instant,
+    /// The archive's changes and the log's events at that count, and at the last look.
+    counted: (u64, usize),
+    seen: (u64, usize),
     sights: Vec<Arc<Sight>>,
     /// From when all channels are watched, for a connection that has not said which it shows.
     all_from: Option<Instant>,
@@ -114,6 +129,9 @@ impl Default for Marks {
             stirring: HashSet::default(),
             doubt: Doubt::All,
             counted_at: Instant::now(),
+            checked_at: Instant::now(),
+            counted: (0, 0),
+            seen: (0, 0),
             sights: Vec::new(),
             all_from: Some(Instant::now() + SIGHT_PATIENCE),
             is_watchlist_stale: false,
@@ -129,9 +147,17 @@ impl Marks {
         (self.readable, self.doubt) = (None, self.doubt.max(Doubt::Stored));
     }
 
+    /// How long the next [`Self::push`] may be left, if nothing happens.
+    pub fn patience(&self) -> Option<Duration> {
+        let awaits_sights = self.all_from.is_some() && !self.watched_with.0;
+        let soon = (self.doubt != Doubt::None || awaits_sights).then_some(UNREAD_GAP);
+        soon.or((self.seen != self.counted).then_some(UNREAD_RECOUNT))
+    }
+
     /// There is no `layout` for someone who is not a member.
     pub async fn push(&mut self, seat: &Seat, view: &View, layout: Option<&Layout>) -> Result<()> {
         let touched = self.take_news(seat);
+        self.seen = (seat.community.archive_changes(), view.authority().events().len());
         // If the reading fails, the next one makes up for it.
         let doubt = std::mem::replace(&mut self.doubt, Doubt::All);
         let has_changed = self.read(seat, doubt, touched).await?;
@@ -179,21 +205,26 @@ impl Marks {
         doubt: Doubt,
         mut touched: HashSet<ChannelId>,
     ) -> Result<bool> {
-        let age = self.counted_at.elapsed();
+        let is_rested = self.checked_at.elapsed() >= UNREAD_GAP;
+        let is_old = self.seen != self.counted && self.counted_at.elapsed() >= UNREAD_RECOUNT;
         let wide = match doubt {
             Doubt::All => Some(MarksOf::All),
-            Doubt::None if age < UNREAD_RECOUNT => None,
-            Doubt::StoredSoon if age < STATE_POLL => None,
-            _ => Some(MarksOf::Stored),
+            Doubt::Stored => Some(MarksOf::Stored),
+            _ => (is_old || doubt == Doubt::StoredSoon && is_rested).then_some(MarksOf::Stored),
         };
-        let left = if wide.is_some() { Doubt::None } else { doubt };
+        let is_settled =
+            wide.is_some() || doubt == Doubt::UnreadSoon && (is_rested || self.stored.is_empty());
+        if is_settled {
+            self.checked_at = Instant::now();
+            touched.extend(self.stored.keys());
+        }
+        let left = if is_settled { Doubt::None } else { doubt };
         // A post that is stored while they are read must not be passed over.
         lock(&seat.unread_news).known_unread.retain(|it| wide.is_none() && !touched.contains(it));
         let (elsewhere, mut marks) = (lock(&seat.shown_elsewhere).clone(), Vec::new());
         if let Some(of) = wide {
-            self.counted_at = Instant::now();
+            (self.counted_at, self.counted) = (Instant::now(), self.seen);
             marks = seat.community.marks_beside(of, elsewhere.clone()).await?;
-            touched.extend(self.stored.keys());
             marks.iter().for_each(|mark| _ = touched.remove(&mark.channel));
         }
         if !touched.is_empty() {

@@ -131,7 +131,25 @@ impl Community {
     }
 
     /// `roster` as it is in `view`, and with whomever it has been asked for.
-    pub async fn update_roster(&self, mut roster: Roster, view: View) -> Result<Roster> {
+    pub async fn update_roster(&self, roster: Roster, view: View) -> Result<Roster> {
+        Ok(self.roster_in(roster, view, true).await?.expect("it has waited"))
+    }
+
+    /// The same, but nothing if it has been asked for looks while [the directory is far behind](Self::is_directory_far_behind).
+    pub async fn update_roster_promptly(
+        &self,
+        roster: Roster,
+        view: View,
+    ) -> Result<Option<Roster>> {
+        self.roster_in(roster, view, false).await
+    }
+
+    async fn roster_in(
+        &self,
+        mut roster: Roster,
+        view: View,
+        waits: bool,
+    ) -> Result<Option<Roster>> {
         let renamed;
         (renamed, roster.renamings) =
             self.0.dispatch.store.message_writer.renamed_since(roster.renamings);
@@ -139,7 +157,15 @@ impl Community {
         let mut outdated = roster.outdated(&view).map(|keys| &keys | &renamed);
         if let Some(keys) = &mut outdated {
             let Wanted { keys: wanted, looks } = roster.take_wanted();
-            keys.extend(wanted.into_iter().chain(self.bearers(&view, looks).await?));
+            keys.extend(wanted);
+            if keys.len() <= ACCOUNTS_FROM_THE_FOLD
+                && let Some(roster) = self.update_few(&roster, &view, keys, &looks).await?
+            {
+                return Ok(Some(roster));
+            } else if !waits && !looks.is_empty() && self.is_directory_far_behind().await? {
+                return Ok(None);
+            }
+            keys.extend(self.bearers(&view, looks).await?);
         }
         let present = match (outdated.clone(), view.authority().clone()) {
             (Some(keys), log) => {
@@ -153,9 +179,42 @@ impl Community {
         let listing = self.listing(view.clone(), present).await?;
         blocking(move || {
             roster.update(&view, outdated.as_ref(), listing);
-            Ok(roster)
+            Ok(Some(roster))
         })
         .await
+    }
+
+    /// The usual update, in one reading of the archive at most. Nothing if the directory wants tending, or the looks have many bearers.
+    async fn update_few(
+        &self,
+        roster: &Roster,
+        view: &View,
+        keys: &BTreeSet<MemberKey>,
+        looks: &BTreeSet<Tag>,
+    ) -> Result<Option<Roster>> {
+        let (mut roster, view, mut keys, looks) =
+            (roster.clone(), view.clone(), keys.clone(), looks.clone());
+        if looks.is_empty() && !keys.iter().any(|&key| view.authority().is_member(ALL, key)) {
+            roster.update(&view, Some(&keys), Listing::default());
+            return Ok(Some(roster));
+        }
+        let update = move |reader: &Reader| {
+            if !looks.is_empty() {
+                if super::directory::wants_tending(&view, &reader.archive.coverage(&view)?) {
+                    return Ok(None);
+                }
+                keys.extend(reader.archive.bearers(&view, &looks)?);
+            }
+            if keys.len() > ACCOUNTS_FROM_THE_FOLD {
+                return Ok(None);
+            }
+            let mut listing = view.listing(keys.iter().copied());
+            let names = reader.dated_names_of(listing.members.iter().map(|it| it.key))?;
+            rename(&view, &mut listing.members, names);
+            roster.update(&view, Some(&keys), listing);
+            Ok(Some(roster))
+        };
+        self.read(update).await
     }
 
     /// One who was never a member has no name.

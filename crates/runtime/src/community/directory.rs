@@ -8,7 +8,9 @@ use folkmoot_protocol::ids::{EventId, MemberKey};
 use folkmoot_session::name_tags::Tag;
 
 use super::Community;
-use crate::limits::{DIRECTORY_FAR_BEHIND, DIRECTORY_LAG, DIRECTORY_ROWS, DIRECTORY_STEP};
+use crate::limits::{
+    DIRECTORY_FAR_BEHIND, DIRECTORY_LAG, DIRECTORY_ROWS, DIRECTORY_STEP, DIRECTORY_TENDED_FROM,
+};
 use crate::store::Job;
 use crate::store::directory::{Coverage, Entry, ShortId, short};
 use crate::{Result, blocking};
@@ -67,6 +69,10 @@ fn lacks(view: &View, coverage: &Coverage, most: usize) -> bool {
         && reaching(most, beyond.chain(unopened.filter(can_open))).is_some()
 }
 
+pub(super) fn wants_tending(view: &View, coverage: &Coverage) -> bool {
+    lacks(view, coverage, DIRECTORY_TENDED_FROM)
+}
+
 impl Community {
     /// Whether a question about names would now take as long as [`Self::update_directory`].
     pub async fn is_directory_far_behind(&self) -> Result<bool> {
@@ -74,7 +80,7 @@ impl Community {
     }
 
     async fn directory_lacks(&self, most: usize) -> Result<bool> {
-        let view = self.stored_snapshot().await?.view;
+        let view = self.stored_view();
         self.read(move |reader| Ok(lacks(&view, &reader.archive.coverage(&view)?, most))).await
     }
 
@@ -89,7 +95,7 @@ impl Community {
 
     /// Call it before a question. It waits for the disk only if the answer would take as long without.
     pub(super) async fn tend_directory(&self) -> Result<()> {
-        if !self.directory_lacks(4 * DIRECTORY_LAG).await? {
+        if !self.directory_lacks(DIRECTORY_TENDED_FROM).await? {
             return Ok(());
         } else if self.is_directory_far_behind().await? {
             if let Err(error) = self.update_directory().await {
@@ -107,7 +113,7 @@ impl Community {
     }
 
     async fn directory_entries(&self, sent: &mut Option<EventId>) -> Result<Vec<Entry>> {
-        let view = self.stored_snapshot().await?.view;
+        let view = self.stored_view();
         let asked = view.clone();
         let coverage = self.read(move |reader| reader.archive.coverage(&asked)).await?;
         if !lacks(&view, &coverage, DIRECTORY_LAG) {

@@ -148,9 +148,12 @@ pub(super) async fn watch(community: Weak<Inner>) -> Option<()> {
     let (sampled, share) = (Instant::now(), rand::rng().random());
     let mut watch =
         Watch { owed, relay_losses: 0, sampled, share, failures: 0, samples: 0, inventory: None };
-    let mut rest = Duration::ZERO;
+    let (mut rest, beat) = (Duration::ZERO, community.upgrade()?.dispatch.chores.beat);
     loop {
-        sleep(rest.max(TENDING_INTERVAL)).await;
+        match rest > TENDING_INTERVAL {
+            true => sleep(rest).await,
+            false => beat.next(TENDING_INTERVAL).await,
+        }
         let community = Community(community.upgrade()?);
         let mut closed = community.0.closed.clone();
         let outcome = tokio::select! {

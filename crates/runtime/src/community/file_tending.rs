@@ -158,20 +158,28 @@ pub(super) async fn tend(community: Weak<Inner>, duty: Duty) -> Option<()> {
     let mut pause = if duty == Duty::StandIn { SHORT_COMMAND } else { TENDING_INTERVAL };
     let (mut followed, mut runs, mut repeated) = (None, None, Instant::now());
     let mut noting = (duty != Duty::StandIn).then(Instant::now);
+    let (beat, mut tended) = (community.upgrade()?.dispatch.chores.beat, None);
     loop {
-        sleep(pause).await;
+        match pause {
+            TENDING_INTERVAL => beat.next(pause).await,
+            _ => sleep(pause).await,
+        }
         let community = Community(community.upgrade()?);
         let work = async {
             let Some(view) = community.view_if_caught_up().await? else { return Ok(true) };
-            // This runs in every idle client, so it writes nothing unless there is work.
-            let is_done = community.read(Reader::own_deleted_files).await?.is_empty()
+            // This runs in every idle client, so it reads nothing unless there may be work.
+            let changes = Some(community.archive_changes());
+            let is_unchanged = tended.take() == changes;
+            let is_done = is_unchanged
+                || community.read(Reader::own_deleted_files).await?.is_empty()
                 || community.discard_deleted_files().await?;
             let present = Some(community.server_runs().await?);
             if runs != present || repeated.elapsed() >= DELETIONS_LOOK {
                 community.repeat_due_deletions(runs.is_none()).await?;
                 (runs, repeated) = (present, Instant::now());
             }
-            let present = Some((Server::listed(&view), community.last_serial().await?));
+            tended = changes.filter(|_| is_done);
+            let present = Some((Server::listed(&view), changes));
             if followed != present {
                 community.follow_file_servers().await?;
                 followed = present;
@@ -192,9 +200,9 @@ pub(super) async fn tend(community: Weak<Inner>, duty: Duty) -> Option<()> {
 /// Copies the files of the member's private channels, and for the owner of the public ones, after each change, unless somebody else does first.
 pub(super) async fn help_moves(weak: Weak<Inner>) -> Option<()> {
     let (mut helped, mut pause) = (None, TENDING_INTERVAL);
-    let mut next_try = (None, Instant::now());
+    let (mut next_try, beat) = ((None, Instant::now()), weak.upgrade()?.dispatch.chores.beat);
     loop {
-        sleep(TENDING_INTERVAL).await;
+        beat.next(TENDING_INTERVAL).await;
         let view = Community(weak.upgrade()?).latest_view().await.ok()?;
         let change = view.file_move();
         if change != next_try.0 {

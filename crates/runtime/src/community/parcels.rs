@@ -16,7 +16,7 @@ use crate::files::{
     BRISK_UPLOAD, BYTES_AT_HAND, FILES_AT_HAND, Fault, FileError, NewFile, PARCEL_PAUSES,
     PARCEL_REFUSALS, Prepared, Server, Spool, UNSENT_PARCELS, UPLOAD_STALL, Watcher,
 };
-use crate::host::{Instant, sleep, spawn, timeout};
+use crate::host::{Instant, sleep, spawn};
 use crate::limits::CHORE_INTERVAL;
 use crate::store::parcels as disk;
 use crate::{Error, Result, blocking, lock};
@@ -272,6 +272,7 @@ impl Community {
 pub(super) async fn carry(community: Weak<Inner>) -> Option<()> {
     let this = Community(community.upgrade()?);
     let (handle, dispatch) = (this.0.handle.clone(), this.0.dispatch.clone());
+    let mut closed = this.0.closed.clone();
     if let Err(error) = this.remove_leftover_parcels().await {
         tracing::debug!("files that no post waits for stay until a later start: {error}");
     }
@@ -283,7 +284,10 @@ pub(super) async fn carry(community: Weak<Inner>) -> Option<()> {
         for (id, files) in awaited.into_iter().filter(|(id, _)| begun.insert(*id)) {
             spawn(carry_one(community.clone(), id, files));
         }
-        _ = timeout(CHORE_INTERVAL, dispatch.parcels.queued.notified()).await;
+        tokio::select! {
+            () = dispatch.parcels.queued.notified() => {}
+            _ = closed.wait_for(Option::is_some) => return None,
+        }
     }
 }
 

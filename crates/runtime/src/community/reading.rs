@@ -5,12 +5,14 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use folkmoot_client::Command;
+use futures_util::FutureExt;
+use tokio::sync::watch;
 
 use super::{Community, Running};
 use crate::driver::Stopped;
 use crate::host::sleep;
 use crate::limits::{CHORE_INTERVAL, MENDINGS, REWRITE_POLL};
-use crate::store::{Attempt, Job, Lacking, Note, Reader};
+use crate::store::{Attempt, Job, Lacking, Note, Reader, Sleeper};
 use crate::{Error, Result, blocking, lock};
 
 impl Running {
@@ -100,8 +102,17 @@ impl Footing<'_> {
 
 /// An idle reader has to close the archive too, when that is to be rewritten.
 pub(super) async fn give_way(running: Weak<Running>) {
+    let Some(mut closed) = running.upgrade().map(|it| it.closed.clone()) else { return };
+    let (bell, mut rung) = watch::channel(());
+    let _sleeper = Sleeper::new(move || bell.send_replace(()));
+    let mut is_closed = false;
     loop {
-        sleep(CHORE_INTERVAL).await;
+        tokio::select! {
+            _ = rung.changed() => sleep(REWRITE_POLL).await,
+            // Reading goes on after closing, for as long as somebody has a handle.
+            _ = closed.wait_for(Option::is_some).map(drop), if !is_closed => is_closed = true,
+            () = sleep(CHORE_INTERVAL), if is_closed => {}
+        }
         let Some(running) = running.upgrade() else { return };
         match blocking(move || running.attempt(|_| Ok(()))).await {
             Err(Error::Stopped(_)) => return,

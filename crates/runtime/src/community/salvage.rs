@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use super::dispatch::Dispatch;
 use crate::driver::{Handle, Stopped, WebSockets};
 use crate::host::{Instant, timeout};
-use crate::limits::{SALVAGE_AGAIN, SALVAGE_BYTES, SALVAGE_CONNECT, SALVAGE_POLL};
+use crate::limits::{SALVAGE_AGAIN, SALVAGE_BYTES, SALVAGE_CONNECT};
 use crate::relay_check::line::Line;
 
 pub(super) async fn run(
@@ -19,7 +19,7 @@ pub(super) async fn run(
     dispatch: &Dispatch,
     sockets: &WebSockets,
 ) -> Result<(), Stopped> {
-    let mut next_try = Instant::now();
+    let (mut next_try, mut stirrings) = (Instant::now(), dispatch.chores.stirrings());
     loop {
         let changed = dispatch.status_changed.notified();
         match handle.call(|client, _| client.salvage()).await? {
@@ -27,7 +27,10 @@ pub(super) async fn run(
                 fetch(handle, sockets, &salvage).await?;
                 next_try = Instant::now() + SALVAGE_AGAIN;
             }
-            _ => _ = timeout(SALVAGE_POLL, changed).await,
+            _ => tokio::select! {
+                () = changed => {}
+                () = stirrings.next() => {}
+            },
         }
     }
 }

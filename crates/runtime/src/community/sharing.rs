@@ -118,6 +118,7 @@ impl Inner {
         if !users.follow(channel) {
             let dispatch = self.dispatch.clone();
             _ = self.handle.post(move |client, now| {
+                dispatch.store.message_writer.hurry_marks();
                 obey(client, now, Command::Unfollow(channel));
                 let mut waiting = lock(&dispatch.waiting);
                 waiting.follows.remove(&channel);
@@ -127,7 +128,7 @@ impl Inner {
     }
 }
 
-fn obey(client: &mut Client, now: Now, command: Command) {
+pub(super) fn obey(client: &mut Client, now: Now, command: Command) {
     if let Err(refusal) = client.handle_command(now, command) {
         tracing::warn!("the client has refused what it always takes: {refusal}");
     }

@@ -1,7 +1,11 @@
 //! Reaching a running client from other tasks.
 
+use std::sync::Arc;
+
 use folkmoot_client::{Accepted, Client, Command, Now, Refusal};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+use crate::limits::MAX_QUEUED_CALLS;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("the community has been closed")]
@@ -16,15 +20,23 @@ pub(super) enum Call {
 
 /// Runs code on a [`super::Driver`]'s task, in the order given. The driver ends when the last clone is dropped.
 #[derive(Debug, Clone)]
-pub struct Handle(pub(super) mpsc::UnboundedSender<Call>);
+pub struct Handle {
+    calls: mpsc::UnboundedSender<Call>,
+    /// Each call that waits for the driver holds a permit.
+    room: Arc<Semaphore>,
+}
 
 impl Handle {
-    /// Queues `work` without waiting. It runs before any event that it causes reaches the sink.
+    pub(super) fn new(calls: mpsc::UnboundedSender<Call>) -> Self {
+        Self { calls, room: Arc::new(Semaphore::new(MAX_QUEUED_CALLS)) }
+    }
+
+    /// Queues `work` without waiting, so nothing may do that in a loop. It runs before any event that it causes reaches the sink.
     pub fn post(
         &self,
         work: impl FnOnce(&mut Client, Now) + Send + 'static,
     ) -> Result<(), Stopped> {
-        self.0.send(Call::Run(Box::new(work))).map_err(|_| Stopped)
+        self.calls.send(Call::Run(Box::new(work))).map_err(|_| Stopped)
     }
 
     pub async fn call<T: Send + 'static>(
@@ -32,7 +44,12 @@ impl Handle {
         work: impl FnOnce(&mut Client, Now) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
         let (reply, answer) = oneshot::channel();
-        self.post(move |client, now| _ = reply.send(work(client, now)))?;
+        // Waiting for a permit can yield though there is one, and so let a later call pass.
+        let permit = match self.room.clone().try_acquire_owned() {
+            Ok(permit) => permit,
+            Err(_) => self.room.clone().acquire_owned().await.map_err(|_| Stopped)?,
+        };
+        self.post(move |client, now| _ = (reply.send(work(client, now)), permit))?;
         answer.await.map_err(|_| Stopped)
     }
 
@@ -42,13 +59,24 @@ impl Handle {
 
     /// Ends the driver once it has run what was queued before.
     pub fn stop(&self) {
-        _ = self.0.send(Call::Stop);
+        _ = self.calls.send(Call::Stop);
     }
 }
 
 #[cfg(test)]
 impl Handle {
     pub(crate) fn stopped() -> Self {
-        Self(mpsc::unbounded_channel().0)
+        Self::new(mpsc::unbounded_channel().0)
     }
+}
+
+#[test]
+fn calls_that_were_given_up_do_not_pile_up_before_a_stalled_driver() {
+    use futures_util::FutureExt;
+    let (calls, queue) = mpsc::unbounded_channel();
+    let handle = Handle::new(calls);
+    (0..3 * MAX_QUEUED_CALLS).for_each(|_| _ = handle.call(|_, _| ()).now_or_never());
+    assert_eq!(queue.len(), MAX_QUEUED_CALLS);
+    drop(queue);
+    assert_eq!(handle.call(|_, _| ()).now_or_never(), Some(Err(Stopped)));
 }

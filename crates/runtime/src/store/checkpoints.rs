@@ -15,6 +15,8 @@ pub(super) struct Checkpoints {
     /// Its log has had the member's own messages, while they waited to be saved.
     state: Location,
     has_committed: bool,
+    /// Whether the logs may hold erased text.
+    may_hold_text: bool,
     next_look: Instant,
     /// The logs are not emptied again before this.
     rested: Arc<Mutex<Instant>>,
@@ -25,11 +27,23 @@ impl Checkpoints {
     pub fn new(state: Location) -> Self {
         let now = Instant::now();
         let rested = Arc::new(Mutex::new(now));
-        Self { state, has_committed: false, next_look: now, rested, running: None }
+        Self {
+            state,
+            has_committed: false,
+            may_hold_text: true,
+            next_look: now,
+            rested,
+            running: None,
+        }
     }
 
     pub fn count_commit(&mut self) {
         self.has_committed = true;
+    }
+
+    /// Whether it needs no call until the archive is written to.
+    pub fn is_at_rest(&self) -> bool {
+        !self.may_hold_text && self.running.is_none()
     }
 
     /// If this `is_last`, it returns once erased text has left the logs.
@@ -40,14 +54,16 @@ impl Checkpoints {
             tracing::debug!("a checkpoint has failed: {error}");
         }
         let (now, mut unlogged) = (Instant::now(), 0);
+        self.may_hold_text |= archive.has_erased.get();
         if self.running.is_some() {
             return Ok(());
         }
         let is_rested = now >= *lock(&self.rested);
-        if is_last || is_rested && (archive.has_erased.take() || now >= self.next_look) {
+        let is_due = || archive.has_erased.take() || now >= self.next_look;
+        if is_last || self.may_hold_text && is_rested && is_due() {
             let mut count = archive.database.prepare_cached("SELECT unlogged FROM erasure")?;
             unlogged = count.query_row([], |row| row.get(0))?;
-            self.next_look = now + ERASURE_LOOK;
+            (self.next_look, self.may_hold_text) = (now + ERASURE_LOOK, unlogged > 0);
         }
         let may_have_grown = !is_last && std::mem::take(&mut self.has_committed);
         if unlogged == 0 && !(may_have_grown && uncopied_pages(archive)? >= PAGES_PER_CHECKPOINT) {

@@ -1,7 +1,7 @@
 //! An open database, and how its file is replaced by a better copy while programs run.
 //!
-//! A file is *unfit* if it is less protected than it should be, or has been marked as damaged. Whoever has it open notices
-//! that in [`Database::is_ready`], and closes it. The first to find it closed everywhere rewrites it. A copy takes the file's
+//! A file is *unfit* if it is less protected than it should be, or has been marked as damaged. Whoever has it open is woken,
+//! notices that in [`Database::is_ready`], and closes it. The first to find it closed everywhere rewrites it. A copy takes the file's
 //! name only once it is whole and synced, so a crash leaves one or the other.
 
 use std::ops::Deref;
@@ -240,8 +240,16 @@ impl Location {
         if self.is_unfit(pages) { self.rewrite() } else { self.put_up_signpost() }
     }
 
-    /// Fails with [`Error::Busy`] while anyone has the file open.
+    /// Fails with [`Error::Busy`] while anyone has the file open, and wakes them.
     fn rewrite(&self) -> Result<()> {
+        self.rewrite_alone().inspect_err(|error| {
+            if matches!(error, Error::Busy) {
+                super::sleepers::wake_all();
+            }
+        })
+    }
+
+    fn rewrite_alone(&self) -> Result<()> {
         if files::shared_pages(&self.file()).is_some() {
             return Err(Error::Busy);
         }
@@ -275,7 +283,7 @@ impl Location {
 }
 
 impl Database {
-    /// Call it about every second, outside any transaction. While it says no, the database is closed: ask again soon.
+    /// Call it before each use and when [woken](super::Sleeper), outside any transaction. While it says no, the database is closed: ask again soon.
     pub(super) fn is_ready(&mut self) -> Result<bool> {
         let now = Instant::now();
         let since = match self.state {

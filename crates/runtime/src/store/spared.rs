@@ -78,6 +78,10 @@ impl Archive {
         self.run(sql, of.values()).map(|_| false)
     }
 
+    pub(super) fn spares_any(&self) -> Result<bool> {
+        Ok(self.database.prepare_cached("SELECT 1 FROM spared")?.exists([])?)
+    }
+
     pub(super) fn is_spared(&self, of: Subject) -> Result<bool> {
         let sql = "SELECT 1 FROM spared WHERE (target, channel, author) = (?, ?, ?)";
         Ok(self.database.prepare_cached(sql)?.exists(of.values())?)

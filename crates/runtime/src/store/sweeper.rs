@@ -10,12 +10,11 @@
 //! | `unlogged` | how many erasures the write-ahead log may still hold the text of |
 
 use folkmoot_client::View;
-use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{Action, Field};
-use folkmoot_protocol::ids::MessageId;
+use folkmoot_protocol::authority::Moment;
 use rusqlite::params;
 
 use super::Reader;
+use super::reach::Reach;
 use super::versions::Subject;
 use crate::Result;
 use crate::host::lane::Instant;
@@ -24,41 +23,12 @@ use crate::limits::{
     SWEPT_EVENTS,
 };
 
-/// What some control events may have hidden.
-#[derive(Debug, Default)]
-struct Reach {
-    posts: Vec<MessageId>,
-    is_anything: bool,
-}
-
-impl Reach {
-    fn add(&mut self, log: &Authority, action: &Action) {
-        // The end of a term can void an act that had shown something again, or one that had voided a removal.
-        let has_staff = |keys: &[_]| keys.iter().any(|&key| log.grants(key).next().is_some());
-        self.is_anything |= match action {
-            Action::Ban { targets, purge, .. } => *purge || has_staff(targets),
-            Action::Kick { targets, .. } => has_staff(targets),
-            Action::Demote { .. } | Action::Succeed { .. } => true,
-            Action::Edit { edits } => edits.iter().fold(false, |is_any, edit| match edit.field {
-                Field::MessageRemoved(_, post) => {
-                    self.posts.push(post);
-                    is_any
-                }
-                field => {
-                    is_any
-                        || field.removes_posts_of().is_some()
-                        || matches!(field, Field::ChannelDeleted(_) | Field::RoleDeleted(_))
-                }
-            }),
-            _ => false,
-        };
-    }
-}
-
 /// Whether more is due than has been done.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Swept {
     All,
+    /// More may fall due within seconds, though nothing happens.
+    ForNow,
     Part,
 }
 
@@ -66,18 +36,20 @@ pub(super) enum Swept {
 pub(super) struct Sweeper {
     next_look: Instant,
     next_scan: Instant,
+    /// How many events the log had at the last look, and how it stood.
+    looked: Option<(usize, Moment)>,
 }
 
 impl Sweeper {
     pub fn new() -> Self {
-        Self { next_look: Instant::now(), next_scan: Instant::now() }
+        Self { next_look: Instant::now(), next_scan: Instant::now(), looked: None }
     }
 
     /// Takes one step, if it is time to. If this `is_last`, nothing is left for later.
     pub fn step(&mut self, reader: &Reader, view: &View, is_last: bool) -> Result<Swept> {
         let (archive, log, now) = (&reader.archive, view.authority(), Instant::now());
         if now < self.next_look && !is_last {
-            return Ok(Swept::All);
+            return Ok(Swept::ForNow);
         }
         self.next_look = now + ERASURE_LOOK;
         let sql = "SELECT events, last_event, is_scan_due, scan_from FROM erasure";
@@ -100,18 +72,27 @@ impl Sweeper {
         let may_begin = is_last || now >= self.next_scan;
         let has_scan = scan_from.is_some() || is_scan_due && may_begin;
         let mut due = [&untidy[..], &released].concat();
+        let rest = |is_scan_due| {
+            let mut is_untidy = archive.database.prepare_cached("SELECT 1 FROM untidy")?;
+            Ok(if is_scan_due || is_untidy.exists([])? { Swept::ForNow } else { Swept::All })
+        };
         if (events, last_event) == (placed, newest) && due.is_empty() && !has_scan {
-            return Ok(Swept::All);
+            self.looked.get_or_insert_with(|| (placed, log.moment()));
+            return rest(is_scan_due);
         }
 
         let transaction = archive.database.unchecked_transaction()?;
-        let mut reach = Reach::default();
-        let mut from_newest = log.events().rev();
-        let new = from_newest.by_ref().take(placed.saturating_sub(events).min(SWEPT_EVENTS));
-        new.for_each(|event| reach.add(log, event.action()));
-        // Otherwise the log is not the one that was looked at, or too much of it is new.
-        let goes_on = events <= placed && from_newest.next().map(|it| it.id().0) == last_event;
-        is_scan_due |= reach.is_anything || !goes_on;
+        let looked = self.looked.take().filter(|looked| looked.0 == events);
+        let reach = looked.and_then(|looked| Reach::since(view, &looked)).unwrap_or_else(|| {
+            let mut from_newest = log.events().rev();
+            let new = from_newest.by_ref().take(placed.saturating_sub(events).min(SWEPT_EVENTS));
+            let mut reach = Reach::of(view, new.map(|event| event.action()));
+            // Otherwise the log is not the one that was looked at, or too much of it is new.
+            let goes_on = events <= placed && from_newest.next().map(|it| it.id().0) == last_event;
+            reach.is_anything |= !goes_on;
+            reach
+        });
+        is_scan_due |= reach.is_anything;
 
         let sql = "SELECT id, channel, author FROM posts WHERE substr(id, 17) = substr(?1, 17) AND id = ?1
             UNION SELECT target, channel, author FROM amendments WHERE target = ?1 AND kind = 'edit'";
@@ -135,13 +116,14 @@ impl Sweeper {
         let sql = "UPDATE erasure SET events = ?, last_event = ?, is_scan_due = ?, scan_from = ?";
         archive.run(sql, params![placed, newest, is_scan_due, scan_from])?;
         transaction.commit()?;
+        self.looked = Some((placed, log.moment()));
 
         let has_more = untidy.len().max(released.len()) == ERASURES_PER_STEP;
         if scan_from.is_some() || has_more || is_last && is_scan_due {
             self.next_look = now;
             return Ok(Swept::Part);
         }
-        Ok(Swept::All)
+        rest(is_scan_due)
     }
 }
 
@@ -155,6 +137,7 @@ fn scan(reader: &Reader, view: &View, from: i64, due: &mut Vec<Subject>) -> Resu
         false => "SELECT target, channel, author, -serial, kind = 'edit' AND (wanted OR NOT erased), ifnull(at_ms, written_ms)
             FROM amendments WHERE serial >= -? ORDER BY serial",
     };
+    let spares_any = reader.archive.spares_any()?;
     let mut statement = reader.archive.database.prepare_cached(sql)?;
     let (mut rows, mut read, most) = (statement.query([from])?, 0, due.len() + ERASURES_PER_STEP);
     while let Some(row) = rows.next()? {
@@ -164,7 +147,8 @@ fn scan(reader: &Reader, view: &View, from: i64, due: &mut Vec<Subject>) -> Resu
         read += 1;
         let of = Subject::read(row)?;
         if row.get(4)?
-            && reader.is_hidden(of, row.get(5)?, Some(view)) != reader.archive.is_spared(of)?
+            && reader.is_hidden(of, row.get(5)?, Some(view))
+                != (spares_any && reader.archive.is_spared(of)?)
         {
             due.push(of);
         }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use folkmoot_client::Progress;
-use folkmoot_protocol::control::{Action, Field};
+use folkmoot_client::{Progress, View};
+use folkmoot_protocol::control::{Action, ControlEvent, Field};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 
 use crate::limits::MAX_PUSHED_POSTS;
@@ -90,6 +90,19 @@ fn keep(posts: &mut Vec<Post>, post: Arc<Post>) -> bool {
         posts.push(Arc::unwrap_or_clone(post));
     }
     has_room
+}
+
+/// Whether an event only lets other plain members in or puts them out, and hides no post. A wave has many each second.
+pub fn is_routine(view: &View, event: &ControlEvent) -> bool {
+    let is_other = |key| key != view.me() && view.authority().grants(key).next().is_none();
+    event.signer() != view.me()
+        && match event.action() {
+            Action::Admit { members, .. } => members.iter().all(|it| is_other(it.member)),
+            Action::Ban { targets, purge: false, .. } | Action::Kick { targets, .. } => {
+                targets.iter().copied().all(is_other)
+            }
+            _ => false,
+        }
 }
 
 /// Whether this may hide a post, show one again, or change the role beside its author's name.

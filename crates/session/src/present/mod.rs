@@ -8,7 +8,7 @@ mod namesakes;
 mod roster;
 pub mod state;
 
-pub use self::batch::{Batch, ChannelNews, bears_on_posts};
+pub use self::batch::{Batch, ChannelNews, bears_on_posts, is_routine};
 pub use self::channel_list::ChannelList;
 pub(crate) use self::describe::permission_bits;
 pub use self::describe::{Describer, delivery};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use folkmoot_client::{Listing, Member, Role, View, look_of};
 use folkmoot_protocol::authority::{MemberSet, Moment};
 use folkmoot_protocol::control::{Action, Field};
-use folkmoot_protocol::ids::{MemberKey, PublicKey, Scope};
+use folkmoot_protocol::ids::{EventId, MemberKey, PublicKey, Scope};
 use imbl::{OrdMap, OrdSet};
 
 use super::describe;
@@ -77,6 +77,8 @@ pub struct Roster {
 struct Part {
     keys: OrdSet<MemberKey>,
     looks: OrdSet<Tag>,
+    /// The epoch in which it began. It has seen every admission under a later one.
+    first_epoch: Option<EventId>,
     /// For the next update.
     wanted: Wanted,
 }
@@ -103,6 +105,25 @@ struct Source {
     staff_version: [u8; 32],
     roles: Vec<Role>,
     text_keys: usize,
+    /// The last epoch whose key it had while that was current.
+    opened: Option<EventId>,
+}
+
+fn opened_epoch(view: &View) -> Option<EventId> {
+    let epoch = view.authority().epoch(Scope::Community);
+    epoch.filter(|&epoch| view.keyring().text_key(epoch).is_some())
+}
+
+impl Source {
+    /// Whether the one key that has come since is that of a rotation which followed `first_epoch`. It opens no earlier name.
+    fn lacks_only_a_rotation(&self, view: &View, first_epoch: Option<EventId>) -> bool {
+        let follows = |earlier: Option<EventId>, epoch| {
+            earlier.is_some_and(|it| it != epoch && view.authority().in_past(it, epoch))
+        };
+        view.keyring().text_keys_known() == self.text_keys + 1
+            && opened_epoch(view)
+                .is_some_and(|it| follows(self.opened, it) && follows(first_epoch, it))
+    }
 }
 
 impl Roster {
@@ -136,7 +157,9 @@ impl Roster {
 
     /// The next update must have these, and whoever has these looks.
     pub fn take_wanted(&mut self) -> Wanted {
-        let Some(Part { keys, looks, wanted }) = &mut self.part else { return Wanted::default() };
+        let Some(Part { keys, looks, wanted, .. }) = &mut self.part else {
+            return Wanted::default();
+        };
         keys.extend(wanted.keys.iter().copied());
         looks.extend(wanted.looks.iter().copied());
         std::mem::take(wanted)
@@ -151,11 +174,13 @@ impl Roster {
         };
         match self.source.as_ref().filter(is_near) {
             Some(source) if source.text_keys == view.keyring().text_keys_known() => {}
+            Some(source) if source.lacks_only_a_rotation(view, part.first_epoch) => {}
             Some(_) => part.looks.clear(),
             None => {
                 part.wanted.keys.extend(log.staff().into_iter().map(|(key, _)| key));
-                let part =
-                    Some(Part { wanted: std::mem::take(&mut part.wanted), ..Part::default() });
+                let (wanted, first_epoch) =
+                    (std::mem::take(&mut part.wanted), log.epoch(Scope::Community));
+                let part = Some(Part { wanted, first_epoch, ..Part::default() });
                 *self = Self {
                     part,
                     revision: self.revision,
@@ -217,6 +242,7 @@ impl Roster {
             staff_version: log.staff_version(),
             roles,
             text_keys: view.keyring().text_keys_known(),
+            opened: opened_epoch(view).or(self.source.as_ref().and_then(|it| it.opened)),
         });
     }
 

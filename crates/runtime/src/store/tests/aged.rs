@@ -22,10 +22,10 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 const ALL: Scope = Scope::Community;
-const OWNER: Actor = (PublicKey([1; 32]), None);
+pub const OWNER: Actor = (PublicKey([1; 32]), None);
 
 /// Who signs, and under which grant.
-type Actor = (MemberKey, Option<EventId>);
+pub type Actor = (MemberKey, Option<EventId>);
 
 pub struct Aged {
     pub address: Address,
@@ -33,7 +33,7 @@ pub struct Aged {
     pub epochs: Vec<(EventId, EpochSecret)>,
     pub members: Vec<MemberKey>,
     admins: Vec<Actor>,
-    moderators: Vec<Actor>,
+    pub moderators: Vec<Actor>,
     address_secret: Secret,
     rng: StdRng,
 }
@@ -167,7 +167,7 @@ impl Aged {
         if is_admin { &mut self.admins } else { &mut self.moderators }.push((to, Some(grant)));
     }
 
-    fn rotate(&mut self, by: Actor, renews: bool) {
+    pub fn rotate(&mut self, by: Actor, renews: bool) {
         let secret = EpochSecret(Secret::random(&mut self.rng));
         if self.epochs.len().is_multiple_of(64) {
             self.address_secret = Secret::random(&mut self.rng);
@@ -189,7 +189,7 @@ impl Aged {
         self.epochs.push((id, secret));
     }
 
-    fn act(&mut self, (by, under): Actor, action: Action) -> EventId {
+    pub fn act(&mut self, (by, under): Actor, action: Action) -> EventId {
         let (community, at) =
             (Some(self.address.community), 1_700_000_000 + 400 * self.events.len() as u64);
         let parents = vec![self.events[self.events.len() - 1].id()];
