@@ -18,7 +18,7 @@ use super::frames;
 use crate::driver::dial::Moment;
 use crate::driver::{Inbound, Transport, WebSocket};
 use crate::limits::{
-    LANE_BYTES_PER_PING, LANE_FRAME_BYTES, MAX_LANE_BYTES, TURN, WRITE_BATCH_BYTES,
+    ENDED_LANE_BYTES, LANE_BYTES_PER_PING, LANE_FRAME_BYTES, MAX_LANE_BYTES, TURN, WRITE_BATCH_BYTES,
 };
 use crate::lock;
 
@@ -39,6 +39,8 @@ struct State {
     joined: u32,
     /// The highest number that a lane has on the wire. They must first appear in rising order, so each gets its own when it first sends.
     numbered: u32,
+    /// What may still be on its way to lanes that we have ended.
+    in_flight: usize,
     /// Nobody else may join.
     is_private: bool,
     pump: Option<Waker>,
@@ -75,6 +77,7 @@ impl Line {
             inboxes: [(0, Inbox { number: Some(0), ..Inbox::default() })].into(),
             joined: 0,
             numbered: 0,
+            in_flight: 0,
             is_private: false,
             pump: None,
         };
@@ -137,8 +140,11 @@ impl State {
         };
         let mut open = self.inboxes.values_mut().filter(|inbox| !inbox.has_ended);
         let Some(inbox) = open.find(|inbox| number.is_some() && inbox.number == number) else {
-            if let Some(oldest) = self.inboxes.values_mut().next() {
-                oldest.waste = oldest.waste.saturating_add(LANE_FRAME_BYTES + frame.size());
+            let bytes = LANE_FRAME_BYTES + frame.size();
+            if number.is_some_and(|number| number <= self.numbered) && bytes <= self.in_flight {
+                self.in_flight -= bytes;
+            } else if let Some(oldest) = self.inboxes.values_mut().next() {
+                oldest.waste = oldest.waste.saturating_add(bytes);
                 oldest.note_news();
             }
             return;
@@ -291,9 +297,35 @@ impl Drop for Lane {
     fn drop(&mut self) {
         let mut state = lock(&self.line.state);
         let number = state.inboxes.remove(&self.id).and_then(|inbox| inbox.number);
+        if number.is_some() {
+            state.in_flight = (state.in_flight + ENDED_LANE_BYTES).min(MAX_LANES * ENDED_LANE_BYTES);
+        }
         let end = |number| Frame::Binary(lane::header(number));
         let is_of_use = !state.inboxes.is_empty()
             && number.is_none_or(|it| state.socket().and_then(|to| to.send(end(it))).is_ok());
         if is_of_use { state.wake_pump() } else { state.end() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn what_was_on_its_way_to_an_ended_lane_is_no_other_communitys_waste() {
+        let (ours, _theirs) = tokio::io::duplex(64);
+        let first = Line::open(WebSocket::new(Box::new(ours), &[]), RelayInfo::default());
+        let (mut second, _) = first.line.clone().join().unwrap();
+        second.send(Frame::Binary(vec![0])).unwrap();
+        drop(second);
+        let waste_after = |number, bytes| {
+            let (mut state, frame) =
+                (lock(&first.line.state), [lane::header(number), vec![0; bytes]].concat());
+            state.route(Inbound::Binary(frame.into()));
+            std::mem::take(&mut state.inboxes.get_mut(&0).unwrap().waste)
+        };
+        assert!(waste_after(2, 1_000) > 1_000, "that lane never was");
+        assert_eq!(waste_after(1, 128 << 10), 0);
+        assert!(waste_after(1, ENDED_LANE_BYTES) > ENDED_LANE_BYTES);
     }
 }

@@ -187,8 +187,8 @@ impl Pass {
         relays: RelaySet,
         event: &Received,
     ) -> bool {
-        if let Some((signer, tally)) = job.open_tally(core, fold, event) {
-            self.tallied.note(fold, signer, &tally, relays);
+        if let Some(tally) = job.open_tally(core, fold, event) {
+            self.tallied.note(fold, tally, job.terms.since, relays);
             return event.authenticate().map(|it| refill_chat::post(core, &it, relays)).is_ok();
         } else if job.terms.subject != Subject::Log {
             let is_fit = self.chat.copy(core, fold, keys, relays, event);

@@ -30,12 +30,19 @@ pub struct Tallied {
 
 impl Tallied {
     /// Someone who has been removed, and was never staff, could have us copy any amount of junk.
-    pub fn note(&mut self, fold: &Fold, signer: MemberKey, tally: &Tally, targets: RelaySet) {
+    /// What is dated before `since` is no business of this comparison.
+    pub fn note(
+        &mut self,
+        fold: &Fold,
+        (signer, tally): (MemberKey, Tally),
+        since: u64,
+        targets: RelaySet,
+    ) {
         let authority = &fold.authority;
         if authority.is_member(tally.channel.scope(), signer) || !authority.terms(signer).is_empty()
         {
             let room = COMPARISON_PAGE_IDS.saturating_sub(self.owed.len());
-            for &(_, id) in tally.ids.iter().take(room) {
+            for &(_, id) in tally.ids.iter().filter(|&&(date, _)| date >= since).take(room) {
                 let (_, lacking) = self.owed.entry(id.into()).or_insert((tally.channel, targets));
                 *lacking = *lacking | targets;
             }
@@ -75,8 +82,9 @@ impl Pass {
         );
         let channels = BTreeSet::from_iter(next.iter().map(|(_, (channel, _))| *channel));
         let spans = job.terms.subject.spans(fold, keys);
+        let spans = spans.iter().filter(|span| span.last_s >= job.terms.since);
         let addresses =
-            spans.iter().flat_map(|span| channels.iter().map(|&it| Tag::channel(&span.secret, it)));
+            spans.flat_map(|span| channels.iter().map(|&it| Tag::channel(&span.secret, it)));
         self.tallied.asked = next.into_iter().map(|(id, (_, lacking))| (id, lacking)).collect();
         let ids = self.tallied.asked.keys().map(|&id| (id, givers)).collect();
         let search = Search::new(self.purpose(), addresses.collect()).since(job.terms.since);
