@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use folkmoot_pool::Backoff;
+use folkmoot_pool::{Backoff, Pauses};
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
 use folkmoot_protocol::wire::ShortId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::limits::{ABSENCE, CLOCK_JUMP_MS, CLOCK_SPREAD_MS, PAUSE};
+use crate::limits::{CLOCK_JUMP_MS, CLOCK_SPREAD_MS, PAUSE};
 use crate::record::Key;
 use crate::wake::{Agenda, Change};
 use crate::{Event, Now, Output, Write};
@@ -120,8 +120,10 @@ pub struct Io {
     pub correction_ms: i64,
     /// What that would be if the relays that have told the time were enough.
     pub suspected_correction_ms: i64,
-    /// When the client last ran again after being suspended, or starved of processor time.
+    /// When the client last ran again after being suspended, or starved of processor time. What it knew may be stale since.
     pub resumed: Option<Duration>,
+    /// Every wait for a relay goes by this.
+    pub pauses: Pauses,
     pub agenda: Agenda,
     pub notices: VecDeque<Notice>,
     local_ms: u64,
@@ -137,6 +139,7 @@ impl Io {
             correction_ms: 0,
             suspected_correction_ms: 0,
             resumed: None,
+            pauses: Pauses::default(),
             notices: VecDeque::new(),
             local_ms: now.unix_ms,
             agenda: Agenda::new(now.elapsed),
@@ -148,7 +151,7 @@ impl Io {
     pub fn advance(&mut self, now: Now, due: Duration) -> Option<i64> {
         let passed = now.elapsed.saturating_sub(self.now);
         let jump_ms = now.unix_ms as i64 - self.local_ms as i64 - passed.as_millis() as i64;
-        if now.elapsed >= due + ABSENCE {
+        if self.pauses.woke(self.now, due, now.elapsed) {
             self.resumed = Some(now.elapsed);
         }
         (self.now, self.local_ms) = (self.now + passed, now.unix_ms);
@@ -186,7 +189,12 @@ impl Io {
         time <= self.now
     }
 
-    /// The same for work that is not worth waking the client for. The part runs the first time that any does after `time`.
+    /// The same for a wait for others, which counts only the time in which we have been running.
+    pub fn has_waited(&mut self, since: Duration, wait: Duration) -> bool {
+        self.due(self.pauses.after(since, wait))
+    }
+
+    /// [`Self::due`] for work that is not worth waking the client for. The part runs the first time that any does after `time`.
     pub fn due_lazily(&mut self, time: Duration) -> bool {
         if time > self.now {
             self.agenda.set_lazily(time);

@@ -85,8 +85,8 @@ impl Lead {
         if arrived > self.progress.0 {
             self.progress = (arrived, context.now);
         }
-        let (since, patience) = (self.progress.1.max(context.resumed), context.patience());
-        match (since + patience).min(self.asked_at + LONGEST_WAIT * patience) {
+        let after = |since, times| context.pauses.after(since, times * context.patience());
+        match after(self.progress.1, 1).min(after(self.asked_at, LONGEST_WAIT)) {
             due if due <= context.now => self.end(arrivals),
             due if arrived < expected.len() => context.timers.set(Timer::AskElsewhere, due),
             _ => {}

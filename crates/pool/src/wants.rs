@@ -154,7 +154,7 @@ impl Wants {
         arrivals: &mut Arrivals,
         context: &mut Context,
     ) {
-        if self.asked_at + context.patience() <= context.looks.before
+        if context.pauses.after(self.asked_at, context.patience()) <= context.looks.before
             && !std::mem::replace(&mut self.is_spread, true)
         {
             for want in self.asked.iter().filter(|want| arrivals.release(&want.id)) {
@@ -249,7 +249,7 @@ impl Wants {
         while self.asked.len() < self.fetch_size(context)
             && let Some(want) = self.asked_elsewhere.pop_front()
         {
-            let asked = arrivals.asked(&want.id).map(|asked| asked.max(context.resumed));
+            let asked = arrivals.asked(&want.id);
             // A slow line is no relay's fault. But liars can send large junk, so only so much time is put down to it.
             let since = |asked: Duration| match haste {
                 Haste::Urgent => asked,
@@ -257,7 +257,7 @@ impl Wants {
                     arrivals.large_at.clamp(asked, asked + context.config.longest_patience)
                 }
             };
-            let due = asked.map_or(context.now, |asked| since(asked) + patience);
+            let due = asked.map_or(context.now, |at| context.pauses.after(since(at), patience));
             if arrivals.has(&want.id) {
                 continue;
             } else if due > context.now {

@@ -51,8 +51,7 @@ impl Net {
             Vec::from_iter(open.iter().filter_map(|id| self.relays[&id].handshake.took));
         times.sort_unstable();
         let Some(&usual) = times.get(self.majority() - 1) else { return };
-        let began = self.relays[&id].handshake.began.max(io.resumed.unwrap_or_default());
-        if io.due(began + 2 * usual + HANDSHAKE_SLACK) {
+        if io.has_waited(self.relays[&id].handshake.began, 2 * usual + HANDSHAKE_SLACK) {
             self.relays.entry(id).and_modify(|relay| relay.handshake.hangs = true);
             self.raise(Change::Relays);
         }

@@ -55,15 +55,13 @@ impl Net {
         {
             return;
         }
-        // What has come while we were not running may still lie unread.
-        let awake = io.resumed.unwrap_or_default();
         match asked {
-            None if io.due(heard.max(awake) + LULL) => {
+            None if io.has_waited(heard, LULL) => {
                 self.sync(io);
                 self.lull.asked = Some(io.now);
                 io.wake_at(io.now + LULL_UNANSWERED);
             }
-            Some(asked) if io.due(asked.max(awake) + LULL_UNANSWERED + self.round_trip()) => {
+            Some(asked) if io.has_waited(asked, LULL_UNANSWERED + self.round_trip()) => {
                 debug!("every relay has fallen silent while the log was busy");
                 self.lull = Lull::default();
                 self.restart_connections(io);

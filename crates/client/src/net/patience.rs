@@ -31,7 +31,7 @@ impl Patience {
     }
 
     pub fn has_run_out(&self, io: &mut Io, wait: Duration) -> bool {
-        self.since.is_some_and(|since| io.due(since + wait))
+        self.since.is_some_and(|since| io.has_waited(since, wait))
     }
 
     /// Whether `progress` has grown by less than `step` for so long, while we were running. The first call begins the wait.
@@ -45,7 +45,6 @@ impl Patience {
         if self.since.is_none() || progress.abs_diff(self.progress) >= step {
             (self.since, self.progress) = (Some(io.now), progress);
         }
-        self.since = self.since.max(io.resumed);
         self.has_run_out(io, wait)
     }
 
@@ -86,11 +85,11 @@ impl Patience {
         may_hide: bool,
         has_read_most: bool,
     ) -> Duration {
-        let since = since.max(io.resumed.unwrap_or_default());
+        let after = |since, wait| io.pauses.after(since, wait);
         match (may_hide, has_read_most) {
-            (true, _) => since + TRACES_WAIT,
-            (false, true) => since + STRAGGLER_WAIT,
-            (false, false) => (since + STRAGGLER_WAIT).max(began + PAGE_STRAGGLER_WAIT),
+            (true, _) => after(since, TRACES_WAIT),
+            (false, true) => after(since, STRAGGLER_WAIT),
+            (false, false) => after(since, STRAGGLER_WAIT).max(after(began, PAGE_STRAGGLER_WAIT)),
         }
     }
 }

@@ -164,11 +164,8 @@ impl Sync {
     }
 
     fn ask_again_at(&self, channel: &Channel, context: &Context) -> Option<Duration> {
-        let since = self.unanswered.last()?.at.max(context.resumed);
-        Some(channel.put_off(
-            since + self.patience.wait(Priority::Control, channel.has_feeds(), &context.config),
-            context,
-        ))
+        let wait = self.patience.wait(Priority::Control, channel.has_feeds(), &context.config);
+        Some(channel.after(self.unanswered.last()?.at, wait, context))
     }
 
     fn ask(

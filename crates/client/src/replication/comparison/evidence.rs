@@ -83,7 +83,7 @@ impl EvidenceCopy {
         self.search.is_awaited(core, fold, keys, RelaySet::default(), self.began, self.began)
             || (self.search.is_running(core, fold, keys)
                 && self.search.unread(core) == self.sources
-                && !core.io.due(self.began + COMPARISON_SEARCH))
+                && !core.io.has_waited(self.began, COMPARISON_SEARCH))
     }
 
     pub fn end(self, core: &mut Core) {

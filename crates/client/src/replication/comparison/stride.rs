@@ -63,7 +63,7 @@ impl Stride {
         self.idle_since = self.idle_since.or(Some(core.io.now)).filter(|_| is_one_idle);
         let may_go = behind.is_empty()
             || behind != targets && !(targets - core.net.with_bulk()).is_empty()
-            || self.idle_since.is_some_and(|since| core.io.due(since + IDLE_TARGET_WAIT));
+            || self.idle_since.is_some_and(|since| core.io.has_waited(since, IDLE_TARGET_WAIT));
         may_go.then_some(behind)
     }
 }

@@ -69,5 +69,5 @@ impl Delivery {
 
 fn is_stalled(core: &mut Core, relay: RelayId) -> bool {
     let since = core.net.copies_stalled_since(Copier::Tallies, relay);
-    since.is_some_and(|since| core.io.due(since + COPY_PATIENCE))
+    since.is_some_and(|since| core.io.has_waited(since, COPY_PATIENCE))
 }

@@ -18,7 +18,8 @@ use super::frames;
 use crate::driver::dial::Moment;
 use crate::driver::{Inbound, Transport, WebSocket};
 use crate::limits::{
-    ENDED_LANE_BYTES, LANE_BYTES_PER_PING, LANE_FRAME_BYTES, MAX_LANE_BYTES, TURN, WRITE_BATCH_BYTES,
+    ENDED_LANE_BYTES, LANE_BYTES_PER_PING, LANE_FRAME_BYTES, MAX_LANE_BYTES, TURN,
+    WRITE_BATCH_BYTES,
 };
 use crate::lock;
 
@@ -298,7 +299,8 @@ impl Drop for Lane {
         let mut state = lock(&self.line.state);
         let number = state.inboxes.remove(&self.id).and_then(|inbox| inbox.number);
         if number.is_some() {
-            state.in_flight = (state.in_flight + ENDED_LANE_BYTES).min(MAX_LANES * ENDED_LANE_BYTES);
+            state.in_flight =
+                (state.in_flight + ENDED_LANE_BYTES).min(MAX_LANES * ENDED_LANE_BYTES);
         }
         let end = |number| Frame::Binary(lane::header(number));
         let is_of_use = !state.inboxes.is_empty()

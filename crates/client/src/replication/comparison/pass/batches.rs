@@ -110,7 +110,7 @@ impl Pass {
         needed.dedup();
         let coming =
             needed.into_iter().filter(|&epoch| is_coming(core, fold, keys, epochs, epoch)).count();
-        if coming > 0 && !core.io.due(self.stage_began + REFILL_KEY_WAIT) {
+        if coming > 0 && !core.io.has_waited(self.stage_began, REFILL_KEY_WAIT) {
             return None;
         }
         Vec::from_iter(self.batch.keys().copied())

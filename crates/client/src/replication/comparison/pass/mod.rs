@@ -319,7 +319,7 @@ impl Pass {
                 && ((job.terms.is_requested
                     && are_addresses_coming(core, fold, keys, epochs, subject))
                     || keys.unplaced.is_opening())
-                && !core.io.due(since + REFILL_KEY_WAIT)
+                && !core.io.has_waited(since, REFILL_KEY_WAIT)
             {
                 return None;
             }
@@ -341,7 +341,7 @@ impl Pass {
             let until = self.share.until;
             let Round { batch, .. } = *self.share.round.get_or_insert(Round { batch: 0, until });
             let coming = authors.all.want(core, fold, keys, epochs, batch);
-            if !coming.is_empty() && !core.io.due(since + REFILL_KEY_WAIT) {
+            if !coming.is_empty() && !core.io.has_waited(since, REFILL_KEY_WAIT) {
                 return None;
             }
             self.keys = authors.derive(core, keys, subject.scope(), batch);
@@ -448,7 +448,7 @@ impl Pass {
         core.net.finished(search).or_else(|| {
             let found = core
                 .io
-                .due(self.stage_began + COMPARISON_SEARCH)
+                .has_waited(self.stage_began, COMPARISON_SEARCH)
                 .then(|| core.net.so_far(search))?;
             core.net.cancel(search);
             found

@@ -432,7 +432,7 @@ impl Watch {
             Some(_) if is_complete => true,
             Some(first) => {
                 *first = first.or(has_news.then_some(core.io.now));
-                first.is_some_and(|first| core.io.due(first + MARKS_WAIT))
+                first.is_some_and(|first| core.io.has_waited(first, MARKS_WAIT))
             }
             None => has_news,
         };
