@@ -362,7 +362,11 @@ impl Net {
         !self.pool.is_owed_by(&(*id).into(), self.open())
     }
 
-    /// The same, but for those that cannot store anything at present.
+    pub fn is_owed_by(&self, id: &NostrId, relay: RelayId) -> bool {
+        self.pool.is_owed_by(&(*id).into(), relay.into())
+    }
+
+    /// [`Self::is_answered`], but for those that cannot store anything at present.
     pub fn is_answered_by_the_sound(&self, id: &NostrId) -> bool {
         !self.pool.is_owed_by(&(*id).into(), self.open() - self.publications.failing)
     }

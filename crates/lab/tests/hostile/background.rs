@@ -1,11 +1,16 @@
 //! Being late makes no more work, and background work stays within its budget.
 
-use folkmoot_client::StaffCommand;
+use std::time::Duration;
+
+use folkmoot_client::{Command, StaffCommand};
 use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::message::Body;
 
 use crate::moot::*;
 use crate::moves::stop;
+use crate::refills::{post_many, posts_on, wipe};
 use crate::tallying::tallied_ids;
+use crate::traffic::BOTH_KINDS;
 
 /// Five relays. Only the owner, who is the steward, is online.
 fn with_a_steward_alone() -> Moot {
@@ -30,7 +35,7 @@ fn copying_a_tally_fetches_nothing_from_before_the_marks() {
     }
     moot.wait(32);
     (0..posts).for_each(|n| moot.post(XAN, &format!("{n:3000}"), moot.now().unix_ms));
-    moot.wait(40);
+    moot.wait(70);
     moot.reconnect(OWNER, 4);
     moot.wait(10);
     moot.part(OWNER, [4]);
@@ -43,4 +48,59 @@ fn copying_a_tally_fetches_nothing_from_before_the_marks() {
     assert_eq!((tallied_ids(&mut moot, 4), attempts(&moot)), (posts + 1, connections));
     let bytes = moot.members[OWNER].received_bytes - before;
     assert!(bytes < posts * 100, "{bytes}");
+}
+
+/// The steward has been away while so many posts were said, and the last relay has kept none of them.
+fn with_an_empty_relay(posts: usize) -> Moot {
+    let mut moot = with_a_steward_alone();
+    stop(&mut moot, [OWNER]);
+    moot.discarding = vec![4];
+    post_many(&mut moot, posts);
+    moot.wait(900);
+    moot.discarded = 0;
+    moot.restart_with_records(OWNER);
+    moot
+}
+
+#[test]
+fn a_relay_that_discards_its_copies_is_given_few_and_is_filled_once_it_keeps_them() {
+    let (mut moot, posts) = (with_an_empty_relay(6_000), 6_000);
+    moot.members[OWNER].lag = TICK;
+    moot.wait(3_600);
+    assert!((256..posts).contains(&moot.discarded), "{} copies", moot.discarded);
+    moot.discarding.clear();
+    moot.wait(2 * 3_600);
+    assert_eq!(posts_on(&mut moot, 4), posts);
+}
+
+/// Each time it passes the read-back, and looks like a relay that has just lost its disk.
+#[test]
+fn a_relay_that_loses_a_large_history_again_and_again_is_charged_all_of_it() {
+    let (mut moot, posts) = (with_a_steward_alone(), 300);
+    (0..posts).for_each(|n| moot.post(XAN, &format!("{n:15000}"), moot.now().unix_ms));
+    let refills = (0..6).filter(|_| {
+        wipe(&mut moot, 4);
+        moot.wait(400);
+        posts_on(&mut moot, 4) == posts
+    });
+    assert!((3..=4).contains(&refills.count()));
+    moot.wait(3_600);
+    assert_eq!(posts_on(&mut moot, 4), posts);
+}
+
+/// She is stopped with a sync and a post unanswered.
+#[test]
+fn a_member_who_was_stopped_keeps_the_relays_whose_answers_she_has_yet_to_read() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(5, feeds);
+        let connections = attempts(&moot);
+        moot.members[OWNER].lag = Duration::from_secs(50);
+        moot.command(OWNER, Command::Send { channel: moot.general(), body: Body::text("hi") });
+        moot.tick();
+        moot.members[OWNER].running = false;
+        moot.wait(49);
+        (moot.members[OWNER].running, moot.members[OWNER].lag) = (true, Duration::ZERO);
+        moot.wait(10);
+        assert_eq!((moot.shown(YUL).contains(&"hi"), attempts(&moot)), (true, connections));
+    }
 }

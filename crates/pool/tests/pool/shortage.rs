@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use folkmoot_feeds::{NostrId, Reply, ShortId};
+use folkmoot_feeds::{NostrId, Priority, Reply, ShortId};
+use folkmoot_pool::{Event, RelaySet};
 
 use crate::world::*;
 
@@ -69,5 +70,27 @@ fn a_relay_that_invents_ids_does_not_hold_up_a_backlog_whichever_it_is() {
         let said =
             talk(&mut world, 15, 2..15, Processor { bytes_per_second: 400_000, wait: ms(100) });
         assert!(slowest(&world, &said) < secs(4), "{liar}: {:?}", slowest(&world, &said));
+    }
+}
+
+/// She is flushed before she has read her sockets, as when calls use up her first turn.
+#[test]
+fn a_pause_of_the_readers_own_costs_no_connection_and_no_second_request() {
+    for mut world in [World::new(3, 1), World::stock(3)] {
+        world.pool().listen(SENIORS, control_by(&[1])).unwrap();
+        world.run(secs(1));
+        let (now, post) = (world.clocks(), world.envelope(CHANNEL));
+        world.pool().sync(now);
+        world.pool().publish(&post, Priority::Chat, RelaySet::ALL).unwrap();
+        world.run(TICK);
+        world.readers[0].is_stopped = true;
+        world.run(secs(60));
+        let now = world.clocks();
+        world.pool().flush(now);
+        assert_eq!(world.pool().poll_output(), None);
+        world.readers[0].is_stopped = false;
+        world.run(secs(1));
+        assert!(!world.reader().saw(|event| matches!(event, Event::Disconnected(_))));
+        assert!(world.pool().publishing().is_empty());
     }
 }

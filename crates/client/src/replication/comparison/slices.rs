@@ -117,6 +117,8 @@ pub struct Slices {
     open: Vec<Slice>,
     /// Those whose time the pages have passed, and of which the relays have not agreed that they have no more.
     parked: Vec<Slice>,
+    /// The newest of the present page.
+    second: u64,
 }
 
 impl Slices {
@@ -139,6 +141,7 @@ impl Slices {
         now_s: u64,
     ) -> BTreeMap<Tag, Option<ChannelId>> {
         let (second, is_whole) = (until.unwrap_or(now_s), self.dates.is_whole);
+        self.second = until.unwrap_or(u64::MAX);
         let is_passed = |first_s: u64| until.is_some_and(|until| until < first_s);
         if !is_whole {
             self.waiting.retain(|span| !is_passed(span.first_s));
@@ -149,11 +152,15 @@ impl Slices {
             }
         }
         let (room, mut new) = (if is_whole { COMPARISON_SLICES } else { 1 }, BTreeMap::new());
-        while self.waiting.last().is_some_and(|it| it.last_s >= second || self.open.len() < room) {
+        // A pass that takes up deep in history has all the newer spans to ask about. It stays at its page until it has.
+        let most = if is_whole { self.open.len() + MOST_NEW_SLICES } else { usize::MAX };
+        while self.open.len() < most
+            && self.waiting.last().is_some_and(|it| it.last_s >= second || self.open.len() < room)
+        {
             self.open_next(fold, keys, &mut new);
         }
         if second <= self.dates.since {
-            self.open.append(&mut self.parked);
+            self.open.extend(self.parked.drain(..self.parked.len().min(MOST_NEW_SLICES)));
         }
         new
     }
@@ -209,7 +216,7 @@ impl Slices {
 
     /// The newest second at which a span that is not open yet was in use. The next page must begin there at the latest.
     pub fn floor(&self) -> Option<u64> {
-        self.waiting.last().map(|span| span.last_s)
+        self.waiting.last().map(|span| span.last_s.min(self.second))
     }
 
     /// The second of one more page, if the last has left slices parked.
@@ -254,6 +261,8 @@ impl Slices {
     /// Ends a page. `agreed` has the slices in which all the relays listed the same, each with the newest second that is left of it.
     pub fn go_on(&mut self, until: Option<u64>, agreed: &BTreeMap<usize, Option<u64>>) {
         let open = std::mem::take(&mut self.open).into_iter().enumerate();
+        // The page at the oldest second lists all that is left.
+        let open = open.filter(|_| self.second > self.dates.since || !self.waiting.is_empty());
         self.open.extend(open.filter_map(|(number, slice)| {
             let rest =
                 agreed.get(&number).copied().unwrap_or(slice.until(until).or(Some(u64::MAX)));

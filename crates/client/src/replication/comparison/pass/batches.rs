@@ -169,7 +169,10 @@ impl Pass {
             late_finds.extend(
                 channel.and_then(|it| self.late_find((core, fold, keys), it, holders, &event)),
             );
-            lacking.iter().for_each(|relay| *job.copied.copies.entry(relay).or_default() += 1);
+            for relay in lacking.iter() {
+                *job.copied.copies.entry(relay).or_default() += 1;
+                *job.copied.given.entry(relay).or_default() += event.size();
+            }
         } else if holders.len() <= core.net.most_liars() {
             let blame = |relay| self.faults.entry(relay).or_default().junk_bytes += event.size();
             holders.iter().for_each(blame);
@@ -192,8 +195,8 @@ impl Pass {
             return event.authenticate().map(|it| refill_chat::post(core, &it, relays)).is_ok();
         } else if job.terms.subject != Subject::Log {
             let is_fit = self.chat.copy(core, fold, keys, relays, event);
-            if is_fit && job.terms.is_requested {
-                job.samples.note(event, relays);
+            if is_fit && job.draft.is_none() {
+                relays.iter().for_each(|relay| job.samples.entry(relay).or_default().note(event));
             }
             if is_fit && job.terms.reach == Reach::Whole {
                 for epoch in job.terms.subject.epochs_of(core, fold, event) {

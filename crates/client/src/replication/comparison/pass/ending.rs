@@ -148,12 +148,12 @@ impl Pass {
                 }
             }
             if is_drained(core) {
-                if is_whole && job.markers.get(&target).is_none_or(Vec::is_empty) {
-                    match self.read_back(core, job, target) {
-                        Some(true) => job.credit(target, sources),
-                        Some(false) => _ = job.copied.whole.remove(&target),
-                        None => continue,
-                    }
+                let has_markers = job.markers.get(&target).is_none_or(Vec::is_empty);
+                match self.read_back(core, job, target) {
+                    Some(true) if is_whole && has_markers => job.credit(target, sources),
+                    Some(true) => {}
+                    Some(false) => _ = job.copied.whole.remove(&target),
+                    None => continue,
                 }
                 self.share.targets = self.share.targets - target.into();
             }

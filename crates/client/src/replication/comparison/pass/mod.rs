@@ -14,11 +14,10 @@ use std::time::Duration;
 
 use folkmoot_feeds::ShortId;
 use folkmoot_pool::Budget;
-use folkmoot_protocol::wire::Received;
 use tracing::{debug, trace};
 
 use self::read_back::ReadBack;
-pub use self::read_back::Samples;
+pub use self::read_back::Sample;
 use self::tallied::Tallied;
 use self::trimming::Trim;
 use super::authors::{Authors, Round};
@@ -226,10 +225,12 @@ impl Pass {
     }
 
     pub fn listed(&mut self, listed: Listed) {
+        if self.note_read_back(Some(listed.search), &listed.ids) {
+            return;
+        }
         match self.stage {
             Stage::Listing(_) => self.page.list_slice(listed),
             Stage::Trimming(_) => self.trim.listed(&self.page, listed),
-            Stage::Draining => self.note_read_back(listed.relay, listed.ids),
             _ => {}
         }
     }
@@ -241,9 +242,10 @@ impl Pass {
         fold: &Fold,
         keys: &Keys,
         job: &mut Job,
-        relay: RelayId,
-        event: Received,
+        incoming: Incoming,
     ) -> usize {
+        let search = core.net.search_of(&incoming);
+        let (relay, event) = (incoming.receipt.relay, incoming.event);
         let (id, bytes) = (event.id.short().into(), event.size());
         job.copied.bytes += bytes;
         let is_junk = job.terms.is_thrifty && !job.is_fit(core, fold, keys, &event);
@@ -256,7 +258,9 @@ impl Pass {
                 _ => job.unattested.charge(bytes, MEMBERS_UNATTESTED_PACE, core.io.now),
             }
         }
+        let is_read_back = self.note_read_back(search, &[id]);
         match self.stage {
+            _ if is_read_back => {}
             Stage::Listing(_) if self.page.envelopes.contains_key(&id) => {
                 self.page.list(relay, id, 0);
             }
@@ -266,7 +270,6 @@ impl Pass {
                 self.page.envelopes.insert(id, event);
             }
             Stage::FetchingTallied(_) => self.tallied.receive(event),
-            Stage::Draining => self.note_read_back(relay, [id]),
             Stage::Fetching(_) if self.batch.contains_key(&id) => {
                 self.page.envelopes.insert(id, event);
                 self.arrived.push(id);
@@ -278,6 +281,12 @@ impl Pass {
 
     /// Goes as far as it can. It has ended once it has no targets.
     pub fn drive(&mut self, context: &mut Context<'_>) {
+        if !context.job.terms.is_requested && !matches!(self.stage, Stage::Draining) {
+            for target in self.share.targets.iter() {
+                self.read_back(context.core, context.job, target);
+            }
+        }
+        self.share.targets = self.share.targets - context.job.copied.discarding;
         while !self.share.targets.is_empty() {
             let is_spent = context.job.terms.unattested_bytes == Some(0)
                 && self.share.unattested == Unattested::InStep;

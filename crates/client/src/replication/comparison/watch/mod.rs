@@ -7,6 +7,7 @@
 //! Marks from before a relay last started may have been published again on a disk that lacks what they cover. They say where
 //! to begin, and then an *audit* slowly compares all the rest.
 
+mod filling;
 mod planning;
 mod results;
 
@@ -17,6 +18,7 @@ use folkmoot_pool::Budget;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::wire::NostrId;
 
+use self::filling::Filling;
 use super::bookmarks::Bookmarks;
 use super::marks::{Covered, Marks, Rotations};
 use super::subject::NOTHING_UNKNOWN;
@@ -183,6 +185,7 @@ pub struct Watch {
     rotations: (Rotations, (Option<u32>, usize)),
     targets: BTreeMap<RelayId, Target>,
     accounts: BTreeMap<(Reason, RelayId), Account>,
+    fillings: BTreeMap<RelayId, Filling>,
     running: BTreeMap<Ticket, Running>,
     bookmarked: Option<Bookmarked>,
     /// The dates of the newest mark that we have read, and of the newest that we have written.
@@ -205,6 +208,7 @@ impl Watch {
             rotations: Default::default(),
             targets: BTreeMap::new(),
             accounts: BTreeMap::new(),
+            fillings: BTreeMap::new(),
             running: BTreeMap::new(),
             bookmarked: None,
             read_s: 0,

@@ -167,6 +167,11 @@ impl Watch {
         (sources, targets): (RelaySet, RelaySet),
         from_s: Option<u64>,
     ) {
+        let available_at = |relay| Some((relay, self.fillings.get(&relay)?.available_at()));
+        let resting = targets.iter().filter_map(available_at);
+        let resting = Vec::from_iter(resting.filter(|&(_, at)| at > context.core.io.now));
+        resting.iter().for_each(|&(_, at)| self.call(at));
+        let targets = targets - resting.into_iter().map(|(relay, _)| relay).collect();
         let Some(from_s) = from_s.filter(|_| !targets.is_empty()) else { return };
         let before_marks_s = from_s.saturating_sub(self.subject.slack_s(context.core));
         let is_bookmarked = reason == Reason::Audit && self.bookmarked.is_none();

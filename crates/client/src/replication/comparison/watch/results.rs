@@ -159,6 +159,9 @@ impl Watch {
     fn ended(&mut self, core: &mut Core, running: &Running, copied: &Copied) {
         let &Running { reason, sources, targets, counts, .. } = running;
         debug!(subject = ?self.subject, ?reason, whole = ?copied.whole, copies = ?copied.copies, "a comparison has ended");
+        for (&relay, &bytes) in &copied.given {
+            self.fillings.entry(relay).or_default().charge(core, relay, bytes, copied);
+        }
         let bytes = copied.cost();
         match reason {
             Reason::Targets | Reason::Audit => {
