@@ -24,7 +24,7 @@ impl Pauses {
         let due = due.max(ran);
         let is_late = now.saturating_sub(due) >= ABSENCE;
         if is_late {
-            let is_always_late = self.0.last().is_some_and(|last| ran < last.end + ABSENCE);
+            let is_always_late = self.ended().is_some_and(|end| ran < end + ABSENCE);
             self.add(if is_always_late { due } else { ran }..now);
         }
         is_late
@@ -37,6 +37,11 @@ impl Pauses {
             self.0[0].start -= oldest.end - oldest.start;
         }
         self.0.push(pause);
+    }
+
+    /// When the last one did, or will.
+    pub fn ended(&self) -> Option<Duration> {
+        Some(self.0.last()?.end)
     }
 
     /// When we will have run for `wait` since then, if there is no further pause.

@@ -5,6 +5,7 @@ mod asked;
 mod backlogs;
 mod dropped;
 mod habits;
+mod leisure;
 mod liars;
 mod overload;
 mod pacing;

@@ -13,7 +13,7 @@ use crate::keys::Keys;
 use crate::limits::*;
 use crate::log::custody;
 use crate::log::fold::Fold;
-use crate::net::{RelayId, RelaySet, Search, SearchId};
+use crate::net::{Copier, RelayId, RelaySet, Search, SearchId};
 use crate::replication::comparison::{Job, LateFind, Reach};
 use crate::replication::refill_chat;
 
@@ -98,7 +98,8 @@ impl Pass {
         search: SearchId,
     ) -> Option<Stage> {
         let Context { core, fold, keys, job, .. } = context;
-        self.finished(core, search)?;
+        let has_room = |target| core.net.copies(Copier::Comparison, target) < REFILL_WINDOW;
+        self.share.targets.iter().all(has_room).then(|| self.finished(core, search))??;
         for event in std::mem::take(&mut self.tallied.fetched) {
             if let Some(lacking) = self.tallied.asked.remove(&event.id.short().into())
                 && let Ok(envelope) = event.authenticate()
