@@ -82,8 +82,14 @@ impl Allowances {
         }
     }
 
-    pub fn has_room_for_a_copy(&self, now: Instant) -> bool {
+    pub fn has_room_for_a_copy(&self, address: IpAddr, now: Instant) -> bool {
         self.copies.as_ref().is_none_or(|copies| copies.lock().holds(1, now))
+            && self.with_bucket(address, now, |bucket| bucket.holds(0, now)).unwrap_or(true)
+    }
+
+    /// A copy that is refused counts as an event of its address after all. No quota bounds those.
+    pub fn charge_refused_copy(&self, address: IpAddr, now: Instant) {
+        self.with_bucket(address, now, |bucket| bucket.charge(1));
     }
 
     pub fn is_half_full(&self, address: IpAddr, now: Instant) -> bool {

@@ -135,6 +135,10 @@ impl Shard<'_> {
             let json = envelope.to_json().filter(|_| !envelope.ephemeral);
             let json = json.ok_or_else(|| Refusal::malformed("a copy must be signed, and stored"));
             if let Err(why) = json.and_then(|json| self.publish(key, &json, rate)) {
+                if rate == Rate::Copies {
+                    let address = self.connections[key].address;
+                    self.shared.allowances.charge_refused_copy(address, self.now);
+                }
                 self.say_ok(key, &envelope.id().0, &Err(why));
             }
             self.now = Instant::now();
@@ -154,7 +158,7 @@ impl Shard<'_> {
             return None;
         }
         let is_old = unix_now().saturating_sub(created_at) > REFILLED_AFTER.as_secs();
-        if is_old && shared.allowances.has_room_for_a_copy(now) {
+        if is_old && shared.allowances.has_room_for_a_copy(connection.address, now) {
             return Some(Rate::Copies);
         }
         let has_room = |bucket: &mut Bucket| bucket.is_half_full(now);

@@ -152,3 +152,21 @@ fn copies_beyond_their_rate_wait_and_let_chat_pass() {
         assert!(refusal[3].as_str().unwrap().starts_with("rate-limited:"), "{refusal}");
     }
 }
+
+#[test]
+fn forged_copies_are_judged_no_faster_than_their_address_may_publish() {
+    let fixture = Fixture::with(Limits {
+        events_per_connection_s: NEXT_TO_NONE,
+        burst_events: 4,
+        publishers_per_client: Some(1.0),
+        copies_per_s: None,
+        ..Limits::DEFAULT
+    });
+    let forge = |sound: Envelope| Envelope { bucket: sound.bucket.wrapping_add(1), ..sound };
+    let (mut client, forged) =
+        (fixture.connect(), Vec::from_iter(old().times(10).into_iter().map(forge)));
+    send(&mut client, &forged);
+    assert!(answers(&mut client, &forged[..5]).iter().all(Result::is_err));
+    let refusal = client.publish(&json(&Draft::at(2).sign())).unwrap_err();
+    assert!(refusal.starts_with("rate-limited:"), "{refusal}");
+}
