@@ -124,7 +124,7 @@ impl Pass {
                 && custody::answers_from(core, fold, relay) <= date
         };
         let lacking = (self.relays() & core.net.all()) - holders - core.net.emptied();
-        let is_late = date + RESUME_SLACK_S < core.io.unix_s()
+        let is_late = date.saturating_add(RESUME_SLACK_S) < core.io.unix_s()
             && lacking.len() >= core.net.majority()
             && lacking.iter().filter(should_have_it).count() >= core.net.majority()
             && refill_chat::is_message(core, fold, keys, event);
