@@ -119,6 +119,7 @@ impl Client {
                 }
                 Notice::Suspect(it) => self.steward.guard.note(&mut self.core, &self.fold, it),
                 Notice::WholeLogWanted => self.checkpoint.hurry(&mut self.core.io),
+                Notice::PacksMissing => self.replication.refills.check_packs(&mut self.core),
                 Notice::JunkWeighed => self.reader.junk = 0,
                 Notice::Said(said) => self.direct.note_said(&mut self.core, &mut self.fold, said),
                 Notice::Announced(channel, sent_ms) => {

@@ -100,6 +100,8 @@ pub enum Notice {
     /// Something waits that a fold which began from a checkpoint cannot answer. It is verified at full speed.
     #[allow(dead_code)]
     WholeLogWanted,
+    /// A member cannot find a chain of old events.
+    PacksMissing,
 }
 
 /// We lack an epoch's key, and have a use for it.

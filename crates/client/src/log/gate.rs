@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use folkmoot_protocol::control::{Action, ControlEvent, Unverified};
 use folkmoot_protocol::ids::{EventId, Scope};
-use folkmoot_protocol::pack::pack;
+use folkmoot_protocol::pack::{Pack, pack};
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{Envelope, OFFSET_BUCKET_BYTES, Payload, Place};
+use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use super::OWNER;
@@ -90,10 +91,15 @@ pub fn envelope(core: &mut Core, fold: &Fold, id: EventId, by: By, at: At<'_>) -
     })
 }
 
-/// Packs for everyone who catches up, under our key. Parents must come first.
-pub fn packs(core: &mut Core, fold: &Fold, events: &[Arc<ControlEvent>]) -> Vec<Envelope> {
-    let (publisher, rng) = core.as_staff();
-    publisher.packs(&published_among(fold, events), &fold.authority, rng)
+/// Packs for everyone who catches up, under our key. The same events and date give the same envelopes. Parents must come first.
+pub fn packs(core: &Core, fold: &Fold, events: &[Arc<ControlEvent>], date: u64) -> Vec<Envelope> {
+    let events = published_among(fold, events);
+    let publisher = Publisher { control: &core.address.control, key: &core.me, date };
+    let seal = |pack: Pack| {
+        let seed = core.me.secret().derive("folkmoot/1/pack-seed", &[&pack.bytes]);
+        publisher.packs(&events[pack.events], &fold.authority, &mut ChaCha20Rng::from_seed(seed.0))
+    };
+    pack(&events).into_iter().flat_map(seal).collect()
 }
 
 /// Packs for those who look at `places`, under no member's key.

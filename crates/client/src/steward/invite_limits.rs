@@ -208,7 +208,8 @@ impl InviteLimits {
             let Some(left) = invites::uses_left(&fold.authority, invite) else { continue };
             let book = self.books.entry(invite).or_default();
             if book.claims.keys().any(|&(name, _)| name != ours.name) {
-                let counted = admitted_by(fold, invite);
+                let oldest = book.claims.values().map(|claim| claim.date_s).min().unwrap_or(0);
+                let counted = admitted_by(fold, invite, oldest.saturating_sub(BEFORE_A_CLAIM_S));
                 for claim in book.claims.values_mut() {
                     claim.held.retain(|each| !counted.contains(each));
                 }
@@ -296,14 +297,17 @@ impl InviteLimits {
     }
 }
 
+/// An admission follows the claim for it, or is a rival's of about that time.
+const BEFORE_A_CLAIM_S: u64 = 24 * 3600;
+
 fn may_admit(fold: &Fold, key: MemberKey) -> bool {
     rules::may(&fold.authority, key, Permissions::ADMIT)
 }
 
-/// Those whom the log counts among the invite's uses.
-fn admitted_by(fold: &Fold, invite: InviteId) -> BTreeSet<Applicant> {
+/// Those whom the log counts among the invite's uses, from a Unix second on.
+fn admitted_by(fold: &Fold, invite: InviteId, since: u64) -> BTreeSet<Applicant> {
     let counts = |event: &ControlEvent| fold.authority.event_rank(event.id()).is_some();
-    let admissions = fold.authority.events().flat_map(|event| match event.action() {
+    let admissions = fold.authority.events_since(since).flat_map(|event| match event.action() {
         Action::Admit { invite: Some(by), members, .. } if *by == invite && counts(event) => {
             &members[..]
         }

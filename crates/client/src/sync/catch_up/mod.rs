@@ -4,6 +4,7 @@
 //! A large one is climbed from our own newest event upwards: through the packs, and then the loose events after them.
 
 mod extent;
+mod repeats;
 mod searching;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_PARENTS;
 
 use self::extent::Extent;
+use self::repeats::Repeats;
 pub use self::searching::{Aside, by_id};
 use super::first_answers::FirstAnswers;
 use super::ledger::flooders;
@@ -79,6 +81,7 @@ pub struct CatchUp {
     pub dig: Dig,
     pub resume: Resume,
     pub extent: Extent,
+    pub repeats: Repeats,
     /// Set if it searches for a fold that no part goes by yet.
     pub aside: Option<Aside>,
     /// The voucher of our checkpoint had lost the owner's trust before we were caught up.

@@ -12,7 +12,7 @@ use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::{OFFSET_BUCKET_BYTES, Place, Tag};
 
-use super::{CatchUp, Pass, Phase, grace, is_pressing, is_rotation, lacked_by_staff};
+use super::{CatchUp, Pass, Phase, Repeats, grace, is_pressing, is_rotation, lacked_by_staff};
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
@@ -98,6 +98,7 @@ impl CatchUp {
                     self.sought_for =
                         fold.authority.waiting().filter(staff).map(|event| event.id()).collect();
                 }
+                self.repeats = Repeats::begin(fold);
                 (self.passes, self.effort) = (self.passes + 1, self.effort + 1);
                 self.lacked = lacked_by_staff(&fold.authority, &self.ignored);
                 self.begin(core, fold, log, phase, (log.finds, fold.authority.frontier()));
@@ -151,6 +152,12 @@ impl CatchUp {
             // Asking for the packs costs a relay a look-up for each bucket, and a busy moment has everyone asking.
             Phase::FetchById => self.begin(core, fold, log, Phase::Loose, from),
             Phase::Packs(_) if goes_on => self.climb_on(core, fold, log, from.0, kept),
+            // The newest copy may have ended here.
+            Phase::Packs(_) if self.repeats.since > 0 => {
+                self.repeats = Repeats::begin(fold);
+                let phase = Phase::Packs(self.pack_buckets(FIRST_PACK_BUCKETS));
+                self.begin(core, fold, log, phase, (from.0, fold.authority.frontier()))
+            }
             Phase::Packs(_) => self.begin(core, fold, log, Phase::Loose, from),
             Phase::Loose => self.begin(core, fold, log, Phase::Parents, from),
             Phase::Signer(signer) => {
@@ -244,6 +251,7 @@ impl CatchUp {
     ) {
         let (count, frontier) = (self.pack_buckets(PACK_BUCKETS), fold.authority.frontier());
         let phase = Phase::Packs(count);
+        self.repeats.go_on(fold);
         match ahead.zip(self.pass.as_mut()) {
             Some(((search, first), pass)) => {
                 let (from, began) =
@@ -280,7 +288,9 @@ impl CatchUp {
     }
 
     fn in_buckets(&self, core: &Core, place: fn(u64) -> Place<'static>, all: Range<u64>) -> Search {
-        self.at(all.map(|bucket| core.at(place(bucket)))).by(self.staff(core).to_vec())
+        self.at(all.map(|bucket| core.at(place(bucket))))
+            .by(self.staff(core).to_vec())
+            .since(self.repeats.since)
     }
 
     fn begin(&mut self, core: &mut Core, fold: &Fold, log: &Log, phase: Phase, from: (u64, u64)) {

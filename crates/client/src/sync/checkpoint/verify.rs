@@ -70,7 +70,9 @@ impl Verifier {
         let (id, publisher) = (envelope.id, envelope.pubkey);
         self.pace.note(envelope.size(), core.io.now);
         let open = || DecodedPayload::open(&envelope.content, &core.address).map(Arc::new);
-        match fold.work.payload(id, &open).filter(|payload| payload.ids().next().is_some()) {
+        let payload = fold.work.payload(id, &open);
+        self.catch_up.repeats.note(envelope, payload.as_deref());
+        match payload.filter(|payload| payload.ids().next().is_some()) {
             Some(payload) => log.receive(core, fold, ReceivedPayload { id, publisher, payload }),
             None => log.note_junk(core, fold, publisher),
         }
