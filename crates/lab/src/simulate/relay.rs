@@ -103,6 +103,8 @@ pub struct Relay {
     pub ephemeral_lifetime_s: Option<u64>,
     /// It refuses expired events (NIP-40), and takes ephemeral ones without an `OK`, as nostr-rs-relay does.
     pub heeds_expiry: bool,
+    /// It takes an event however far ahead that is dated.
+    pub takes_any_date: bool,
 }
 
 impl Relay {
@@ -126,6 +128,7 @@ impl Relay {
             outages: Vec::new(),
             ephemeral_lifetime_s: None,
             heeds_expiry: false,
+            takes_any_date: false,
         }
     }
 
@@ -311,7 +314,7 @@ impl Relay {
         let has_expired = |tag: &Vec<String>| matches!(&tag[..], [name, time] if name == "expiration" && has_passed(time));
         if self.heeds_expiry && event.tags.iter().any(has_expired) {
             return vec![answer(r#"false,"invalid: The event has already expired""#)];
-        } else if event.created_at > now.as_secs() + FUTURE_S {
+        } else if event.created_at > now.as_secs() + FUTURE_S && !self.takes_any_date {
             return vec![answer(r#"false,"invalid: created_at is too far in the future""#)];
         } else if event.kind == EPHEMERAL_KIND
             && self.ephemeral_lifetime_s.is_some_and(|most| event.created_at + most < now.as_secs())

@@ -1,6 +1,9 @@
 //! Every relay says whatever it likes to two real clients, a steward and a member. They must neither panic nor spin,
 //! and must work again once the relays do. `FUZZ_SEEDS=1000` runs more than the usual few.
 
+mod extremes;
+mod insider;
+
 use std::time::Duration;
 
 use folkmoot_client::{Command, Frame, StaffCommand};
