@@ -7,14 +7,14 @@ use folkmoot_client::{Command, Membership};
 use folkmoot_protocol::ids::CommunityId;
 use folkmoot_protocol::invite::{Address, Invite, LinkError};
 use folkmoot_runtime::host::sleep;
-use folkmoot_runtime::{Community, Damage, Duty, Error, Home};
+use folkmoot_runtime::{Community, Damage, Duty, Error, Home, contain};
 
 use super::Account;
 use crate::limits::HOME_POLL;
 use crate::seat::{Followers, Seat};
 use crate::{blocking, lock};
 
-/// Why a community has no seat.
+/// Why a community has no seat. It is tried again, unless it is damaged.
 #[derive(Clone)]
 pub struct Unopened {
     pub why: String,
@@ -60,10 +60,19 @@ impl Account {
     /// Call it with the turn.
     pub(super) async fn reread_home(&self) -> Result<()> {
         self.reread_profile().await?;
-        // A command has opened it by another link.
-        lock(&self.seats).retain(|seat| !seat.community.has_stopped());
+        // It has failed, or a command has opened it by another link.
+        let has_stopped = |seat: &mut Arc<Seat>| seat.community.has_stopped();
+        let stopped = Vec::from_iter(lock(&self.seats).extract_if(.., has_stopped));
+        for Seat { community, .. } in stopped.iter().map(Arc::as_ref) {
+            if let Some(error) = community.failure() {
+                let (id, name) = (community.id(), community.stored_name());
+                self.note_unopened(id, format!("{name} ({id:.8}) has stopped: {error}"), None);
+            }
+        }
         let mut known = Vec::from_iter(self.seats().iter().map(|seat| seat.community.id()));
-        known.extend(lock(&self.unopened).keys());
+        for (&id, Unopened { damage, .. }) in lock(&self.unopened).iter() {
+            known.extend((damage.is_some() || !lock(&self.reopenings).is_due(id)).then_some(id));
+        }
         let home = self.home()?;
         for listing in blocking(move || home.arrivals(&known)).await?? {
             self.open_community(&self.home()?, listing.id, listing.name).await;
@@ -98,13 +107,19 @@ impl Account {
         let open =
             async { self.sit(home, home.connect(id, Duty::Steward).await?, name.clone()).await };
         if let Err(error) = open.await {
-            let why = format!("Cannot open {name} ({id:.8}): {error}");
-            eprintln!("{why}");
             let damage = match error.downcast_ref() {
                 Some(Error::Damaged(damage)) => Some(damage.clone()),
                 _ => None,
             };
-            lock(&self.unopened).insert(id, Unopened { why, damage });
+            self.note_unopened(id, format!("Cannot open {name} ({id:.8}): {error}"), damage);
+        }
+    }
+
+    fn note_unopened(&self, id: CommunityId, why: String, damage: Option<Damage>) {
+        lock(&self.reopenings).note_failure(id);
+        let before = lock(&self.unopened).insert(id, Unopened { why: why.clone(), damage });
+        if before.is_none_or(|before| before.why != why) {
+            eprintln!("{why}");
         }
     }
 
@@ -115,8 +130,9 @@ impl Account {
         let (pushes, followers) = (self.pushes.clone(), self.followers(community.id()));
         let list = |seat| lock(&self.seats).push(seat);
         let taken =
-            Seat::take(home.clone(), community.clone(), name, pushes, followers, list).await;
-        if let Err(error) = taken {
+            contain(Seat::take(home.clone(), community.clone(), name, pushes, followers, list))
+                .await;
+        if let Err(error) = taken.map_err(Into::into).flatten() {
             lock(&self.seats).retain(|seat| seat.community.id() != community.id());
             abandon(&community).await;
             return Err(error);

@@ -48,6 +48,7 @@ pub struct Account {
     seats: Mutex<Vec<Arc<Seat>>>,
     audience: Mutex<Audience>,
     unopened: Mutex<BTreeMap<CommunityId, Unopened>>,
+    reopenings: Mutex<folkmoot_runtime::Reopenings>,
     followers: Mutex<BTreeMap<CommunityId, Arc<Followers>>>,
     /// The name that the communities were last told. Held while they are.
     name_in_use: tokio::sync::Mutex<String>,
@@ -75,6 +76,7 @@ impl Account {
             seats: Mutex::default(),
             audience: Mutex::default(),
             unopened: Mutex::default(),
+            reopenings: Mutex::default(),
             followers: Mutex::default(),
             name_in_use: tokio::sync::Mutex::default(),
             pushes: Pushes::default(),
@@ -165,6 +167,9 @@ impl Account {
     pub(crate) fn seat(&self, id: CommunityId) -> Result<Arc<Seat>> {
         let seat = lock(&self.seats).iter().find(|seat| seat.community.id() == id).cloned();
         let why = || lock(&self.unopened).get(&id).map(|it| it.why.clone());
+        if let Some(error) = seat.as_ref().and_then(|seat| seat.community.failure()) {
+            return Err(error.into());
+        }
         seat.with_context(|| why().unwrap_or_else(|| "this home has no such community".into()))
     }
 

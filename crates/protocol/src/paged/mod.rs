@@ -26,7 +26,7 @@ pub type PageName = [u8; 16];
 
 /// Where saved pages are read from.
 pub trait Pages: Send + Sync + std::fmt::Debug {
-    /// The very bytes that were saved under this name. No question to a fold can fail, so this must make a lost page again, or panic.
+    /// The very bytes that were saved under this name. No question to a fold can fail, so this must make a lost page again, or unwind.
     fn read(&self, name: PageName) -> Vec<u8>;
 }
 

@@ -147,7 +147,7 @@ impl Community {
             return None;
         }
         let number = users.next;
-        users.next += 1;
+        users.next = users.next.saturating_add(1);
         users.all.insert(number, User { duty, follows: HashSet::default(), is_idle: false });
         self.0.tell_client(&users);
         Some(Self(Arc::new(Inner::new(self.0.running.clone(), Some(number)))))
@@ -258,6 +258,21 @@ impl Community {
     /// Whether its client has ended. It may have been replaced, if another user has opened the community by a better link.
     pub fn has_stopped(&self) -> bool {
         self.0.closed.borrow().is_some() || self.0.closed.has_changed().is_err()
+    }
+
+    /// Why its client has ended or is ending, if that is for a panic or for a read that failed. It may be opened again.
+    pub fn failure(&self) -> Option<crate::Error> {
+        self.0.dispatch.store.fold.failure().error()
+    }
+
+    /// Runs work that the community cannot do without. A panic in it stops the community, with that as its [`Self::failure`].
+    pub fn guard<F: Future>(&self, work: F) -> impl Future<Output = Result<F::Output>> + use<F> {
+        self.0.dispatch.store.fold.failure().guard(work)
+    }
+
+    /// Its name as last stored, which is known after a failure too.
+    pub fn stored_name(&self) -> String {
+        lock(&self.0.dispatch.card).name.clone()
     }
 
     pub(crate) async fn until_stopped(&self) -> Result<()> {

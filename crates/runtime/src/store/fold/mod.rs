@@ -27,6 +27,7 @@ pub(super) use self::reader::READ;
 pub(crate) use self::reader::let_go;
 use super::state_database::StateLocation;
 use super::{StateDatabase, StateWriter};
+use crate::failure::Failure;
 use crate::limits::FOLD_LOOK;
 use crate::{Error, Result, lock};
 
@@ -40,6 +41,7 @@ struct Shared {
     is_due: Notify,
     /// Whether a start would find pages. If not, saving does not wait.
     has_root: AtomicBool,
+    failure: Failure,
 }
 
 #[derive(Debug)]
@@ -66,6 +68,7 @@ impl FoldCache {
             state,
             is_due: Notify::new(),
             has_root: AtomicBool::new(false),
+            failure: Failure::default(),
         };
         Arc::new(Self {
             shared: Arc::new(shared),
@@ -73,6 +76,11 @@ impl FoldCache {
             unsaved: Mutex::new(None),
             is_closed: Mutex::new(false),
         })
+    }
+
+    /// The community's. It is kept here since a page can be needed, and be unreadable, on any thread.
+    pub(crate) fn failure(&self) -> Failure {
+        self.shared.failure.clone()
     }
 
     /// The log, and the records that a start needs. What it has to fold is saved later, at the latest by [`Self::close`].

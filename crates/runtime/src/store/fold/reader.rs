@@ -11,7 +11,7 @@ use super::backlog::{Root, epoch_in};
 use super::{Shared, followed_by, restore};
 use crate::limits::FOLD_RUN;
 use crate::store::database::Database;
-use crate::{Result, lock};
+use crate::{Error, Result, lock};
 
 /// All that this process has open. No other process opens a home meanwhile.
 static READERS: Mutex<Vec<Weak<Reader>>> = Mutex::new(Vec::new());
@@ -121,13 +121,14 @@ impl Pages for Reader {
                 .ok(),
         };
         let bytes = found.unwrap_or_else(|| {
-            const BOTH: &str =
-                "the saved fold and the stored log have lost the same entry. Start Folkmoot again";
-            let mut pages = source.take_all(&self.cache);
-            pages.extend(self.make_again(&pages).expect(BOTH));
-            let bytes = pages.get(&name).expect(BOTH).clone();
-            *source = Source::Memory(pages);
-            bytes
+            let (mut pages, failure) = (source.take_all(&self.cache), &self.cache.failure);
+            let made = self.make_again(&pages).map(|made| pages.extend(made));
+            let bytes = made.and_then(|()| pages.get(&name).cloned().ok_or(Error::LostTwice));
+            // A file that could not be read just now may be sound, so that is tried again by whoever asks next.
+            if bytes.is_ok() || matches!(*source, Source::Memory(_)) {
+                *source = Source::Memory(pages);
+            }
+            bytes.unwrap_or_else(|error| failure.abort(error))
         });
         #[cfg(test)]
         READ.with(|read| read.update(|(pages, all)| (pages + 1, all + bytes.len())));

@@ -347,6 +347,45 @@ fn damaged_pages_over_damaged_rows_are_made_again() {
     assert_eq!(device.covered(), 1_024);
 }
 
+/// Gives the error with which reading all of a fold has stopped its community.
+fn failure_of(device: &Device, store: &Sqlite, saved: &Saved) -> Option<Error> {
+    let read = std::panic::AssertUnwindSafe(|| device.check(saved, 1_024));
+    let unwound = std::panic::catch_unwind(read).err().map(|it| it.is::<Error>());
+    assert_eq!(unwound, store.fold.failure().error().map(|_| true), "it is no panic");
+    store.fold.failure().error()
+}
+
+#[test]
+fn pages_that_cannot_be_made_again_just_now_stop_the_community_and_lose_nothing() {
+    let device = settled(1_024, 0, 8);
+    let (store, saved) = device.open();
+    device.pages().execute_batch("DELETE FROM pages WHERE name NOT IN roots").unwrap();
+    let [state, aside] = ["state.db", "aside"].map(|name| device.folder.path().join(name));
+    std::fs::rename(&state, &aside).unwrap();
+    std::fs::create_dir(&state).unwrap();
+    assert!(matches!(
+        failure_of(&device, &store, &saved),
+        Some(Error::Database(_) | Error::File { .. })
+    ));
+    std::fs::remove_dir(&state).unwrap();
+    std::fs::rename(&aside, &state).unwrap();
+    store.close().unwrap();
+    device.check(&device.start(), 1_024);
+}
+
+#[test]
+fn an_entry_that_both_databases_have_lost_stops_the_community_once() {
+    let device = settled(1_024, 0, 8);
+    let state = Connection::open(device.folder.path().join("state.db")).unwrap();
+    state.execute("UPDATE control SET event = x'00' WHERE serial = 1001", []).unwrap();
+    let (store, saved) = device.open();
+    device.pages().execute_batch("DELETE FROM pages WHERE name NOT IN roots").unwrap();
+    assert!(matches!(failure_of(&device, &store, &saved), Some(Error::LostTwice)));
+    store.close().unwrap();
+    device.receive(1_000..1_024);
+    assert_eq!(device.start().log.fingerprint(), device.aged.fold(1_024).fingerprint());
+}
+
 #[tokio::test]
 async fn a_running_client_outlives_damage_and_replaces_the_file() {
     let device = Device::new(1_300, 8);
