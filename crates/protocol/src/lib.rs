@@ -2,6 +2,8 @@
 //!
 //! Nothing here does I/O. Time and randomness are parameters. `docs/reference/protocol.md` is the specification.
 
+#![cfg_attr(not(test), warn(clippy::arithmetic_side_effects))]
+
 pub mod attestation;
 pub mod authority;
 pub mod checkpoint;
@@ -25,6 +27,7 @@ pub mod recovery;
 pub mod report;
 pub mod request;
 pub mod roles;
+#[allow(clippy::arithmetic_side_effects, reason = "it adds points and scalars of the curve")]
 pub mod signatures;
 pub mod tally;
 pub mod text;

@@ -20,6 +20,8 @@
 //! | [`present`] | Turns a view of the community into those answers and pushes |
 //! | [`plan`] | Turns the API's calls into messages and staff commands |
 
+#![cfg_attr(not(test), warn(clippy::arithmetic_side_effects))]
+
 pub mod api;
 pub mod audit;
 pub mod channel_keys;

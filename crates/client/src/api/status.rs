@@ -130,7 +130,7 @@ pub struct LogProgress {
 
 impl LogProgress {
     pub fn percent(self) -> u8 {
-        (self.folded.saturating_mul(100) / self.of.max(1)).min(100) as u8
+        self.folded.saturating_mul(100).checked_div(self.of).unwrap_or(0).min(100) as u8
     }
 }
 

@@ -50,7 +50,7 @@ impl Dates {
 
     /// The same for a message that must follow all that we have dated. Each takes a millisecond, so a burst runs ahead of the clock.
     pub fn wait_to_go_on(&self, io: &Io) -> Option<Duration> {
-        let is_far_ahead = self.last_ms >= io.unix_ms() + CLOCK_TOLERANCE_MS;
+        let is_far_ahead = self.last_ms >= io.unix_ms().saturating_add(CLOCK_TOLERANCE_MS);
         Self::wait_to_follow(self.last_ms, io).filter(|_| is_far_ahead)
     }
 

@@ -17,7 +17,7 @@ pub(super) struct Beat(Instant);
 impl Beat {
     /// Ready at the next multiple of `period`.
     pub async fn next(self, period: Duration) {
-        let periods = self.0.elapsed().as_millis() / period.as_millis() + 1;
+        let periods = self.0.elapsed().as_millis().saturating_add(1).div_ceil(period.as_millis());
         sleep_until(self.0 + period * u32::try_from(periods).unwrap_or(u32::MAX)).await
     }
 }

@@ -55,7 +55,10 @@ impl Community {
         let first = done.filter(|&done| done <= last).unwrap_or(0);
         let mut posted = self.read(move |reader| reader.blobs_after(first)).await?;
         posted.retain(|posted| is_ours_to_carry(view, posted));
-        if done == Some(first) && posted.is_empty() && last - first < POSTS_PER_TENDING_NOTE {
+        if done == Some(first)
+            && posted.is_empty()
+            && last.saturating_sub(first) < POSTS_PER_TENDING_NOTE
+        {
             return Ok(());
         }
         let own = unsent.iter().map(|blob| (blob.clone(), self.me())).collect();

@@ -59,7 +59,7 @@ impl Parcels {
         let mut all = lock(&self.at_hand);
         all.push_back(file);
         while all.len() > FILES_AT_HAND
-            || all.iter().map(|(blob, _)| blob.size).sum::<u64>() > BYTES_AT_HAND
+            || all.iter().map(|(blob, _)| blob.size).fold(0, u64::saturating_add) > BYTES_AT_HAND
         {
             all.pop_front();
         }
@@ -255,9 +255,11 @@ impl Community {
     /// An error means that the community is closed.
     async fn until_unqueued(&self, id: MessageId) -> Result<()> {
         let (mut since, mut bytes) = (Instant::now(), self.uploaded_bytes());
-        let least = BRISK_UPLOAD.bytes_per_s * UPLOAD_STALL.as_secs();
+        let least = BRISK_UPLOAD.bytes_per_s.saturating_mul(UPLOAD_STALL.as_secs());
         while self.0.handle.call(move |client, _| client.is_queued(id)).await? {
-            if self.uploaded_bytes() >= bytes + least || !self.reaches_relays().await? {
+            if self.uploaded_bytes() >= bytes.saturating_add(least)
+                || !self.reaches_relays().await?
+            {
                 (since, bytes) = (Instant::now(), self.uploaded_bytes());
             } else if since.elapsed() >= UPLOAD_STALL {
                 self.0.handle.post(move |client, _| client.stall_uploads(id, Stall::Slow))?;

@@ -24,7 +24,7 @@ impl Running {
         let mut reader = lock(&self.reader);
         let reader = reader.as_mut().ok_or(Stopped)?;
         let (before, attempt) = (reader.reopenings(), reader.attempt(query));
-        self.dispatch.store.setbacks.fetch_add(reader.reopenings() - before, Relaxed);
+        self.dispatch.store.setbacks.fetch_add(reader.reopenings().saturating_sub(before), Relaxed);
         Ok((attempt?, reader.take_lacking()))
     }
 }

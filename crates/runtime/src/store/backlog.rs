@@ -62,7 +62,8 @@ impl Backlog {
         }
         self.has_dropped_own.fetch_or(may_be_own, Relaxed);
         let mut drops = lock(&self.drops);
-        (drops.count, drops.until) = (drops.count + 1, drops.until.max(second + 1));
+        (drops.count, drops.until) =
+            (drops.count.saturating_add(1), drops.until.max(second.saturating_add(1)));
         // It is filed under the date that it claims, which can be later than the one that it is shown at.
         let until = second.max(arrival.message.sent_ms / 1000);
         let gap = Gap { from: second, until, cause: Cause::Skipped };

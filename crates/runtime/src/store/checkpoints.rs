@@ -82,7 +82,8 @@ impl Checkpoints {
 
 /// One commit can write any number. If they reach SQLite's own limit, the archive's writer has to copy them all itself.
 fn uncopied_pages(archive: &Archive) -> Result<i64> {
-    let read = |row: &rusqlite::Row<'_>| Ok(row.get::<_, i64>(1)? - row.get::<_, i64>(2)?);
+    let read =
+        |row: &rusqlite::Row<'_>| Ok(row.get::<_, i64>(1)?.saturating_sub(row.get::<_, i64>(2)?));
     Ok(archive.database.query_row("PRAGMA wal_checkpoint(NOOP)", [], read)?)
 }
 

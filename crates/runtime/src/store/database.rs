@@ -312,7 +312,7 @@ impl Database {
         };
         let _turn = self.location.take_turn()?;
         (self.opened, self.state) = (self.location.prepared()?, state);
-        self.reopenings += 1;
+        self.reopenings = self.reopenings.saturating_add(1);
         Ok(true)
     }
 

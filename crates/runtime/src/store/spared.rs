@@ -42,7 +42,7 @@ impl Archive {
         let gone = self.database.prepare_cached(sql)?.query_row([now], |row| row.get(0))?;
         Ok(Bounds {
             now: time(now),
-            kept_from: time((now + UNDO_WINDOW_S).saturating_sub(kept_s)).max(gone),
+            kept_from: time(now.saturating_add(UNDO_WINDOW_S).saturating_sub(kept_s)).max(gone),
             hidden_by: time(now.saturating_sub(UNDO_WINDOW_S)),
         })
     }

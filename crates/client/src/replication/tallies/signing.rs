@@ -24,7 +24,7 @@ pub fn tallier(core: &Core, fold: &Fold, keys: &Keys, scope: Scope) -> Option<Ta
 
 pub fn seal(core: &mut Core, tallier: &Tallier, tally: Tally) -> Envelope {
     let now_s = core.io.unix_s();
-    let kept_s = core.net.kept_from(now_s).map(|from| now_s - from);
+    let kept_s = core.net.kept_from(now_s).map(|from| now_s.saturating_sub(from));
     tallier.seal(Tally { kept_s, ..tally }, &mut core.io.rng)
 }
 

@@ -102,7 +102,7 @@ impl Line {
             let pump = Pump(self.clone());
             crate::host::spawn(poll_fn(move |cx| pump.poll(cx)));
         }
-        let unix_ms = self.info.unix_ms.map(|then| then + age.as_millis() as u64);
+        let unix_ms = self.info.unix_ms.map(|then| then.saturating_add(age.as_millis() as u64));
         let info = RelayInfo { unix_ms, ..self.info };
         Some((Lane { line: self, id }, info))
     }

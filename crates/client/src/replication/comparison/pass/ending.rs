@@ -41,7 +41,7 @@ impl Pass {
         let next = self.found.next.filter(|_| has_more).or(self.slices.floor());
         let is_spent = job.draft.as_ref().is_some_and(|draft| job.copied.cost() > draft.most_bytes);
         if let Some(next) = next.filter(|_| is_spent && !self.share.is_patient) {
-            job.terms.since = job.terms.since.max(next + 1);
+            job.terms.since = job.terms.since.max(next.saturating_add(1));
         }
         let last_page = self.slices.last_page().filter(|&since| since >= job.terms.since);
         let next = next.filter(|&next| is_kept && next >= job.terms.since).or(last_page);

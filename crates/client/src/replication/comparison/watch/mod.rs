@@ -309,7 +309,7 @@ impl Watch {
             let mark = marks.read(core, fold, event);
             let is_of_this_run = match core.net.incarnation(relay) {
                 Some(present) => mark.incarnation == Some(present),
-                None => event.created_at > link.began_s(&core.io) + MARK_CLOCKS_S,
+                None => event.created_at > link.began_s(&core.io).saturating_add(MARK_CLOCKS_S),
             };
             if is_of_this_run {
                 target.audited = target.audited | mark.audited;

@@ -39,9 +39,13 @@ impl Watch {
         let (now, now_s) = (context.core.io.now, context.core.io.unix_s());
         if let Some(lately_s) = self.lately_s(context.fold)
             && self.role == Role::Member
-            && self.read_s + lately_s > now_s
+            && self.read_s.saturating_add(lately_s) > now_s
         {
-            return self.call(now + Duration::from_secs(self.read_s + lately_s - now_s));
+            return self.call(
+                now + Duration::from_secs(
+                    self.read_s.saturating_add(lately_s).saturating_sub(now_s),
+                ),
+            );
         }
         let reachable = context.core.net.reachable();
         let [mut unmarked, mut behind, mut steady, mut short, mut left_out] =
@@ -83,7 +87,7 @@ impl Watch {
         // The members are about to look too, and should not have to compare the relays that stayed.
         let spares_members = self.role != Role::Member
             && !(unmarked | behind).is_empty()
-            && steady_s.is_some_and(|steady_s| steady_s + MARK_SLACK_S < now_s);
+            && steady_s.is_some_and(|steady_s| steady_s.saturating_add(MARK_SLACK_S) < now_s);
         if (is_routine || spares_members) && !self.is_running(Reason::Skim) {
             self.move_on(context, steady);
             self.start(context, Reason::Skim, (reachable, steady), steady_s);
@@ -130,7 +134,7 @@ impl Watch {
             let may_wait = self.role == Role::Member
                 && !is_routine
                 && !context.core.net.with_feeds().contains(relay)
-                && target.compared_s() + STALE_S >= now_s;
+                && target.compared_s().saturating_add(STALE_S) >= now_s;
             if owed.is_empty() || may_wait {
                 continue;
             } else if target.audited.is_empty() && under_way.is_empty() {
@@ -177,9 +181,11 @@ impl Watch {
         let is_bookmarked = reason == Reason::Audit && self.bookmarked.is_none();
         let (since, until, reach) = match reason {
             Reason::Targets | Reason::Sources => (before_marks_s, None, Reach::Whole),
-            Reason::Skim => {
-                (from_s, Some(context.core.io.unix_s() - RESUME_SLACK_S), Reach::WhileLacking)
-            }
+            Reason::Skim => (
+                from_s,
+                Some(context.core.io.unix_s().saturating_sub(RESUME_SLACK_S)),
+                Reach::WhileLacking,
+            ),
             Reason::SpotCheck => (0, Some(before_marks_s), self.spots()),
             Reason::Audit | Reason::AuditSources => {
                 (0, context.bookmarks.get(self.subject).filter(|_| is_bookmarked), Reach::Whole)
@@ -188,7 +194,7 @@ impl Watch {
         let newest_s = self.targets.values().map(Target::compared_s).max().unwrap_or_default();
         let is_doubted = targets.iter().any(|relay| self.targets[&relay].doubted_s.is_some());
         let has_lost = reason == Reason::Targets
-            && (from_s + STALE_S < newest_s || (from_s == 0 && is_doubted));
+            && (from_s.saturating_add(STALE_S) < newest_s || (from_s == 0 && is_doubted));
         let is_thrifty = self.role == Role::Member && !has_lost;
         let (subject, audit) = (self.subject, reason.is_audit().then(|| self.audit_allowance()));
         let terms = Terms {

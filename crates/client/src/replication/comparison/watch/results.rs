@@ -64,9 +64,9 @@ impl Watch {
         }
         // A liar can hide its own marks, so the crowd is told on every relay that someone is at work.
         if is_at_work
-            && self
-                .lately_s(fold)
-                .is_some_and(|lately_s| self.written_s + lately_s / 2 <= core.io.unix_s())
+            && self.lately_s(fold).is_some_and(|lately_s| {
+                self.written_s.saturating_add(lately_s / 2) <= core.io.unix_s()
+            })
         {
             self.write_marks(core, fold, keys, core.net.open());
         }
@@ -105,7 +105,7 @@ impl Watch {
                 // The comparison began after the connection did, even if it was in the same second.
                 let (before, until) = (
                     target.covered_s(source),
-                    copied.began_s.max(link.since_s(&core.io, self.role) + 1),
+                    copied.began_s.max(link.since_s(&core.io, self.role).saturating_add(1)),
                 );
                 if (from_s..until).contains(&before) {
                     target.covered.insert(source, until);
