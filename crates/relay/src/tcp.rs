@@ -71,8 +71,13 @@ impl Write for Sender<'_> {
 #[derive(Debug, Clone, Copy)]
 pub struct Progress {
     pub acknowledged_bytes: u64,
-    /// False if the reader has no room, so that whatever waits is not in the network.
-    pub has_packets_in_flight: bool,
+    /// 0 if the reader has no room, so that whatever waits is not in the network.
+    pub packets_in_flight: u32,
+    /// All that have been sent, and those of them that repeated another. Both counts wrap.
+    pub packets: u32,
+    pub repeats: u32,
+    /// A queue on this machine has dropped a packet, or one further on has marked it. Neither leads to a repeat.
+    pub is_backing_off: bool,
     pub least_round_trip: Duration,
     pub smoothed_round_trip: Duration,
 }
@@ -95,18 +100,27 @@ mod system {
 
     pub const SEND_FLAGS: i32 = libc::MSG_EOR | libc::MSG_NOSIGNAL;
 
+    /// From linux/tcp.h.
+    const TCP_CA_CWR: u8 = 2;
+
     /// The start of `struct tcp_info` in linux/tcp.h, as it has been since Linux 4.6. The whole grows with each kernel.
     #[repr(C)]
     #[derive(Debug, Clone, Copy)]
     pub struct TcpInfoStart {
-        _before_unacked: [u32; 6],
+        _state: u8,
+        ca_state: u8,
+        _before_unacked: [u8; 22],
         unacked: u32,
         _before_rtt: [u32; 10],
         rtt: u32,
-        _before_bytes_acked: [u32; 12],
+        _before_total_retrans: [u32; 7],
+        total_retrans: u32,
+        _before_bytes_acked: [u32; 4],
         bytes_acked: u64,
         _before_min_rtt: [u32; 5],
         min_rtt: u32,
+        _data_segs_in: u32,
+        data_segs_out: u32,
     }
 
     /// The start of the array that `SK_MEMINFO_*` in linux/sock_diag.h index.
@@ -140,7 +154,10 @@ mod system {
         let info = getsockopt(stream, TcpInfo).ok().filter(|info| info.min_rtt != u32::MAX)?;
         Some(Progress {
             acknowledged_bytes: info.bytes_acked,
-            has_packets_in_flight: info.unacked > 0,
+            packets_in_flight: info.unacked,
+            packets: info.data_segs_out,
+            repeats: info.total_retrans,
+            is_backing_off: info.ca_state == TCP_CA_CWR,
             least_round_trip: Duration::from_micros(info.min_rtt.into()),
             smoothed_round_trip: Duration::from_micros(info.rtt.into()),
         })

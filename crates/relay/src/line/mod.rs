@@ -5,6 +5,7 @@
 
 mod fair;
 mod speed;
+mod strain;
 
 use std::time::{Duration, Instant};
 

@@ -2,8 +2,12 @@
 //!
 //! A reader's own link can make its acknowledgements late, but only the relay's link makes everyone's late. So if even the
 //! quickest was late, the relay slows to just under the rate that was delivered. Otherwise it speeds up.
+//! On weaker [evidence](super::strain) it slows down for a trial (journal/finding-the-links-speed.md).
 
 use std::time::{Duration, Instant};
+
+use super::Account;
+use super::strain::Strain;
 
 pub const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
@@ -14,9 +18,22 @@ pub const LATE_BY: Duration = Duration::from_millis(15);
 const LEAST_WITNESSES: usize = 4;
 
 const GROWTH: f64 = 1.03;
-/// Well above the best that was delivered while the link seemed full, that finding was wrong or the link has changed.
+/// The rate stays within this much of the best that was delivered while the link seemed full.
+const WELL_ABOVE: f64 = 1.15;
+
+/// If this much more is delivered, that finding was wrong or the link has changed. The rate then grows fast, while deliveries follow.
+const PROVEN_BY: f64 = 1.08;
 const FAST_GROWTH: f64 = 1.25;
-const WELL_ABOVE: f64 = 1.25;
+const MOST_ABOVE_DELIVERED: f64 = 2.0;
+
+/// In tallies of strain in a row: a trial begins, and it has failed.
+const TRIAL: (u32, u32) = (2, 5);
+/// Meanwhile each tally that finds a backlog cuts the rate to this much.
+const DRAINING: f64 = 0.75;
+const BACKLOG_SHOWN_BY: f64 = 1.02;
+/// A trial is at this much of what was delivered. Once it is borne out, the rate stays there for this long. Each try beyond it loses packets.
+const EASED: f64 = 0.95;
+const EASED_FOR: Duration = Duration::from_secs(10);
 
 /// The best rate counts for this much less after each review that was late at half of it, in case the link has become slower.
 const BEST_FADES: f64 = 0.99;
@@ -27,7 +44,7 @@ const SMOOTHING: f64 = 0.3;
 /// In bytes a second: 1 Mbit/s.
 const LEAST_RATE: f64 = 125_000.0;
 
-/// Measuring what is delivered costs a system call for each busy connection, so it stops this long after the link was full.
+/// Measuring what is delivered costs a system call for each busy connection, so it stops this long after the link was full, or was tried for more.
 const MEASURE_FOR: Duration = Duration::from_secs(3);
 
 /// The relay stops pacing itself this long after the link was full.
@@ -40,6 +57,11 @@ pub enum Verdict {
     Late(Duration),
     /// The reader had no room, or may have held its acknowledgement back, as TCP allows.
     Unclear,
+    /// Follows one of those, and counts the packets around the write.
+    Loss {
+        lost: u32,
+        packets: u32,
+    },
 }
 
 #[derive(Debug, Default)]
@@ -61,12 +83,28 @@ pub struct Speed {
     period: Period,
     next_review: Instant,
     last_full: Option<Instant>,
+    measured_until: Instant,
+    strain: Strain,
+    eased_until: Instant,
+    /// When a trial last failed.
+    last_in_vain: Option<Instant>,
 }
 
 impl Speed {
     pub fn new(shards: usize, now: Instant) -> Self {
         let (delivered, period) = (vec![None; shards], Period::default());
-        Self { found: None, best: 0.0, delivered, period, next_review: now, last_full: None }
+        Self {
+            found: None,
+            best: 0.0,
+            delivered,
+            period,
+            next_review: now,
+            last_full: None,
+            strain: Strain::new(now),
+            measured_until: now,
+            eased_until: now,
+            last_in_vain: None,
+        }
     }
 
     pub fn found(&self) -> Option<f64> {
@@ -75,7 +113,7 @@ impl Speed {
 
     /// Whether shards should report what is delivered.
     pub fn is_measuring(&self, now: Instant) -> bool {
-        self.last_full.is_some_and(|full| now < full + MEASURE_FOR)
+        now < self.measured_until
     }
 
     pub fn report_delivered(&mut self, shard: usize, rate: f64) {
@@ -83,17 +121,20 @@ impl Speed {
         *smoothed += (rate - *smoothed) * SMOOTHING;
     }
 
-    pub fn report(&mut self, verdict: Verdict) {
+    pub fn report(&mut self, to: Account, verdict: Verdict) {
         let period = &mut self.period;
         match verdict {
             Verdict::OnTime => period.on_time += 1,
             Verdict::Unclear => period.unclear += 1,
+            Verdict::Loss { lost, packets } => return self.strain.count_loss(to, lost, packets),
             Verdict::Late(delay) => {
                 period.late += 1;
                 period.least_delay =
                     Some(period.least_delay.map_or(delay, |least| least.min(delay)));
             }
         }
+        let delay = if let Verdict::Late(delay) = verdict { delay } else { Duration::ZERO };
+        self.strain.count_write(to, delay);
     }
 
     /// The rate that was found has made a write wait.
@@ -124,17 +165,70 @@ impl Speed {
             delivered,
             "reviewing the link"
         );
+        if self.last_in_vain.take_if(|at| *at + REMEMBER_FOR < now).is_some() {
+            self.strain = Strain::new(now);
+        }
+        let strained = self.strain.review(now);
+        if is_full || strained.is_some() {
+            (self.last_full, self.measured_until) = (Some(now), now + MEASURE_FOR);
+        }
         if let Some(delay) = least_delay.filter(|_| is_full) {
-            self.last_full = Some(now);
+            self.strain.run = 0;
             if let Some(delivered) = delivered {
                 self.slow_down(delivered, delay);
             }
+        } else if let Some(delay) = strained {
+            delivered.into_iter().for_each(|it| self.try_less(it, delay, held_back, now));
         } else if self.last_full.is_some_and(|full| now > full + REMEMBER_FOR) {
             (self.found, self.best, self.last_full) = (None, 0.0, None);
-        } else if let Some(rate) =
-            self.found.as_mut().filter(|_| held_back && (on_time > 0 || late == 0))
-        {
-            *rate *= if *rate > self.best * WELL_ABOVE { FAST_GROWTH } else { GROWTH };
+        } else if held_back && (on_time > 0 || late == 0) && self.strain.run == 0 {
+            self.speed_up(delivered.unwrap_or(0.0), now);
+        }
+    }
+
+    fn speed_up(&mut self, delivered: f64, now: Instant) {
+        let Some(rate) = &mut self.found else { return };
+        let (growth, most) = if now < self.eased_until {
+            (GROWTH, self.best * EASED)
+        } else if delivered > self.best * PROVEN_BY {
+            (FAST_GROWTH, delivered * MOST_ABOVE_DELIVERED)
+        } else {
+            (GROWTH, self.best * WELL_ABOVE)
+        };
+        *rate = (*rate * growth).min(most).max(*rate);
+        if *rate > self.best {
+            self.measured_until = now + MEASURE_FOR;
+        }
+    }
+
+    /// A tally has shown strain, with this typical delay.
+    fn try_less(&mut self, delivered: f64, delay: Duration, held_back: bool, now: Instant) {
+        // While all that is written gets through, the link may carry more than that.
+        let is_limit = self.found.is_none_or(|rate| held_back && delivered < rate * EASED);
+        match (self.found, self.strain.run) {
+            // It has come back with a higher rate, which bears out the trial.
+            (Some(rate), 1) if rate > self.best && held_back => {
+                self.best = self.best.max(delivered);
+                self.slow_down(self.best * EASED, delay);
+                self.eased_until = now + EASED_FOR;
+            }
+            (_, run) if run == TRIAL.0 || run > TRIAL.0 && is_limit => {
+                self.strain.run = TRIAL.0;
+                self.best = if is_limit { delivered } else { self.best.max(delivered) };
+                self.slow_down(self.best * EASED, delay);
+            }
+            // More arrives than is written, so the strain is from what the sockets still hold.
+            (Some(rate), run) if run > TRIAL.0 && delivered > rate * BACKLOG_SHOWN_BY => {
+                self.found = Some((rate * DRAINING).max(self.best / 2.0).max(LEAST_RATE));
+                self.strain.run = TRIAL.0;
+            }
+            (_, run) if run >= TRIAL.1 => {
+                tracing::info!("the network link was not what held readers up");
+                self.strain.put_down_to_readers();
+                (self.found, self.best, self.last_full) = (None, 0.0, None);
+                (self.last_in_vain, self.eased_until) = (Some(now), now);
+            }
+            _ => {}
         }
     }
 
@@ -155,69 +249,4 @@ impl Speed {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A link with a queue before it, which a relay with endless demand writes to.
-    struct Link {
-        speed: Speed,
-        now: Instant,
-        queued: f64,
-    }
-
-    impl Link {
-        fn new() -> Self {
-            let now = Instant::now();
-            Self { speed: Speed::new(1, now), now, queued: 0.0 }
-        }
-
-        /// Returns the share of the link that was used, and the longest delay.
-        fn run(&mut self, capacity: f64, periods: usize) -> (f64, Duration) {
-            let (step, mut used, mut longest) = (REVIEW_EVERY.as_secs_f64(), 0.0, Duration::ZERO);
-            for _ in 0..periods {
-                self.queued += self.speed.found().unwrap_or(5.0 * capacity) * step;
-                let delivered = self.queued.min(capacity * step);
-                self.queued -= delivered;
-                let delay = Duration::from_secs_f64(self.queued / capacity);
-                let verdict = if delay > LATE_BY { Verdict::Late(delay) } else { Verdict::OnTime };
-                (0..10).for_each(|_| self.speed.report(verdict));
-                self.speed.held_back();
-                self.now += REVIEW_EVERY;
-                if self.speed.is_measuring(self.now) {
-                    self.speed.report_delivered(0, delivered / step);
-                }
-                self.speed.review(self.now);
-                (used, longest) = (used + delivered, longest.max(delay));
-            }
-            (used / (capacity * step * periods as f64), longest)
-        }
-    }
-
-    #[test]
-    fn it_fills_the_link_without_a_queue_and_follows_when_the_link_changes() {
-        let mut link = Link::new();
-        for (capacity, periods_to_settle) in [(2e6, 50), (1e8, 80), (6e7, 50)] {
-            link.run(capacity, periods_to_settle);
-            let (used, longest) = link.run(capacity, 300);
-            assert!(used > 0.9 && longest < Duration::from_millis(60), "{used} {longest:?}");
-        }
-    }
-
-    #[test]
-    fn slow_readers_do_not_slow_the_relay_while_one_is_quick_or_they_are_few() {
-        let late = Verdict::Late(Duration::from_secs(1));
-        let with = |count, other, others| [vec![late; count], vec![other; others]].concat();
-        for verdicts in
-            [with(99, Verdict::OnTime, 1), with(3, late, 0), with(9, Verdict::Unclear, 10)]
-        {
-            let Link { mut speed, mut now, .. } = Link::new();
-            for _ in 0..10 {
-                verdicts.iter().for_each(|&verdict| speed.report(verdict));
-                speed.report_delivered(0, 1_000.0);
-                now += REVIEW_EVERY;
-                speed.review(now);
-            }
-            assert_eq!(speed.found(), None);
-        }
-    }
-}
+mod tests;

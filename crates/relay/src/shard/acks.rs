@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 
+use super::connection::Connection;
 use super::{ConnectionKey, Shard};
-use crate::line::{LATE_BY, REVIEW_EVERY, Verdict};
+use crate::line::{Account, Class, LATE_BY, REVIEW_EVERY, Verdict};
 use crate::mailbox::Mailbox;
-use crate::tcp;
+use crate::tcp::{self, Progress};
 
 /// A shard watches one write in this time, and at most one for each connection between two reviews.
 const PROBE_EVERY: Duration = Duration::from_millis(3);
@@ -17,13 +18,20 @@ const PROBE_EVERY: Duration = Duration::from_millis(3);
 const DELAYED_ACK: Duration = Duration::from_millis(45);
 const TWO_PACKETS: u64 = 2_700;
 
+/// A late write that was lost is sent again within this time and two round trips.
+const REPAIRED_WITHIN: Duration = Duration::from_millis(250);
+
 /// A write that is being watched.
 #[derive(Debug)]
 struct Probe {
     connection: ConnectionKey,
     /// The bytes written to the connection before it.
     from: u64,
+    /// Just after it.
+    before: Progress,
     allowed_for_delayed_ack: bool,
+    /// It has been reported as late, and is watched only for whether it was lost.
+    was_late: bool,
 }
 
 #[derive(Debug)]
@@ -58,12 +66,20 @@ impl Shard<'_> {
         if let Some(measuring) = &mut self.acks.measuring {
             measuring.counted.entry(key).or_insert(from);
         }
-        let output = &mut self.connections[key].output;
-        if self.acks.next_probe.max(output.next_probe) <= self.now {
+        let Connection { output, wire, .. } = &mut self.connections[key];
+        if self.acks.next_probe.max(output.next_probe) <= self.now
+            && let Some(before) = wire.socket().and_then(tcp::progress)
+        {
             // A long turn may have begun well before this write.
             let now = Instant::now();
             (self.acks.next_probe, output.next_probe) = (now + PROBE_EVERY, now + REVIEW_EVERY);
-            let probe = Probe { connection: key, from, allowed_for_delayed_ack: false };
+            let probe = Probe {
+                connection: key,
+                from,
+                before,
+                allowed_for_delayed_ack: false,
+                was_late: false,
+            };
             self.acks.probes.insert((now + output.round_trip + LATE_BY, key), probe);
         }
     }
@@ -73,12 +89,12 @@ impl Shard<'_> {
         let mut verdicts = vec![];
         while let Some(first) = self.acks.probes.first_entry().filter(|it| it.key().0 <= self.now) {
             let probe = first.remove();
-            verdicts.extend(self.judge(probe));
+            self.judge(probe, &mut verdicts);
         }
         let delivered = self.count_delivered();
 
         let mut line = self.shared.line.lock();
-        verdicts.into_iter().for_each(|verdict| line.speed.report(verdict));
+        verdicts.into_iter().for_each(|(to, verdict)| line.speed.report(to, verdict));
         delivered.into_iter().for_each(|rate| line.speed.report_delivered(self.index, rate));
         line.speed.review(self.now);
         let (rate, is_measuring) = (line.rate(), line.speed.is_measuring(self.now));
@@ -99,23 +115,34 @@ impl Shard<'_> {
         }
     }
 
-    fn judge(&mut self, probe: Probe) -> Option<Verdict> {
-        let connection = self.connections.get_mut(probe.connection)?;
-        let progress = tcp::progress(connection.wire.socket()?)?;
+    fn judge(&mut self, probe: Probe, verdicts: &mut Vec<(Account, Verdict)>) {
+        let Some(connection) = self.connections.get_mut(probe.connection) else { return };
+        let Some(progress) = connection.wire.socket().and_then(tcp::progress) else { return };
         connection.output.round_trip = progress.least_round_trip;
+        let to = Account::new(connection.address, Class::Urgent);
         let unacknowledged = connection.output.written.saturating_sub(progress.acknowledged_bytes);
         let arrived = progress.acknowledged_bytes > probe.from;
-        if arrived && !probe.allowed_for_delayed_ack {
-            Some(Verdict::OnTime)
-        } else if arrived || !progress.has_packets_in_flight {
-            Some(Verdict::Unclear)
+        let packets = progress.packets.wrapping_sub(probe.before.packets);
+        let packets = packets.saturating_add(probe.before.packets_in_flight);
+        let lost = progress.repeats.wrapping_sub(probe.before.repeats);
+        // TCP does not say how many it backs off for.
+        let is_backing_off = probe.before.is_backing_off || progress.is_backing_off;
+        let lost = lost.max(if is_backing_off { packets.div_ceil(2) } else { 0 });
+        let loss = (to, Verdict::Loss { lost, packets });
+        if probe.was_late {
+            verdicts.push(loss);
+        } else if arrived && !probe.allowed_for_delayed_ack {
+            verdicts.extend([(to, Verdict::OnTime), loss]);
+        } else if arrived || progress.packets_in_flight == 0 {
+            verdicts.extend([(to, Verdict::Unclear), loss]);
         } else if unacknowledged < TWO_PACKETS && !probe.allowed_for_delayed_ack {
             let due = (self.now + DELAYED_ACK, probe.connection);
             self.acks.probes.insert(due, Probe { allowed_for_delayed_ack: true, ..probe });
-            None
         } else {
             let delay = progress.smoothed_round_trip.saturating_sub(progress.least_round_trip);
-            Some(Verdict::Late(delay.max(LATE_BY)))
+            verdicts.push((to, Verdict::Late(delay.max(LATE_BY))));
+            let due = self.now + REPAIRED_WITHIN + 2 * progress.least_round_trip;
+            self.acks.probes.insert((due, probe.connection), Probe { was_late: true, ..probe });
         }
     }
 
