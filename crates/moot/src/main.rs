@@ -13,6 +13,7 @@ mod web_app;
 use std::process::ExitCode;
 
 use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -86,12 +87,24 @@ fn main() -> ExitCode {
         .with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr()))
         .log_internal_errors(false)
         .init();
+    if let Err(error) = allow_more_files() {
+        tracing::debug!("cannot raise the limit on open files: {error}");
+    }
     if command.life().is_some()
         && let Err(error) = suspension::defer()
     {
         tracing::debug!("Ctrl-Z will not give up the home: {error}");
     }
     run(command, options)
+}
+
+/// Each community takes eight files and its sockets, and the usual soft limit is 1,024 or 256.
+fn allow_more_files() -> rustix::io::Result<()> {
+    /// The most that macOS takes, whatever its hard limit says.
+    const OPEN_MAX: u64 = 10_240;
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    let raise = |current| setrlimit(Resource::Nofile, Rlimit { current, maximum });
+    raise(maximum).or_else(|_| raise(Some(OPEN_MAX)))
 }
 
 #[tokio::main(worker_threads = 2)]

@@ -415,3 +415,12 @@ fn a_process_that_is_suspended_in_a_write_holds_up_no_other() {
     drop(suspended);
     assert_eq!(world.owner.read(), ["new"]);
 }
+
+#[test]
+fn a_low_soft_limit_on_open_files_is_raised() {
+    let world = World::on(Kind::Ours, 3);
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"ulimit -Sn 12 && exec "$0" "$@""#, MOOT]);
+    world.owner.start_with(shell, ["send", "general", "hello"]).exits(0);
+    assert_eq!(world.owner.read(), ["hello"]);
+}
