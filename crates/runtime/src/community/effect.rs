@@ -1,6 +1,8 @@
 //! Refusing what the relays would save and every reader would ignore.
 
-use folkmoot_client::{Command, Hidden, Hold, Refusal};
+use std::time::Duration;
+
+use folkmoot_client::{Command, Gaps, Hidden, Hold, Refusal};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 use folkmoot_protocol::message::Body;
 use folkmoot_session::timeline::Post;
@@ -10,6 +12,25 @@ use super::amendments::{Searched, first_open};
 use crate::host::{Instant, timeout};
 use crate::limits::{AMENDMENT_SKEW_S, OWN_EDITS_PATIENCE};
 use crate::{Result, lock};
+
+/// A batch of edits or deletions shares one glance at the present for this long, and for this many times as long as it took.
+const GLANCE_LASTS: Duration = Duration::from_secs(1);
+const GLANCE_LASTS_TIMES: u32 = 4;
+
+/// What this run has seen of a channel's edits and deletions before making its own. A liar can hide some from a glance, so the
+/// stored gaps stay open.
+#[derive(Debug, Clone)]
+pub(super) struct Glances {
+    unseen: Gaps,
+    /// The Unix second from which the last one reached the present, and until when that will do.
+    present: Option<(u64, Instant)>,
+}
+
+impl Default for Glances {
+    fn default() -> Self {
+        Self { unseen: Gaps::unfetched(), present: None }
+    }
+}
 
 fn refuse(why: &str) -> Result<()> {
     Err(Refusal::Invalid(why.into()).into())
@@ -85,19 +106,7 @@ impl Community {
         let oldest = oldest.saturating_sub(AMENDMENT_SKEW_S);
         let open = self.gaps_in(channel, crate::store::Stream::Amendments).await?;
         let since = first_open(&open.within(&(oldest..=u64::MAX))).unwrap_or(oldest);
-        let fetch = async {
-            let mut until = None;
-            while let Some(Searched { whole, .. }) = self
-                .fetch_amendments_page(Command::GlanceAtAmendments { channel, since, until })
-                .await
-            {
-                if *whole.start() <= since {
-                    return true;
-                }
-                until = Some(whole.start().saturating_sub(1));
-            }
-            false
-        };
+        let fetch = self.glance_at_amendments(channel, since);
         let has_come = tokio::select! {
             biased;
             _ = self.until(|status| matches!(status.hold, Some(Hold::Offline { .. }))) => return Ok(()),
@@ -105,6 +114,33 @@ impl Community {
         };
         *lock(&self.0.own_edits_missed) = (!has_come).then(Instant::now);
         Ok(())
+    }
+
+    /// Fetches what earlier glances have left of a channel's edits and deletions from a Unix second on. Says whether all have come.
+    async fn glance_at_amendments(&self, channel: ChannelId, since: u64) -> bool {
+        let all = &self.0.dispatch.waiting;
+        let mut glances = lock(all).glances.get(&channel).cloned().unwrap_or_default();
+        let shared = glances.present.filter(|&(_, until)| Instant::now() < until);
+        let mut last = shared.map_or(Some(u64::MAX), |(from, _)| from.checked_sub(1));
+        while let Some(gap) =
+            last.and_then(|last| glances.unseen.within(&(since..=last)).into_iter().next_back())
+        {
+            let (began, until) = (Instant::now(), Some(gap.until).filter(|&it| it < u64::MAX));
+            let glance = Command::GlanceAtAmendments { channel, since: gap.from, until };
+            let page = self.fetch_amendments_page(glance).await;
+            let Some(Searched { whole, .. }) = page.filter(|it| *it.whole.start() <= gap.until)
+            else {
+                return false;
+            };
+            if until.is_none() {
+                let lasts = (began.elapsed() * GLANCE_LASTS_TIMES).max(GLANCE_LASTS);
+                glances.present = Some((*whole.start(), Instant::now() + lasts));
+            }
+            glances.unseen.close(&whole, |_| true);
+            lock(all).glances.insert(channel, glances.clone());
+            last = whole.start().checked_sub(1);
+        }
+        true
     }
 
     /// A removal names a post and its author, and hides nothing unless the two belong together.
