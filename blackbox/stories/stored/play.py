@@ -125,6 +125,11 @@ async def the_invite_admits_all_but_the_banned(stage, facts):
     assert code == 1 and "banned" in answer["error"], f"the banned account's `moot join` gave {code}: {answer}"
 
 
+async def a_switch_without_the_relays_is_not_called_queued(stage):
+    code, answer = await stage.member("olive").attempt("format", "switch", "--timeout", "1s")
+    assert code == 1 and "not been switched" in answer["error"], f"`moot format switch` gave {code}: {answer}"
+
+
 async def the_owner_switches_the_format(stage):
     olive, ana = stage.member("olive"), stage.member("ana")
     before = await ana.texts()
@@ -174,6 +179,7 @@ async def play(moot, number):
 
         await homes_open_without_the_relays(stage, facts)
         await a_copied_home_keeps_the_queued_text(stage)
+        await a_switch_without_the_relays_is_not_called_queued(stage)
         if (stage.path / "backups").exists():
             await the_relays_backups_have_everything(stage, facts)
         await stage.start_relays()

@@ -16,7 +16,7 @@ use folkmoot_session::status::FILES_GIVEN_UP;
 use futures_util::TryStreamExt;
 use futures_util::future::{join_all, join3};
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::output::{count, note, noted};
 use super::session::EXPLAIN;
@@ -134,7 +134,11 @@ async fn download(
     if !MessageLink::is_meant(message) {
         // It is from the disk, and a server that missed its deletion still has its files.
         let (wanted, patience) = (vec![(post.id, post.cursor().second())], session.patience());
-        match session.community.fetch_posts(post.channel, wanted, || sleep(patience)).await {
+        match session
+            .community
+            .fetch_posts(post.channel, wanted, || session.community.stalled(patience))
+            .await
+        {
             Ok((mut checked, _)) => post = checked.pop().unwrap_or(post),
             Err(error) => note(format_args!("warning: it may have been deleted since: {error}")),
         }

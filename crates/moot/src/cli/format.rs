@@ -28,10 +28,7 @@ pub async fn run(session: &Session<'_>, change: Option<Change>) -> Result<()> {
     match change {
         None => {}
         Some(Change::Switch) => {
-            match session.wait(session.patience(), session.community.switch_format()).await? {
-                Some(switched) => switched?,
-                None => return Err(session.queued().await?.into()),
-            }
+            session.save(session.community.prepare_switch(|| session.stalled()).await?).await?;
         }
         Some(Change::Accept { from, until }) => {
             session.save([staff::accept(from.unix_s(), until.unix_s(), time::now())?]).await?;

@@ -106,7 +106,13 @@ pub async fn backfill(
         }
     };
     let give_up = async {
-        while let Ok(Some(())) = session.wait(session.patience(), moved.notified()).await {}
+        let progress = async || {
+            tokio::select! {
+                () = moved.notified() => {}
+                Ok(()) = session.community.fetch_progress(), if to_the_end => {}
+            }
+        };
+        while let Ok(Some(())) = session.wait(session.patience(), progress()).await {}
     };
     let mut left = community.backfill(only, give_up, watch).await?;
     if let Some(any) = only.or(view.channels().first().map(|channel| channel.id)) {

@@ -1,14 +1,11 @@
 //! Threads, pins and links to messages.
 
-use std::future::pending;
-
 use anyhow::{Context, Result, ensure};
 use folkmoot_session::history::Request;
 use folkmoot_session::link::MessageLink;
 use folkmoot_session::plan;
 use folkmoot_session::timeline::{Page, Part, Post};
 use serde_json::json;
-use tokio::time::sleep;
 
 use super::output::count;
 use super::read::{FETCH, USUAL_READ_LIMIT, check_reactions, line};
@@ -39,7 +36,7 @@ impl Command {
                 let post = chat::find(session, &message).await?;
                 let (part, limit) = (Part::Thread(post.root()), USUAL_READ_LIMIT);
                 let request = Request { page: Page::Newest, limit, enough: limit, batch: FETCH };
-                let give_up = |_| session.wait(session.patience(), pending::<()>());
+                let give_up = |_| session.stalled();
                 let mut stretch =
                     community.history_of(post.channel, part, request, give_up).await?;
                 check_reactions(session, post.channel, &mut stretch.posts).await?;
@@ -66,8 +63,9 @@ impl Command {
             Self::Pins { channel } => {
                 let channel = session.channel_to_read(&channel).await?.id;
                 let (pins, patience) = (community.view().await?.pins(channel), session.patience());
-                let (mut posts, doubt) =
-                    community.fetch_posts(channel, pins.clone(), || sleep(patience)).await?;
+                let (mut posts, doubt) = community
+                    .fetch_posts(channel, pins.clone(), || session.community.stalled(patience))
+                    .await?;
                 check_reactions(session, channel, &mut posts).await?;
                 doubt.iter().for_each(|doubt| session.doubt(doubt.to_string()));
                 if posts.len() < pins.len() {
@@ -109,7 +107,9 @@ pub async fn follow_link(session: &Session<'_>, link: MessageLink) -> Result<Pos
     }
     let patience = session.patience();
     let fetch = || {
-        session.community.fetch_posts(channel, vec![(post.id, post.second())], || sleep(patience))
+        session.community.fetch_posts(channel, vec![(post.id, post.second())], || {
+            session.community.stalled(patience)
+        })
     };
     let was_provisional = session.community.latest_view().await?.is_provisional();
     let mut found = fetch().await?.0.pop();

@@ -144,3 +144,15 @@ fn a_conversations_large_file_does_not_hold_up_every_command_after_a_move() {
     assert!(!(0..8).all(|_| warns()));
     assert!(!warns());
 }
+
+/// At 25 kB/s the posts take over 12 s, and the command waits 5 s for progress.
+#[test]
+fn a_read_goes_on_while_its_page_is_coming() {
+    let world = World::empty(Kind::Ours, 1);
+    let url = line_to(&world.relays[0], Arc::default(), Duration::from_micros(40));
+    world.owner.ok(["create", "Commons", "--relay", &url]);
+    let [bo] = world.admit(["bo"]);
+    let lines = vec!["word ".repeat(300); 200].join("\n");
+    world.owner.start(["send", "general", "-", "--lines"]).input(&lines).exits(0);
+    assert_eq!(bo.list(["read", "general", "--timeout", "5s"], "text").len(), 200);
+}

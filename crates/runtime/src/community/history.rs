@@ -1,6 +1,7 @@
 //! Gives [`folkmoot_session::history`] a community's store, relays and clock.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use folkmoot_client::{Command, Gaps, Outcome};
 use folkmoot_protocol::ids::ChannelId;
@@ -10,12 +11,14 @@ use folkmoot_session::timeline::{Page, Paging, Part, Post};
 use super::Community;
 use super::pager::Pager;
 use crate::driver::{Clock, SystemClock};
+use crate::host::{sleep, timeout};
 use crate::limits::LOOK_BEHIND_ROUNDS;
 use crate::{Error, Result, lock};
 
 /// How often a fetch waits out its caller's patience, if late relays are all that keep it. Each search of a page may wait for them
 /// afresh, and for its turn behind other pages.
 const WAITS_FOR_LATE_RELAYS: usize = 2;
+const PROGRESS_POLL: Duration = Duration::from_millis(100);
 
 impl Community {
     /// A page with no holes, or with the reasons why it may have some. It fetches whatever the store may lack, and any
@@ -152,6 +155,22 @@ impl Community {
         stretch.judge(&Gaps::default());
         self.mark_unchecked(channel, &mut stretch.posts).await?;
         Ok(stretch)
+    }
+
+    /// Ready when a fetch of history, edits or a thread next makes progress. A read's patience should count from the last time.
+    pub async fn fetch_progress(&self) -> Result<()> {
+        let steps = async || self.0.handle.call(|client, _| client.fetch_progress()).await;
+        let before = steps().await?;
+        while steps().await? == before {
+            sleep(PROGRESS_POLL).await;
+        }
+        Ok(())
+    }
+
+    /// Ready once none has for so long.
+    pub async fn stalled(&self, patience: Duration) {
+        // A failure is the read's own too.
+        while let Ok(Ok(())) = timeout(patience, self.fetch_progress()).await {}
     }
 
     /// Stores at least the newest `count` messages from the Unix second `until` and before, if there are so many.
