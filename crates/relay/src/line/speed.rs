@@ -205,16 +205,17 @@ impl Speed {
     fn try_less(&mut self, delivered: f64, delay: Duration, held_back: bool, now: Instant) {
         // While all that is written gets through, the link may carry more than that.
         let is_limit = self.found.is_none_or(|rate| held_back && delivered < rate * EASED);
+        let best = if is_limit { delivered } else { self.best.max(delivered) };
         match (self.found, self.strain.run) {
             // It has come back with a higher rate, which bears out the trial.
             (Some(rate), 1) if rate > self.best && held_back => {
-                self.best = self.best.max(delivered);
+                self.best = best;
                 self.slow_down(self.best * EASED, delay);
                 self.eased_until = now + EASED_FOR;
             }
             (_, run) if run == TRIAL.0 || run > TRIAL.0 && is_limit => {
                 self.strain.run = TRIAL.0;
-                self.best = if is_limit { delivered } else { self.best.max(delivered) };
+                self.best = best;
                 self.slow_down(self.best * EASED, delay);
             }
             // More arrives than is written, so the strain is from what the sockets still hold.
