@@ -43,7 +43,48 @@ impl Source {
     }
 }
 
+/// Blocks up to this size are kept for the thread that frees them, in steps of [`STEP`] bytes.
+const LARGEST_KEPT_BLOCK: usize = 1024;
+const STEP: usize = 16;
+const KEPT_OF_A_SIZE: usize = 32;
+
+/// The blocks of one size that this thread has freed last, each of which begins with the address of the next.
+///
+/// mimalloc hands out a freed block only after all others on its page. With hundreds of members on a thread, those have left
+/// the processor's caches, as a real member's would not have.
+struct Kept {
+    first: Cell<*mut u8>,
+    count: Cell<usize>,
+}
+
+impl Kept {
+    /// Nothing unless `layout` is from [`widened`], and this is one of the few threads that allocate a great deal.
+    #[inline(always)]
+    fn with<T>(layout: Layout, work: impl FnOnce(&Self) -> Option<T>) -> Option<T> {
+        let is_kept = layout.size() <= LARGEST_KEPT_BLOCK && layout.align() == STEP;
+        (is_kept && !IS_ONE_OF_MANY.get())
+            .then(|| KEPT.with(|it| work(&it[layout.size() / STEP])))?
+    }
+
+    fn take(&self) -> Option<*mut u8> {
+        self.count.set(self.count.get().checked_sub(1)?);
+        // SAFETY: there is a first block, and `put` wrote an address at its start.
+        Some(self.first.replace(unsafe { self.first.get().cast::<*mut u8>().read() }))
+    }
+
+    /// `block` must be mimalloc's, of this size, and in use by nobody.
+    unsafe fn put(&self, block: *mut u8) -> Option<()> {
+        (self.count.get() < KEPT_OF_A_SIZE).then(|| {
+            self.count.set(self.count.get() + 1);
+            // SAFETY: it has room for a header, and is aligned for one.
+            unsafe { block.cast::<*mut u8>().write(self.first.replace(block)) }
+        })
+    }
+}
+
 thread_local! {
+    static KEPT: [Kept; LARGEST_KEPT_BLOCK / STEP + 1] =
+        const { [const { Kept { first: Cell::new(std::ptr::null_mut()), count: Cell::new(0) } }; _] };
     static OWNER: Cell<Owner> = const { Cell::new(None) };
     static IS_ONE_OF_MANY: Cell<bool> = const { Cell::new(true) };
 }
@@ -99,9 +140,8 @@ pub struct Heap;
 /// The layout with room for the header, and where in it the block starts.
 fn widened(size: usize, align: usize) -> Option<(Layout, usize)> {
     let offset = align.max(size_of::<Header>());
-    let layout =
-        Layout::from_size_align(size.checked_add(offset)?, align.max(align_of::<Header>()));
-    Some((layout.ok()?, offset))
+    let layout = Layout::from_size_align(size.checked_add(offset)?, align.max(STEP));
+    Some((layout.ok()?.pad_to_align(), offset))
 }
 
 impl Heap {
@@ -139,7 +179,11 @@ impl Heap {
 // back to that allocator with the layout that it was taken with.
 unsafe impl GlobalAlloc for Heap {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { Self::claim(layout, |source, wide| source.allocator().alloc(wide)) }
+        let allocate = |source: Source, wide| {
+            Kept::with(wide, Kept::take)
+                .unwrap_or_else(|| unsafe { source.allocator().alloc(wide) })
+        };
+        unsafe { Self::claim(layout, allocate) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
@@ -149,7 +193,10 @@ unsafe impl GlobalAlloc for Heap {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let (start, wide, Header { owner, source }) = unsafe { Self::locate(block, layout) };
         owner.inspect(|account| account.refund(wide.size()));
-        unsafe { source.allocator().dealloc(start, wide) }
+        // A block so small is mimalloc's, whichever thread it came from.
+        if Kept::with(wide, |kept| unsafe { kept.put(start) }).is_none() {
+            unsafe { source.allocator().dealloc(start, wide) }
+        }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
