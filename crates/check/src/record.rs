@@ -180,6 +180,8 @@ impl Slice {
 pub struct Latencies {
     pub windows: Vec<Fine>,
     pub quiet: Fine,
+    /// Of the messages whose senders share nothing.
+    pub from_unshared: Fine,
     pub senders: foldhash::HashMap<u32, Coarse>,
     pub seconds: Vec<Coarse>,
     /// For the messages that were due in the overload, how long after its start they were shown.
@@ -208,6 +210,9 @@ impl Latencies {
                 if stage.is_quiet(planned.channel) {
                     self.quiet.add(latency, 1);
                 }
+                if stage.account(planned.sender).independent {
+                    self.from_unshared.add(latency, 1);
+                }
             }
         }
     }
@@ -226,6 +231,7 @@ impl Latencies {
             self.first_sends.entry(*sender).or_default().merge(latencies);
         }
         self.quiet.merge(&other.quiet);
+        self.from_unshared.merge(&other.from_unshared);
         self.overload.merge(&other.overload);
     }
 }

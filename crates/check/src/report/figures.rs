@@ -11,10 +11,12 @@ use crate::recorder::{CatchUp, Start};
 use crate::{Measured, Reach, SECOND, Stage, Time, seconds};
 
 /// Those that a scenario may limit.
-pub const FIGURES: [&str; 27] = [
+pub const FIGURES: [&str; 29] = [
     "send_to_read_p50_ms",
     "send_to_read_p99_ms",
     "send_to_read_p999_ms",
+    "from_unshared_p50_ms",
+    "from_unshared_p99_ms",
     "quiet_channels_p99_ms",
     "worst_window_p99_ms",
     "worst_sender_p50_ms",
@@ -70,6 +72,8 @@ pub struct Second {
     pub second: usize,
     pub p50_ms: Option<Figure>,
     pub p99_ms: Option<Figure>,
+    /// Over the readers who share nothing.
+    pub unshared_p99_ms: Option<Figure>,
     pub deliveries: u64,
     pub rotations: usize,
 }
@@ -114,14 +118,16 @@ impl Observed {
         all
     }
 
-    fn latency(&self, chosen: Chosen<'_>) -> [Entry; 8] {
-        let Latencies { windows, quiet, senders, .. } = self.latencies(chosen);
+    fn latency(&self, chosen: Chosen<'_>) -> [Entry; 10] {
+        let Latencies { windows, quiet, from_unshared, senders, .. } = self.latencies(chosen);
         let mut all = Fine::default();
         windows.iter().for_each(|window| all.merge(window));
         [
             ("send_to_read_p50_ms", all.quantile_ms(0.5)),
             ("send_to_read_p99_ms", all.quantile_ms(0.99)),
             ("send_to_read_p999_ms", all.quantile_ms(0.999)),
+            ("from_unshared_p50_ms", from_unshared.quantile_ms(0.5)),
+            ("from_unshared_p99_ms", from_unshared.quantile_ms(0.99)),
             ("quiet_channels_p99_ms", quiet.quantile_ms(0.99)),
             (
                 "worst_window_p99_ms",
@@ -183,6 +189,7 @@ impl Observed {
 
     pub fn series(&self, stage: &Stage) -> Vec<Second> {
         let latencies = self.latencies(&|_| true).seconds;
+        let unshared = self.latencies(&|slice| slice.independent).seconds;
         let second = |second: usize| {
             let latencies = latencies.get(second);
             let quantile = |share| latencies?.quantile_ms(share).map(Figure);
@@ -190,6 +197,10 @@ impl Observed {
                 second,
                 p50_ms: quantile(0.5),
                 p99_ms: quantile(0.99),
+                unshared_p99_ms: unshared
+                    .get(second)
+                    .and_then(|it| it.quantile_ms(0.99))
+                    .map(Figure),
                 deliveries: latencies.map_or(0, Coarse::finite),
                 rotations: self
                     .rotations

@@ -244,6 +244,15 @@ impl From<StaffRank> for Standing {
     }
 }
 
+/// Who has the first so many workers to themselves.
+#[derive(Debug, Clone, Copy)]
+pub enum Apart {
+    Nobody,
+    Active(u32),
+    /// Those who share nothing, and the stewards.
+    Timed(u32),
+}
+
 impl Plan {
     pub fn new(scenario: Scenario) -> anyhow::Result<Self> {
         let duration = micros(scenario.duration_s);
@@ -352,13 +361,17 @@ impl Plan {
     }
 
     /// Those whom these workers run. They are dealt in turn within each kind, so that every worker has as much to do.
-    /// If there are `readers`, that many workers have all the active members and no others. Sorted.
-    pub fn members_of(&self, workers: &[u32], of: u32, readers: u32) -> Vec<MemberNo> {
+    /// Sorted.
+    pub fn members_of(&self, workers: &[u32], of: u32, apart: Apart) -> Vec<MemberNo> {
         let mut members: Vec<_> = self.running().collect();
         members.sort_by_key(|(_, m)| (m.active, m.origin == Origin::Online, m.unshared));
-        let (active, rest): (Vec<_>, Vec<_>) =
-            members.into_iter().partition(|(_, member)| readers > 0 && member.active);
-        let dealt = (0..readers).cycle().zip(active).chain((readers..of).cycle().zip(rest));
+        let (first, is_apart): (_, fn(&Member) -> bool) = match apart {
+            Apart::Nobody => (0, |_| false),
+            Apart::Active(workers) => (workers, |member| member.active),
+            Apart::Timed(workers) => (workers, |member| member.unshared || member.stewards),
+        };
+        let (apart, rest): (Vec<_>, Vec<_>) = members.into_iter().partition(|(_, m)| is_apart(m));
+        let dealt = (0..first).cycle().zip(apart).chain((first..of).cycle().zip(rest));
         let own = dealt.filter(|(worker, _)| workers.contains(worker));
         let mut own: Vec<_> = own.map(|(_, (number, _))| number).collect();
         own.sort_unstable();

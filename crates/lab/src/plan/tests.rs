@@ -159,3 +159,16 @@ fn those_who_share_nothing_cover_every_step_on_every_class_of_line() {
     let unshared = plan.running().filter(|(_, member)| member.unshared).count();
     assert!(unshared * 20 < plan.running().count(), "{unshared} are too many to be cheap");
 }
+
+#[test]
+fn the_timed_members_can_have_workers_to_themselves() {
+    let plan = plan(include_str!("../../../../scenarios/tidewater.toml"));
+    let of = |workers| plan.members_of(workers, 5, Apart::Timed(2));
+    let is_timed = |&number: &MemberNo| {
+        let member = &plan.members[number as usize];
+        member.unshared || member.stewards
+    };
+    let (timed, crowd) = (of(&[0, 1]), of(&[2, 3, 4]));
+    assert!(timed.iter().all(is_timed) && !crowd.iter().any(is_timed));
+    assert_eq!(timed.len() + crowd.len(), plan.running().count());
+}

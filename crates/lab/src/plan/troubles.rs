@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{MemberNo, Partition, Plan};
+use super::{Apart, MemberNo, Partition, Plan};
 use crate::time::{Micros, micros};
 
 /// The file, as `crates/lab/README.md` describes it.
@@ -152,7 +152,7 @@ impl Plan {
             trouble.process.is_some() == (trouble.what == Mishap::ProcessLost),
             "`process` goes with `process-lost`"
         );
-        trouble.members = self.members_of(&trouble.workers, workers, 0);
+        trouble.members = self.members_of(&trouble.workers, workers, Apart::Nobody);
         match trouble.what {
             _ if trouble.workers.is_empty() => {}
             Mishap::PowerLoss => bail!("a worker's record would not survive it"),
@@ -208,7 +208,11 @@ mod tests {
         ] {
             let plan = village(&format!("{trouble}\nworkers = [1]")).unwrap();
             assert_eq!(away(&plan, 4 * SECOND - 1), [0; 0], "{trouble}");
-            assert_eq!(away(&plan, 4 * SECOND), plan.members_of(&[1], 3, 0), "{trouble}");
+            assert_eq!(
+                away(&plan, 4 * SECOND),
+                plan.members_of(&[1], 3, Apart::Nobody),
+                "{trouble}"
+            );
             assert_eq!(away(&plan, 8 * SECOND).is_empty(), comes_back, "{trouble}");
         }
     }

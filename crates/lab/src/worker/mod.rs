@@ -39,6 +39,7 @@ use self::cues::{Cue, Cues};
 use crate::history::{Folder, Homes};
 use crate::insider::Insiders;
 use crate::network::Network;
+use crate::plan::Apart;
 use crate::run::usage::{Role, Usage, cpu_under_load};
 use crate::run::{Run, RunArgs, process, script, sync};
 use crate::scenario::Verb;
@@ -58,6 +59,10 @@ pub struct WorkerArgs {
     #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true)]
     #[arg(conflicts_with = "troubles")]
     readers: u32,
+    /// Give the members who share nothing, and the stewards, to this many workers, the first, and all others to the rest
+    #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true)]
+    #[arg(conflicts_with_all = ["troubles", "readers"])]
+    timed: u32,
     /// Threads for the members who share [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -137,6 +142,7 @@ impl Worker {
 pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
     ensure!(args.index < args.of, "--index must be less than --of");
     ensure!(args.readers < args.of, "--readers must be less than --of");
+    ensure!(args.timed < args.of, "--timed must be less than --of");
     process::raise_open_files()?;
     process::give_way()?;
     let mut run = Run::load(args.run)?;
@@ -144,7 +150,12 @@ pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
     let agreement = sync::measure(&run).await;
     agreement.inspect(|agreement| run.clock.advance(agreement.behind));
     let run = Arc::new(run);
-    let members = run.plan.members_of(&[args.index], args.of, args.readers);
+    let apart = match (args.readers, args.timed) {
+        (0, 0) => Apart::Nobody,
+        (readers, 0) => Apart::Active(readers),
+        (_, timed) => Apart::Timed(timed),
+    };
+    let members = run.plan.members_of(&[args.index], args.of, apart);
     let progress = |step| {
         let own = conductor::units(&run.plan, step).filter(|m| members.binary_search(m).is_ok());
         Progress { units: own.count() as u64, saved: 0.into() }
