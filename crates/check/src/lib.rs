@@ -29,7 +29,7 @@ pub use archive::{Archive, Holdings};
 pub use judge::{Evidence, Measured, judge};
 pub use promise::{Finding, Promise};
 pub use record::Record;
-pub use recorder::{Reach, Recorder, Start};
+pub use recorder::{Page, Reach, Recorder, Start};
 pub use report::{FIGURES, Figure, Limit, Report};
 pub use script::{Account, Overload, Planned, Script, Stage, text};
 

@@ -106,6 +106,8 @@ pub struct Witness {
     pub healed: Vec<Option<Time>>,
     /// How long each fetch of a channel's newest messages took.
     pub backlogs: Vec<Time>,
+    /// When each page that called itself partial was asked for, and its channel.
+    pub partial_pages: Vec<(Time, u32)>,
     pub bytes: Bytes,
     pub first_copies: FirstCopies,
     /// The epoch secrets on its disk, if it may be removed.

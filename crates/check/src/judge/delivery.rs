@@ -26,7 +26,9 @@ pub fn check(
     // A report lists only the first misses. One that lasted to the end may be a loss, and must not be hidden by the late ones.
     let mut gaps = Vec::from_iter(&case.record.gaps);
     gaps.sort_by_key(|gap| match gap.owed {
-        Owed::Follower { until: time, .. } | Owed::Fetch { asked: time, .. } => Reverse(time),
+        Owed::Follower { until: time, .. }
+        | Owed::Fetch { asked: time, .. }
+        | Owed::Page { asked: time, .. } => Reverse(time),
     });
     gaps.into_iter().for_each(|gap| missed(case, gap, tally, observed));
     holdings(case, tally);
@@ -169,6 +171,13 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
         }
         let (promise, deadline, until) = match gap.owed {
             Owed::Fetch { asked, .. } => (Promise::Retrievable, asked, asked + GRACE),
+            Owed::Page { before, .. }
+                if case.sent(number).and_then(|sent| sent.sealed).unwrap_or(planned.at)
+                    >= before =>
+            {
+                continue;
+            }
+            Owed::Page { asked, .. } => (Promise::Retrievable, asked - GRACE, asked + GRACE),
             Owed::Follower { until, .. }
                 if secured.is_some() && was_kept_out_of_reach(case, number, reader, until) =>
             {
@@ -209,14 +218,31 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
         {
             tally.violate(promise, || {
                 let (sender, channel, at) = (planned.sender, gap.channel, seconds(planned.at));
-                let until = seconds(until.min(script.end));
+                let what = what_was_wrong(case, gap, until.min(script.end));
                 format!(
-                    "by {until} s account {reader} had not shown message {number}, which account {sender} sent to \
-                     channel {channel} at {at} s"
+                    "{what} message {number}, which account {sender} sent to channel {channel} at {at} s"
                 )
             });
         }
     }
+}
+
+fn what_was_wrong(case: &Case<'_>, gap: &Gap, until: Time) -> String {
+    let (reader, until) = (gap.reader, seconds(until));
+    let verdict = match gap.owed {
+        Owed::Page { asked, .. } => {
+            return format!("at {} s account {reader} called a page whole without", seconds(asked));
+        }
+        Owed::Fetch { asked, .. } => {
+            let mut partial = case.witness(reader).into_iter().flat_map(|it| &it.partial_pages);
+            match partial.any(|&(at, channel)| channel == gap.channel && at >= asked) {
+                true => " (who had called a page partial)",
+                false => " (who had called no page partial)",
+            }
+        }
+        Owed::Follower { .. } => "",
+    };
+    format!("by {until} s account {reader}{verdict} had not shown")
 }
 
 /// Exceptions 1 and 5. What matters is how the reader stood when the message came, or while she fetched it.
@@ -229,7 +255,7 @@ fn is_excused_by_a_checkpoint(
     let planned = case.stage.planned(number);
     let sealed = case.sent(number).and_then(|sent| sent.sealed).unwrap_or(planned.at);
     let (from, to) = match gap.owed {
-        Owed::Fetch { asked, .. } => (asked, asked + GRACE),
+        Owed::Fetch { asked, .. } | Owed::Page { asked, .. } => (asked, asked + GRACE),
         Owed::Follower { .. } => (planned.at, secured.unwrap_or(sealed).max(planned.at) + GRACE),
     };
     case.witness(planned.sender).is_some_and(|sender| sender.trust.was_misled(sealed, sealed))

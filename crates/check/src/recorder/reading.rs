@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Reach;
 use super::knowledge::Knowledge;
+use super::pages::Claim;
 use super::presence::Spell;
 use crate::histogram::Code;
 use crate::limits::{CATCH_UP, GRACE};
@@ -39,6 +40,8 @@ pub enum Owed {
     /// To a fetch of history that began then, if it is among the `newest`. Only the judge knows when each was sealed.
     /// If `unverified_too`, it did not even bring the message as a removed author's.
     Fetch { asked: Time, newest: Option<usize>, unverified_too: bool },
+    /// To a page that was asked for then and called itself whole, if it was sealed `before` the page's end.
+    Page { asked: Time, before: Time },
 }
 
 /// It goes on across a restart if the client is asked to make up what it missed.
@@ -57,6 +60,7 @@ pub struct Reading {
     ended: Vec<Follow>,
     following: BTreeMap<u32, Follow>,
     fetches: Vec<(Time, u32, Option<usize>)>,
+    pub claims: Vec<Claim>,
     /// When it last showed something by each author who may be removed, and the `written_ms` of that.
     last_shown: HashMap<Short, (Time, u64)>,
     shown: u64,
@@ -72,6 +76,7 @@ impl Reading {
             ended: Vec::new(),
             following: BTreeMap::new(),
             fetches: Vec::new(),
+            claims: Vec::new(),
             last_shown: HashMap::default(),
             shown: 0,
             unverified: None,
@@ -195,6 +200,14 @@ impl Reading {
         }
         for &(asked, channel, newest) in &self.fetches {
             self.reduce_fetch(stage, asked, channel, newest, record);
+        }
+        for &Claim { asked, channel, ref during, ref held } in &self.claims {
+            let positions = stage.positions_in(channel, during.clone());
+            record.tally.count(Promise::Retrievable, positions.len() as u64);
+            let owed = Owed::Page { asked, before: during.end };
+            for position in positions.filter(|position| !held.contains(position)) {
+                self.miss(channel, position, owed, &mut record.gaps);
+            }
         }
         self.reduce_silence(stage, witness, knowledge, record);
     }

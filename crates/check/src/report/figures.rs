@@ -11,7 +11,7 @@ use crate::recorder::{CatchUp, Start};
 use crate::{Measured, Reach, SECOND, Stage, Time, seconds};
 
 /// Those that a scenario may limit.
-pub const FIGURES: [&str; 29] = [
+pub const FIGURES: [&str; 30] = [
     "send_to_read_p50_ms",
     "send_to_read_p99_ms",
     "send_to_read_p999_ms",
@@ -33,6 +33,7 @@ pub const FIGURES: [&str; 29] = [
     "cold_start_p99_bytes",
     "join_p99_s",
     "backlog_p99_s",
+    "partial_pages",
     "converge_after_heal_s",
     "download_amplification_max",
     "idle_bytes_per_client_s",
@@ -213,7 +214,7 @@ impl Observed {
     }
 }
 
-fn catching_up(witnesses: &[&Witness]) -> [Entry; 6] {
+fn catching_up(witnesses: &[&Witness]) -> [Entry; 7] {
     let p99 = |kind: fn(&CatchUp) -> bool, measure: fn(&CatchUp, Time) -> f64| {
         let all = witnesses.iter().flat_map(|witness| &witness.presence.catch_ups);
         let timed = all.filter(|catch_up| catch_up.from >= 0 && kind(catch_up));
@@ -226,6 +227,8 @@ fn catching_up(witnesses: &[&Witness]) -> [Entry; 6] {
     let bytes = |catch_up: &CatchUp, _| catch_up.bytes as f64;
     let returns = |catch_up: &CatchUp| catch_up.start != Start::Warm && !catch_up.joining;
     let backlogs = witnesses.iter().flat_map(|witness| &witness.backlogs);
+    let partial: usize = witnesses.iter().map(|witness| witness.partial_pages.len()).sum();
+    let has_paged = partial > 0 || backlogs.clone().next().is_some();
     let heals = witnesses.iter().flat_map(|witness| &witness.healed);
     [
         ("catch_up_p99_s", p99(returns, time)),
@@ -236,6 +239,7 @@ fn catching_up(witnesses: &[&Witness]) -> [Entry; 6] {
         ("cold_start_p99_bytes", p99(|catch_up| catch_up.start == Start::Empty, bytes)),
         ("join_p99_s", p99(|catch_up| catch_up.joining, time)),
         ("backlog_p99_s", quantile(backlogs.copied().map(seconds), 0.99)),
+        ("partial_pages", has_paged.then_some(partial as f64)),
         ("converge_after_heal_s", most(heals.map(|took| took.map_or(f64::INFINITY, seconds)))),
     ]
 }

@@ -4,7 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use folkmoot_check::{
-    Archive, Evidence, Holdings, Reach, Record, Recorder, Report, Script, Stage, Start, Time, judge,
+    Archive, Evidence, Holdings, Page, Reach, Record, Recorder, Report, Script, Stage, Start, Time,
+    judge,
 };
 use folkmoot_client::{Accepted, Command, Event, Frame, Refusal, Status, Write};
 use folkmoot_feeds::{COPIES, Reply, Request, copies_as_frames, decode};
@@ -31,6 +32,7 @@ pub enum Observation {
     Received(usize, Frame),
     /// All of a channel or so many of its newest, as asked for at this time.
     Fetched(Time, u32, Option<usize>),
+    Paged(Box<Page>),
     Believes(Arc<Authority>),
     /// Only for people.
     Note(String),
@@ -90,6 +92,7 @@ impl Tape {
                 Observation::Fetched(asked_at, channel, newest) => {
                     recorder.fetched(*asked_at, now, *channel, *newest)
                 }
+                Observation::Paged(page) => recorder.paged(page),
                 Observation::Believes(authority) => recorder.believes(now, authority),
                 Observation::Note(_) => {}
             }

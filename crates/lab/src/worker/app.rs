@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use folkmoot_app::limits::{HISTORY_PATIENCE, MAX_PAGE};
 use folkmoot_app::{Screen, Sight};
+use folkmoot_check::Page;
 use folkmoot_client::{Accepted, Command};
 use folkmoot_runtime::session::api::{Anchor, Cursor};
 use folkmoot_runtime::{Community, Home};
@@ -86,16 +87,27 @@ impl App {
 
     /// Scrolls back until so many posts are on the screen, or all of them.
     pub async fn load(&self, number: ChannelNo, mut wanted: usize) -> anyhow::Result<()> {
-        let (screen, mut anchor) = (self.screen().await?, Anchor::Newest);
+        let (screen, mut before) = (self.screen().await?, None::<Cursor>);
         while wanted > 0 {
-            let began = Instant::now();
+            let (began, asked) = (Instant::now(), self.witness.now());
+            let anchor = before.map_or(Anchor::Newest, Anchor::Before);
             let page = screen.page(channel_id(number), anchor, wanted.min(MAX_PAGE)).await?;
+            self.witness.note(|recorder, _| {
+                recorder.paged(&Page {
+                    asked,
+                    channel: number,
+                    before_ms: before.map(|cursor| cursor.at),
+                    posts: page.posts.iter().map(|post| (post.at, post.text.clone())).collect(),
+                    more: page.more,
+                    is_whole: !page.partial,
+                })
+            });
             // The app has given up on the relays, and a person would try again.
             if page.partial && began.elapsed() >= HISTORY_PATIENCE {
                 continue;
             }
             let Some(oldest) = page.posts.first().filter(|_| page.more) else { break };
-            anchor = Anchor::Before(Cursor { at: oldest.at, id: oldest.id });
+            before = Some(Cursor { at: oldest.at, id: oldest.id });
             wanted = wanted.saturating_sub(page.posts.len());
         }
         Ok(())

@@ -70,6 +70,10 @@ impl Witness {
         Self(Arc::new(Inner { clock, recorder, awaited, posture, channels, trace }))
     }
 
+    pub fn now(&self) -> Micros {
+        self.0.clock.now()
+    }
+
     pub fn trace(&self, what: impl FnOnce() -> Observation) {
         let Some((member, entries)) = &self.0.trace else { return };
         let mut entries = entries.lock().unwrap_or_else(PoisonError::into_inner);

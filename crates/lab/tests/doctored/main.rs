@@ -2,6 +2,7 @@
 //! or relay would have left, and requires that promise to be reported.
 
 mod checkpoints;
+mod pages;
 
 use std::sync::{Arc, LazyLock};
 
