@@ -15,6 +15,7 @@ use super::{Run, RunArgs, script};
 use crate::history::Folder;
 use crate::plan::{Mishap, Origin, Plan};
 use crate::tally::Tally;
+use crate::worker::turns::Turns;
 
 /// A warm-up that leaves more than this share of the members behind did not produce the scenario's start.
 const MOST_LATE: f64 = 0.01;
@@ -109,6 +110,7 @@ fn assess(run: &Run) -> anyhow::Result<(Report, String)> {
         [plan.not_run.clone(), usages.not_run(run, &records), tally.not_run(&plan.scenario)];
     let mut machine = json!(Machine::this());
     machine["processes"] = usages.describe();
+    machine["turns"] = json!(usages.turns());
     machine["faults_fired"] = json!(tally);
     let mut report = judge(Evidence {
         stage: &stage,
@@ -255,6 +257,16 @@ impl Usages {
         [sum(&self.workers), sum(&self.relays), self.values(fronts).sum()]
     }
 
+    fn turns(&self) -> Turns {
+        let mut all = Turns::default();
+        for usage in self.workers.values() {
+            if let Role::Worker { turns, .. } = &usage.role {
+                all.merge(turns.clone());
+            }
+        }
+        all
+    }
+
     fn describe(&self) -> serde_json::Value {
         let [workers, relays, fronts] = self.cpu_s();
         let memory = |usages: &BTreeMap<usize, Usage>| {
@@ -302,7 +314,8 @@ impl Usages {
         let [workers, relays, fronts] =
             self.cpu_s().map(|cpu_s| cpu_s / plan.scenario.duration_s + 0.0);
         format!(
-            "Cores busy under load: members {workers:.2}, relays {relays:.2}, lying fronts {fronts:.2}"
+            "{}Cores busy under load: members {workers:.2}, relays {relays:.2}, lying fronts {fronts:.2}",
+            self.turns()
         )
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Run;
 use super::sync::ClockError;
 use crate::time::Micros;
+use crate::worker::turns::Turns;
 
 pub const SUFFIX: &str = ".usage.json";
 
@@ -29,6 +30,7 @@ pub enum Role {
         /// Members who were not caught up when the timed part started.
         late: u64,
         client_memory_max_mb: Option<f64>,
+        turns: Turns,
         clock: Option<ClockError>,
     },
     /// The figures beside it are the real relay's alone.

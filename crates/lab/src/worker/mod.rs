@@ -8,6 +8,7 @@
 //! | `hands` | gives the client commands, as a person would |
 //! | `app`, `marks` | the real app for a member who shares nothing, and its unread marks for the others |
 //! | `witness`, `wiretap` | tells the checker's recorder all that passes |
+//! | `turns` | notes each client's longest turn, and why it was disconnected |
 //! | `trace` | prints that for a person |
 
 mod app;
@@ -19,6 +20,7 @@ mod marks;
 mod member;
 mod thread_groups;
 mod trace;
+pub(crate) mod turns;
 mod wiretap;
 mod witness;
 
@@ -101,6 +103,7 @@ struct Worker {
     not_run: Mutex<BTreeSet<String>>,
     /// Members who were not yet caught up when the timed part started.
     late: AtomicU64,
+    turns: Mutex<turns::Turns>,
     /// Set if members are traced.
     traces: Option<Mutex<Vec<trace::Trace>>>,
 }
@@ -145,6 +148,7 @@ pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
     ensure!(args.timed < args.of, "--timed must be less than --of");
     process::raise_open_files()?;
     process::give_way()?;
+    tracing::subscriber::set_global_default(turns::listener())?;
     let mut run = Run::load(args.run)?;
     ensure!([0, args.of].contains(&run.plan.troubles.workers), "the troubles are for another --of");
     let agreement = sync::measure(&run).await;
@@ -184,6 +188,7 @@ pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
         steps: (0..run.plan.steps.len()).map(progress).collect(),
         not_run: Mutex::default(),
         late: 0.into(),
+        turns: Mutex::default(),
         traces: args.trace.then(Mutex::default),
         run,
     });
@@ -213,6 +218,7 @@ pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
         of: args.of,
         late: worker.late.load(Relaxed),
         client_memory_max_mb: outcome.memory_max_bytes.map(|bytes| bytes as f64 / 1e6),
+        turns: worker.turns.lock().unwrap_or_else(PoisonError::into_inner).clone(),
         clock: agreement.map(|first| sync::ClockError::of(first, afterwards)),
     };
     Usage::of_this_process(role, cpu_s, worker.take_not_run()).save(&run.args.out, &name)
