@@ -8,7 +8,7 @@ use folkmoot_client::{Accepted, Frame, Progress, Refusal};
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::MessageId;
-use folkmoot_protocol::message::{Body, Decrypted, EpochRef, KeyRef, Message};
+use folkmoot_protocol::message::{Body, Decrypted, EpochRef, KeyRef, Proof};
 use folkmoot_protocol::wire::{FromRelay, Payload, Received};
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
@@ -218,10 +218,10 @@ impl Sending {
                 });
             }
             Err(_) => {
-                if let Some(message) = self.open(context, &event) {
-                    payload_kind = self.sealed(context, &message, short(&event.id.0));
+                if let Some((key, message)) = self.open(context, &event) {
+                    payload_kind = self.sealed(context, key, &message, short(&event.id.0));
                     if let (PayloadKind::Message(_), Body::Post { text, .. }) =
-                        (payload_kind, &message.content.body)
+                        (payload_kind, &message.content().body)
                     {
                         leak = memmem::find(&event.content, text.as_bytes())
                             .map(|_| "a message's text");
@@ -233,8 +233,9 @@ impl Sending {
         leak.or_else(|| self.telltales.in_event(context.stage, json, &event, anonymous))
     }
 
-    /// Opens a chat envelope with the secrets on the client's own disk.
-    fn open(&mut self, context: &Context<'_>, event: &Received) -> Option<Message> {
+    /// Opens a chat envelope with the secrets on the client's own disk. The signature is left to the readers: if it is
+    /// wrong, they never show the message.
+    fn open(&mut self, context: &Context<'_>, event: &Received) -> Option<(Epochs, Proof)> {
         let content = &event.content;
         let (address, disk) = (&context.stage.script().address, context.disk);
         let key = KeyRef::of(content, &address.control).ok()?;
@@ -251,20 +252,26 @@ impl Sending {
             unknown.insert((secret, Sample { content: content.to_vec(), count: 0 }));
         }
         let (secret, sample) = self.keys.get_mut(&key)?;
-        let message = open(secret)?.verify(address.community, event.pubkey).ok()?;
+        let message = open(secret)?.into_proof(event.pubkey);
         sample.count += 1;
-        Some(message)
+        Some(((key.community, key.channel), message))
     }
 
     /// Passing on what someone else sealed, or what is already out under that key, is not sealing.
-    fn sealed(&mut self, context: &Context<'_>, message: &Message, envelope: Short) -> PayloadKind {
-        let Some(&number) = self.numbers.get(&message.id) else { return PayloadKind::Other };
+    fn sealed(
+        &mut self,
+        context: &Context<'_>,
+        key: Epochs,
+        message: &Proof,
+        envelope: Short,
+    ) -> PayloadKind {
+        let Body::Post { text, .. } = &message.content().body else { return PayloadKind::Other };
+        let Some(number) = context.stage.number_of(text) else { return PayloadKind::Other };
         let Some(sent) = self.messages.get_mut(&number) else { return PayloadKind::Other };
         sent.envelopes.push((envelope.to_be_bytes(), 0));
-        let key = (message.key.community, message.key.channel);
         if sent.key.replace(key) != Some(key) {
             let dated_ms =
-                message.sent_ms.wrapping_sub(context.stage.script().start_unix_ms) as Time;
+                message.sent_ms().wrapping_sub(context.stage.script().start_unix_ms) as Time;
             let true_enough = (context.now - CLOCK_ERROR, context.now + CLOCK_ERROR);
             sent.sealed = Some(dated_ms.saturating_mul(1000).clamp(true_enough.0, true_enough.1));
             let run = self.runs.pop_if(|run| self.run_is_open && run.key == key);
