@@ -4,20 +4,38 @@ use super::{
     Children, Contents, Opening, PieceName, Pieces, Prefix, Refusal, SignedHeader, TreePosition,
     Wrap, WrapKey,
 };
-use crate::codec_struct;
+use crate::codec::{Codec, DecodeError, Reader};
 use crate::crypto::{Secret, SecretKey};
 use crate::ids::{MemberKey, PublicKey};
 use crate::limits::KEPT_COHORTS_PER_DEPTH;
 
 /// The secret of a cohort above us, checked against its public key. The depth says which, since we have one path.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Eq)]
 pub(super) struct Held {
     piece: PieceName,
     depth: u8,
     secret: Secret,
+    /// Derived from the secret, and not stored.
+    key: Option<SecretKey>,
 }
 
-codec_struct!(Held { piece, depth, secret });
+impl PartialEq for Held {
+    fn eq(&self, other: &Self) -> bool {
+        (self.piece, self.depth, &self.secret) == (other.piece, other.depth, &other.secret)
+    }
+}
+
+impl Codec for Held {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.piece.encode(out);
+        self.depth.encode(out);
+        self.secret.encode(out);
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Self { piece: input.read()?, depth: input.read()?, secret: input.read()?, key: None })
+    }
+}
 
 /// Puts `opened` at the front of `held`, and forgets the oldest at each depth.
 pub(super) fn remember(held: &mut Vec<Held>, opened: Vec<Held>) {
@@ -51,9 +69,10 @@ impl<P: Pieces> Path<'_, P> {
     pub fn open(&self, held: &[Held]) -> Result<(Secret, Vec<Held>), Opening> {
         let (steps, start) = self.descend(held)?;
         let mut secret = start.map_or_else(|| self.me.secret(), |start| start.secret.clone());
-        let mut key =
-            start.map_or_else(|| self.me.clone(), |start| SecretKey::from_seed(&start.secret));
-        let mut opened: Vec<_> = start.into_iter().cloned().collect();
+        let kept = start.map_or(Some(self.me), |start| start.key.as_ref());
+        let mut key = kept.cloned().unwrap_or_else(|| SecretKey::from_seed(&secret));
+        let mut opened =
+            Vec::from_iter(start.map(|start| Held { key: Some(key.clone()), ..start.clone() }));
         for step in steps.iter().rev() {
             let wrap_key = match step.fresh {
                 true => WrapKey::fresh(&secret, &step.ephemeral),
@@ -71,6 +90,7 @@ impl<P: Pieces> Path<'_, P> {
                 piece: step.piece,
                 depth: step.prefix.depth(),
                 secret: secret.clone(),
+                key: Some(key.clone()),
             });
         }
         Ok((secret, opened))
