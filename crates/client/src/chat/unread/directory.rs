@@ -9,6 +9,7 @@ use std::time::Duration;
 use folkmoot_feeds::limits::MAX_FILTER_VALUES;
 use folkmoot_feeds::{Address, AddressSet};
 use folkmoot_pool::Alert;
+use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::wire::Tag;
 
@@ -28,6 +29,8 @@ pub struct Directory {
     /// Unless the log or the keys change first. The dates of secrets can move without that.
     current_until: Duration,
     basis: Basis,
+    /// The basis has the channels of the log. To list them again is most of what an update costs.
+    has_channels: bool,
     /// Counts the changes of the sets.
     pub version: u64,
     /// Where each channel's addresses are, in the order of the basis, and newest first.
@@ -55,8 +58,9 @@ pub struct Terms {
 
 impl Directory {
     /// The log or the keys have changed.
-    pub fn outdate(&mut self) {
+    pub fn outdate(&mut self, fold: &Fold) {
         self.current_until = Duration::ZERO;
+        self.has_channels &= !fold.news.has(|action| matches!(action, Action::Edit { .. }));
     }
 
     pub fn update(&mut self, fold: &Fold, keys: &Keys, now: Duration) {
@@ -73,9 +77,13 @@ impl Directory {
         let newest = self.secrets.iter().map(|(&scope, all)| {
             (scope, all.iter().rev().take(ALERTED_SECRETS).map(|it| it.span.secret.0).collect())
         });
+        let newest = BTreeMap::from_iter(newest);
+        if std::mem::replace(&mut self.has_channels, true) && newest == self.basis.1 {
+            return;
+        }
         let readable = rules::channels(&fold.authority);
         let readable = readable.filter(|channel| self.secrets.contains_key(&channel.scope()));
-        let mut basis: Basis = (readable.collect(), newest.collect());
+        let mut basis: Basis = (readable.collect(), newest);
         basis.0.sort_unstable();
         if basis != self.basis {
             (self.basis, self.version) = (basis, self.version.saturating_add(1));

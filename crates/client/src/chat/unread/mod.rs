@@ -117,7 +117,7 @@ impl Unread {
             self.turns = Turns::default();
         }
         if fold.news.in_fold() || keys.have_grown {
-            self.directory.outdate();
+            self.directory.outdate(fold);
         }
         if std::mem::replace(&mut self.is_resting, core.net.is_resting()) && !self.is_resting {
             self.turns.review();
