@@ -18,6 +18,8 @@ struct Need {
     attempts: u32,
     due: Duration,
     searching: bool,
+    /// A current epoch or a rotation waits for it, and not only some history.
+    is_urgent: bool,
     /// Someone has asked for it since the last search ended.
     renewed: bool,
     /// The relays that have answered without it.
@@ -27,6 +29,7 @@ struct Need {
 #[derive(Debug)]
 struct Fetch {
     search: SearchId,
+    is_urgent: bool,
     /// Those that have yet to arrive.
     names: Vec<PieceName>,
     /// If some relays were left out, when it began or last brought one of its pieces.
@@ -124,11 +127,19 @@ impl PieceStore {
 
     /// Asks for a piece, and says whether every relay has already been asked in vain.
     pub fn need(&mut self, core: &mut Core, name: PieceName) -> bool {
+        self.want(core, name, true)
+    }
+
+    /// The same. Unless it is urgent, it yields to the log and to chat, and is not downloaded twice to save time.
+    pub fn want(&mut self, core: &mut Core, name: PieceName, is_urgent: bool) -> bool {
         self.last_used = Some(core.io.now);
         let need = self.needs.entry(name).or_insert_with(|| {
             core.io.raise(Change::Keys);
             Need::default()
         });
+        if is_urgent && !std::mem::replace(&mut need.is_urgent, true) {
+            need.searching = false;
+        }
         need.renewed = true;
         need.attempts > 1
     }
@@ -136,11 +147,12 @@ impl PieceStore {
     pub fn drive(&mut self, core: &mut Core) {
         let ended: Vec<_> =
             self.fetches.extract_if(.., |fetch| fetch.is_over(core, &self.needs)).collect();
-        for Fetch { search, names, thrifty_since, answered } in ended {
+        for Fetch { search, is_urgent, names, thrifty_since, answered } in ended {
             core.net.cancel(search);
             self.misses += usize::from(thrifty_since.is_some() && !names.is_empty());
             for name in names {
-                let Some(need) = self.needs.get_mut(&name) else { continue };
+                let need = self.needs.get_mut(&name).filter(|need| need.is_urgent == is_urgent);
+                let Some(need) = need else { continue };
                 let wait = if need.attempts == 0 {
                     Duration::ZERO
                 } else {
@@ -150,6 +162,7 @@ impl PieceStore {
                     attempts: need.attempts + 1,
                     due: core.io.now + wait,
                     searching: false,
+                    is_urgent,
                     renewed: false,
                     denied: need.denied | answered,
                 };
@@ -164,12 +177,15 @@ impl PieceStore {
             self.version = self.version.saturating_add(1);
             core.io.raise(Change::Keys);
         }
-        if self.needs.is_empty() || core.net.open().is_empty() {
-            return;
+        if !self.needs.is_empty() && !core.net.open().is_empty() {
+            [true, false].into_iter().for_each(|is_urgent| self.fetch(core, is_urgent));
         }
+    }
+
+    fn fetch(&mut self, core: &mut Core, is_urgent: bool) {
         // Searches take turns on a relay with feeds, and each takes two round trips however little it brings. Every piece of a
         // forest names a few more, so those are gathered for as long as the line has work.
-        let is_full = self.fetches.len()
+        let is_full = self.fetches.iter().filter(|fetch| fetch.is_urgent == is_urgent).count()
             >= PIECE_FETCHES_AT_ONCE + (core.net.open() - core.net.with_feeds()).len();
         if is_full && !core.io.due(self.progress + PIECE_FIRST_WAIT + 2 * core.net.round_trip()) {
             return;
@@ -178,10 +194,9 @@ impl PieceStore {
         self.needs.retain(|_, need| {
             need.renewed || need.searching || core.io.now < need.due + PIECES_LINGER
         });
-        for (name, need) in self
-            .needs
-            .iter_mut()
-            .filter(|(_, need)| need.renewed && !need.searching && core.io.due(need.due))
+        let needs = self.needs.iter_mut().filter(|(_, need)| need.is_urgent == is_urgent);
+        for (name, need) in
+            needs.filter(|(_, need)| need.renewed && !need.searching && core.io.due(need.due))
         {
             need.searching = true;
             if need.attempts == 0 { first.push(*name) } else { again.push(*name) }
@@ -203,10 +218,12 @@ impl PieceStore {
                     search.by(core.net.staff().to_vec()).led(LED_PIECES.min(names.len() as u32))
                 }
             };
-            let search = core.net.search(search.at(Priority::Rotation).on(relays), &core.io);
+            let priority = if is_urgent { Priority::Rotation } else { Priority::Admission };
+            let search = core.net.search(search.at(priority).on(relays), &core.io);
             self.progress = core.io.now;
             self.fetches.push(Fetch {
                 search,
+                is_urgent,
                 names,
                 thrifty_since,
                 answered: RelaySet::default(),

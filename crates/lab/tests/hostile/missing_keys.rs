@@ -1,6 +1,9 @@
 //! A page of history has every message that its reader may read, or says that a key is missing.
 
+use std::collections::BTreeSet;
+
 use folkmoot_client::{Command, Event, InviteTerms, Outcome, StaffCommand};
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Draft};
 use folkmoot_protocol::ids::Scope;
@@ -60,6 +63,23 @@ fn a_new_device_reads_earlier_epochs_though_three_stock_relays_never_answer_for_
     moot.restart(YUL);
     assert_eq!(page(&mut moot, YUL, 50), (0, false));
     assert_eq!(moot.shown(YUL).len(), SAID.len());
+}
+
+#[test]
+fn only_the_current_keys_pieces_go_ahead_of_the_log_and_chat() {
+    let mut moot = Moot::on(8, true);
+    let tops = talk_and_rotate(&mut moot);
+    moot.members[OWNER].running = false;
+    let rotation = SignedHeader::of(moot.fold(OWNER).event(moot.epoch()).unwrap()).unwrap();
+    let current = moot.address.control.piece_address(rotation.header.top.unwrap());
+    moot.restart(YUL);
+    assert_eq!(page(&mut moot, YUL, 50), (0, false));
+    let priorities = |top| {
+        let asked = (0..8).flat_map(|relay| moot.requests(relay, YUL)).filter(|it| it.reads(top));
+        BTreeSet::from_iter(asked.filter_map(crate::traffic::priority))
+    };
+    assert_eq!(priorities(current), [Priority::Rotation].into());
+    tops.into_iter().for_each(|top| assert_eq!(priorities(top), [Priority::Admission].into()));
 }
 
 /// A newcomer who has the current key, and to whom no earlier one has been delivered.
