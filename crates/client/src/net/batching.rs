@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::limits::{THROTTLE_REMEMBERED, THROTTLED_BATCH_INTERVAL};
+use crate::limits::*;
 use crate::net::Net;
 
 /// Whether most relays have lately refused an event of ours for coming too fast.
@@ -16,6 +16,8 @@ pub fn is_throttled(net: &Net, now: Duration) -> bool {
 #[derive(Debug, Default, Clone, Copy)]
 pub struct Batches {
     last: Option<Duration>,
+    /// When all so far will have had a [`BATCH_INTERVAL`] each.
+    paid_at: Duration,
 }
 
 impl Batches {
@@ -28,11 +30,22 @@ impl Batches {
         }
     }
 
+    /// For work that should not wait unless it keeps coming. Batches are a [`BATCH_INTERVAL`] apart only on average.
+    pub fn next_prompt(self, net: &Net) -> Duration {
+        let earned = self.paid_at.saturating_sub(BATCH_INTERVAL * (PROMPT_BATCHES - 1));
+        match self.last {
+            Some(last) if !is_throttled(net, last) => earned,
+            _ => self.next(net, BATCH_INTERVAL),
+        }
+    }
+
     pub fn any_since(self, time: Duration) -> bool {
         self.last >= Some(time)
     }
 
     pub fn published(&mut self, now: Duration) {
         self.last = Some(now);
+        self.paid_at = self.paid_at.clamp(now, now + BATCH_INTERVAL * (PROMPT_BATCHES - 1));
+        self.paid_at += BATCH_INTERVAL;
     }
 }

@@ -58,7 +58,7 @@ impl Jobs {
             // Waiting for more must not hold up another command, or make these miss our own rotation.
             let is_urgent = count < self.jobs.len()
                 || steward.preparing_since().is_some_and(|since| !self.removals.any_since(since));
-            if (is_urgent || core.io.due(self.removals.next(&core.net, BATCH_INTERVAL)))
+            if (is_urgent || core.io.due(self.removals.next_prompt(&core.net)))
                 && self.sign_together(core, turn, count)
             {
                 self.removals.published(core.io.now);
