@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use smallvec::SmallVec;
 use tracing::debug;
 
 use crate::budget::{Backoff, Retry};
@@ -154,6 +155,15 @@ impl Primary {
     pub fn scouts(&self, candidates: RelaySet) -> RelaySet {
         let others = candidates.iter().filter(|&relay| Some(relay) != self.current);
         others.min_by_key(|&relay| self.rank(relay)).into_iter().chain(self.current).collect()
+    }
+
+    /// The primary and so many others of `candidates`, which send rotations at once whatever the stream's batch. No score has a
+    /// say, or liars could have the honest left out.
+    pub fn sentries(&self, candidates: RelaySet, others: usize) -> RelaySet {
+        let rest = candidates.iter().filter(|&relay| Some(relay) != self.current);
+        let mut rest = SmallVec::<[_; RelayId::COUNT]>::from_iter(rest);
+        rest.sort_unstable_by_key(|&relay| self.tie_break(relay));
+        rest.into_iter().take(others).chain(self.current).collect()
     }
 
     /// The lowest is the best.

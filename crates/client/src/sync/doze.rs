@@ -33,6 +33,10 @@ impl Doze {
         self.is_dozing
     }
 
+    pub fn is_in_a_crowd(&self) -> bool {
+        self.is_in_a_crowd
+    }
+
     /// Says whether that has ended a doze.
     pub fn note_chat(&mut self, now: Duration) -> bool {
         let (last, count) = self.talk;

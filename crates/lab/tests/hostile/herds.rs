@@ -2,14 +2,16 @@
 //! peak. The runs are deterministic, each bound is a little above what was measured, and `--nocapture` prints the figures.
 
 use folkmoot_client::{Command, PostMark, StaffCommand};
+use folkmoot_feeds::{Reply, Request};
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::wire::Place;
 
 use crate::attestations::grow;
 use crate::costs::{Cost, sign, strangers};
 use crate::hidden_pasts::only_run;
 use crate::moot::*;
-use crate::traffic::withhold;
+use crate::traffic::{feed_at, junk, primary, withhold};
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Part {
@@ -93,6 +95,17 @@ impl Crowd {
         assert_eq!(self.moot.fold(YUL).fingerprint(), self.moot.fold(OWNER).fingerprint());
     }
 
+    /// The relays that are up, and are asked to send her a rotation at once.
+    fn sentries(&self) -> Vec<usize> {
+        let rotations = self.moot.address.control.address(Place::Rotations);
+        let is_prompt = |asked: &Asked| {
+            matches!(asked, Asked::Record(Request::Open { interval_ms: 0, .. }))
+                && asked.reads(rotations)
+        };
+        let up = (0..8).filter(|&relay| self.moot.relays[relay].is_some());
+        up.filter(|&relay| self.moot.requests(relay, YUL).any(is_prompt)).collect()
+    }
+
     /// The two seconds in which Xan is banned and locked out.
     fn rotate(&mut self) -> Spent {
         let (old, targets) = (self.moot.epoch(), vec![self.moot.key(XAN)]);
@@ -128,6 +141,60 @@ fn a_rotation() {
     for (part, bound) in [(Part::Passive, [9, 34, 8_000, 4]), (Part::Reader, [9, 76, 11_500, 7])] {
         Crowd::new(part).rotate().assert_within(bound);
     }
+}
+
+#[test]
+fn one_more_relay_than_can_lie_sends_a_passive_member_a_rotation_at_once() {
+    assert_eq!(Crowd::new(Part::Reader).sentries().len(), 8);
+    let mut crowd = Crowd::new(Part::Passive);
+    for _ in 0..2 {
+        let sentries = crowd.sentries();
+        assert!(sentries.len() == 4 && sentries.contains(&primary(&crowd.moot)), "{sentries:?}");
+        crowd.moot.stop_relay(sentries[0]);
+        crowd.moot.wait(1);
+    }
+    // Nothing comes but from the last of them.
+    let honest = crowd.sentries().into_iter().rfind(|&it| it != primary(&crowd.moot));
+    let lies = withhold(&mut crowd.moot, move |it| it.member == YUL && Some(it.relay) != honest);
+    crowd.rotate();
+    lies.assert_told();
+}
+
+#[test]
+fn a_reconnection_does_not_wait_for_a_relay_that_was_caught_lying() {
+    let mut moot = Moot::on(8, true);
+    moot.wait(10);
+    let (liar, control) = ((primary(&moot) + 1) % 8, moot.address.control.address(Place::Control));
+    let (number, date) = (feed_at(&moot, liar, control).unwrap(), moot.unix_s());
+    let envelope = junk(&mut moot, control, date).compact().clone();
+    moot.inject(liar, YUL, Reply::Event { number, envelope });
+    moot.part(YUL, 0..8);
+    moot.tick();
+    moot.part(YUL, []);
+    let is_connected =
+        |moot: &Moot| moot.members[YUL].client.status().relays.iter().all(|relay| relay.connected);
+    while !is_connected(&moot) {
+        moot.tick();
+    }
+    (0..10).for_each(|_| moot.tick());
+    assert_eq!(moot.members[YUL].client.status().hold, None);
+}
+
+#[test]
+fn a_moderators_first_three_bans_go_at_once_and_the_rest_share_an_event_a_second() {
+    let mut moot = Moot::on(8, true);
+    moot.command(MEG, Command::Typing);
+    moot.wait(2);
+    let (before, mut were_prompt) = (moot.members[MEG].log.len(), Vec::new());
+    for target in strangers(&mut moot, 50) {
+        let ban = StaffCommand::Ban { targets: vec![target], purge: false, reason: String::new() };
+        moot.command(MEG, Command::Staff(ban));
+        (0..5).for_each(|_| moot.tick());
+        were_prompt.push(moot.fold(MEG).is_banned(target));
+    }
+    assert_eq!(were_prompt[..4], [true, true, true, false]);
+    let signed = moot.members[MEG].log[before..].iter().filter(|it| it.signer() == moot.key(MEG));
+    assert!(signed.count() <= 3 + 5);
 }
 
 #[test]
