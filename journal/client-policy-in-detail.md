@@ -372,7 +372,7 @@ it makes a new one and names the event to the stewards in a `Stuck` request. It 
 ## Publishing under a rate limit
 
 Staff publish kicks and bans, unbans, admissions, current keys and earlier keys in batches. The first of each kind goes at once, and later ones
-at most once a second (admissions once in 1.5 s). For a minute after a majority of the relays has refused an event as `rate-limited:`,
+at most once a second (the next few kicks and bans after half a second, and admissions once in 1.5 s). For a minute after a majority of the relays has refused an event as `rate-limited:`,
 batches of one kind are 5 s apart. Queued kicks or bans with the same reason and purge flag share an event, and so do queued unbans. The removal of a member of staff
 never waits for a batch, and neither do removals that have another command queued behind them.
 

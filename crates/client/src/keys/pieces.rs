@@ -218,7 +218,7 @@ impl PieceStore {
                     search.by(core.net.staff().to_vec()).led(LED_PIECES.min(names.len() as u32))
                 }
             };
-            let priority = if is_urgent { Priority::Rotation } else { Priority::Admission };
+            let priority = if is_urgent { Priority::Rotation } else { Priority::LateChat };
             let search = core.net.search(search.at(priority).on(relays), &core.io);
             self.progress = core.io.now;
             self.fetches.push(Fetch {

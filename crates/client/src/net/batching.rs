@@ -30,11 +30,11 @@ impl Batches {
         }
     }
 
-    /// For work that should not wait unless it keeps coming. Batches are a [`BATCH_INTERVAL`] apart only on average.
+    /// For work that should wait little unless it keeps coming. Batches are a [`BATCH_INTERVAL`] apart only on average.
     pub fn next_prompt(self, net: &Net) -> Duration {
-        let earned = self.paid_at.saturating_sub(BATCH_INTERVAL * (PROMPT_BATCHES - 1));
+        let earned = self.paid_at.saturating_sub(BATCH_INTERVAL * PROMPT_BATCHES);
         match self.last {
-            Some(last) if !is_throttled(net, last) => earned,
+            Some(last) if !is_throttled(net, last) => earned.max(last + BATCH_INTERVAL / 2),
             _ => self.next(net, BATCH_INTERVAL),
         }
     }
@@ -45,7 +45,7 @@ impl Batches {
 
     pub fn published(&mut self, now: Duration) {
         self.last = Some(now);
-        self.paid_at = self.paid_at.clamp(now, now + BATCH_INTERVAL * (PROMPT_BATCHES - 1));
+        self.paid_at = self.paid_at.clamp(now, now + BATCH_INTERVAL * PROMPT_BATCHES);
         self.paid_at += BATCH_INTERVAL;
     }
 }

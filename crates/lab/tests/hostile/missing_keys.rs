@@ -79,7 +79,7 @@ fn only_the_current_keys_pieces_go_ahead_of_the_log_and_chat() {
         BTreeSet::from_iter(asked.filter_map(crate::traffic::priority))
     };
     assert_eq!(priorities(current), [Priority::Rotation].into());
-    tops.into_iter().for_each(|top| assert_eq!(priorities(top), [Priority::Admission].into()));
+    tops.into_iter().for_each(|top| assert_eq!(priorities(top), [Priority::LateChat].into()));
 }
 
 /// A newcomer who has the current key, and to whom no earlier one has been delivered.
