@@ -1,10 +1,12 @@
 //! What one member of a large community costs when all have the same reason to act. Each figure is multiplied by 10,000 at the
 //! peak. The runs are deterministic, each bound is a little above what was measured, and `--nocapture` prints the figures.
 
-use folkmoot_client::{Command, PostMark, StaffCommand};
-use folkmoot_feeds::{Reply, Request};
-use folkmoot_protocol::control::Action;
-use folkmoot_protocol::ids::Scope;
+use std::collections::BTreeSet;
+
+use folkmoot_client::{Command, PostMark, Setting, StaffCommand, Watchlist};
+use folkmoot_feeds::{Priority, Reply, Request};
+use folkmoot_protocol::control::{Action, Field};
+use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::wire::Place;
 
 use crate::attestations::grow;
@@ -161,13 +163,51 @@ fn one_more_relay_than_can_lie_sends_a_passive_member_a_rotation_at_once() {
 }
 
 #[test]
-fn a_reconnection_does_not_wait_for_a_relay_that_was_caught_lying() {
+fn news_for_a_passive_member_comes_with_her_batches_of_control_events() {
+    let mut crowd = Crowd::new(Part::Passive);
+    let (moot, other) = (&mut crowd.moot, ChannelId([7; _]));
+    moot.set(OWNER, Field::ChannelName(other), Setting::Text("other".into()));
+    let each = vec![(other, moot.now().unix_ms)];
+    moot.command(YUL, Command::WatchUnread(Watchlist { each, first_of: Vec::new() }));
+    moot.wait(20);
+    let intervals = moot.requests((primary(moot) + 1) % 8, YUL).filter_map(|asked| match *asked {
+        Asked::Record(Request::Open { priority: Priority::Control, interval_ms, .. }) => {
+            Some(("feed", interval_ms))
+        }
+        Asked::Record(Request::Alert { interval_ms, .. }) => Some(("alert", interval_ms?)),
+        _ => None,
+    });
+    let [("alert", alert), ("feed", feed)] = Vec::from_iter(BTreeSet::from_iter(intervals))[..]
+    else {
+        panic!("each kind should have one interval")
+    };
+    assert_eq!(alert, feed);
+}
+
+/// A relay sends Yul an envelope that her filter does not match.
+fn with_a_caught_liar() -> (Moot, usize) {
     let mut moot = Moot::on(8, true);
     moot.wait(10);
     let (liar, control) = ((primary(&moot) + 1) % 8, moot.address.control.address(Place::Control));
     let (number, date) = (feed_at(&moot, liar, control).unwrap(), moot.unix_s());
     let envelope = junk(&mut moot, control, date).compact().clone();
     moot.inject(liar, YUL, Reply::Event { number, envelope });
+    moot.tick();
+    (moot, liar)
+}
+
+#[test]
+fn a_relay_that_was_caught_lying_is_asked_for_no_rotations_or_keys() {
+    let (mut moot, liar) = with_a_caught_liar();
+    let sent = withhold(&mut moot, move |it| (it.member, it.relay) == (YUL, liar) && it.live);
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(2);
+    assert_eq!((sent.count(), moot.fold(YUL).fingerprint()), (0, moot.fold(OWNER).fingerprint()));
+}
+
+#[test]
+fn nor_does_a_reconnection_wait_for_it() {
+    let (mut moot, _) = with_a_caught_liar();
     moot.part(YUL, 0..8);
     moot.tick();
     moot.part(YUL, []);
@@ -181,20 +221,21 @@ fn a_reconnection_does_not_wait_for_a_relay_that_was_caught_lying() {
 }
 
 #[test]
-fn a_moderators_first_three_bans_go_at_once_and_the_rest_share_an_event_a_second() {
+fn a_moderators_next_few_bans_wait_half_a_second_and_the_rest_share_an_event_a_second() {
     let mut moot = Moot::on(8, true);
     moot.command(MEG, Command::Typing);
     moot.wait(2);
-    let (before, mut were_prompt) = (moot.members[MEG].log.len(), Vec::new());
-    for target in strangers(&mut moot, 50) {
-        let ban = StaffCommand::Ban { targets: vec![target], purge: false, reason: String::new() };
-        moot.command(MEG, Command::Staff(ban));
-        (0..5).for_each(|_| moot.tick());
-        were_prompt.push(moot.fold(MEG).is_banned(target));
-    }
-    assert_eq!(were_prompt[..4], [true, true, true, false]);
-    let signed = moot.members[MEG].log[before..].iter().filter(|it| it.signer() == moot.key(MEG));
-    assert!(signed.count() <= 3 + 5);
+    let (before, meg) = (moot.members[MEG].log.len(), moot.key(MEG));
+    // Ten bans a second, for 1.8 s and then for 3 s.
+    let signed = [18, 30].map(|count| {
+        for target in strangers(&mut moot, count) {
+            let (targets, reason) = (vec![target], String::new());
+            moot.command(MEG, Command::Staff(StaffCommand::Ban { targets, purge: false, reason }));
+            (0..5).for_each(|_| moot.tick());
+        }
+        moot.members[MEG].log[before..].iter().filter(|it| it.signer() == meg).count()
+    });
+    assert_eq!(signed, [4, 4 + 3]);
 }
 
 #[test]

@@ -229,7 +229,7 @@ impl Unread {
     }
 
     fn arm(&self, core: &mut Core, relay: RelayId, channels: &[ChannelId], since: u64, from: u64) {
-        let interval = core.net.alert_interval(UNREAD_NEWS_WAIT);
+        let interval = core.net.alert_interval();
         let alerts = self.directory.alerts(channels, Terms { since, from, interval });
         core.net.set_alerts(relay, AlertFor::Posts, alerts, &core.io);
     }
@@ -268,7 +268,7 @@ impl Unread {
         let (mut answered_s, mut offset) = (now, None);
         if !turns::polled(core).contains(relay) {
             let since = alerts_since(&watches, answered_before)?;
-            let interval = core.net.alert_interval(UNREAD_NEWS_WAIT);
+            let interval = core.net.alert_interval();
             match core.net.alerts(relay, AlertFor::Posts) {
                 Alerts::Unanswered(_) => return None,
                 Alerts::Standing { alerts, as_of, offset: told }

@@ -53,14 +53,23 @@ pub struct Timing {
     pub alarm: Millis,
 }
 
+fn is_chosen(interval: Millis) -> bool {
+    interval >= LEAST_CHOSEN_MS && !interval.is_multiple_of(ROUND_MS)
+}
+
+/// When an alert is next looked at. That sends the connection's feeds along, so it should fall on their tick.
+pub fn next_alert(interval: Millis, now: Millis) -> Millis {
+    let past = now.checked_rem(interval).filter(|_| is_chosen(interval));
+    now.saturating_add(interval).saturating_sub(past.unwrap_or(0))
+}
+
 impl Ticks {
     pub fn next_envelope(&mut self) {
         self.roused = 0;
     }
 
     pub fn timing(&mut self, feed: FeedMode, phase: Millis, now: Millis) -> Timing {
-        let is_chosen = feed.interval >= LEAST_CHOSEN_MS && !feed.interval.is_multiple_of(ROUND_MS);
-        let phase = if is_chosen { 0 } else { phase };
+        let phase = if is_chosen(feed.interval) { 0 } else { phase };
         let tick = now
             + now
                 .wrapping_add(phase)
@@ -141,6 +150,7 @@ mod tests {
         assert_eq!(due(5_806, 1), due(5_806, 977));
         assert!(due(5_806, 1).abs_diff(due(2_903, 400)).is_multiple_of(2_903));
         assert_ne!(due(6_000, 1), due(6_000, 977));
+        assert_eq!([5_806, 6_000].map(|it| next_alert(it, NOW)), [due(5_806, 1), NOW + 6_000]);
     }
 
     #[test]
