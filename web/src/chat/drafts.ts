@@ -60,7 +60,7 @@ function adopt(own: Drafts, left: Drafts): Drafts {
 
 const useDrafts = create<Drafts>(() => ({}));
 export const DRAFTS = "sealed-drafts";
-keepSealed(DRAFTS, useDrafts, adopt);
+const ofOtherTabs = keepSealed(DRAFTS, useDrafts, adopt);
 
 export const useChannelDraft = (channel: string) => useDrafts((drafts) => drafts[channel] ?? EMPTY);
 
@@ -110,8 +110,14 @@ export function giveBack(channel: string, text: string, sentAt: number, named: P
 }
 
 /** For a tab that cannot go on. */
-export function draftTexts(): string[] {
-  return Object.values(useDrafts.getState())
+export function draftTexts(drafts = useDrafts.getState()): string[] {
+  return Object.values(drafts)
     .flatMap((draft) => [draft.text, ...intentsOf(draft).flatMap((it) => (it.kind === "edit" ? it.post.text : []))])
     .filter((text) => text.trim());
+}
+
+/** The drafts of the other tabs, and the words of their messages that still wait. */
+export async function otherTabsTexts(): Promise<string[]> {
+  const waiting = (drafts: Drafts) => Object.values(drafts).flatMap((draft) => draft.waiting ?? []);
+  return (await ofOtherTabs()).flatMap((drafts) => [...draftTexts(drafts), ...waiting(drafts)]);
 }

@@ -7,6 +7,7 @@ import { call } from "../api/connection";
 import { pack, place } from "../api/files";
 import type { Uploaded } from "../api/types";
 import { complain, messageOf } from "../state/overlays";
+import { askBeforeLeaving, useStore } from "../state/store";
 import { noteWaiting } from "./drafts";
 
 const MOST_FILES = 10;
@@ -47,7 +48,7 @@ const all = () => useUploads.getState().all;
 const messages = () => useUploads.getState().messages;
 let nextId = 0;
 
-addEventListener("beforeunload", (event) => messages().length > 0 && event.preventDefault());
+askBeforeLeaving(() => messages().length > 0);
 
 useUploads.subscribe((now, before) => {
   if (now.messages === before.messages) return;
@@ -90,6 +91,8 @@ function hand(message: Outgoing) {
 
 /** Sends the messages whose files the client has, in their order, and begins the next upload. */
 function advance() {
+  // The client is going. What waits here comes back to the box of the next page.
+  if (useStore.getState().isEnding) return;
   const held = new Set<string>();
   for (const message of messages()) {
     // It waits for its sender's word, and later ones must not wait with it where a closed tab would lose them.

@@ -10,20 +10,22 @@ import { LinkDeviceDialog } from "../welcome/Devices";
 /** Well within the week after which Safari clears a site that has not been used. */
 const PUT_OFF_MS = DAY * 1000;
 
-/** Whether no backup and no other device is known to have the key. */
-export function useIsOnlyCopy(): boolean {
+/** Whether no backup is known to have the key. */
+export function useLacksBackup(): boolean {
   const keySaved = usePreferences((preferences) => preferences.keySaved);
   return useStore(
-    ({ account }) =>
-      account?.state === "ready" && account.npub !== keySaved && account.backedUp.length + account.otherDevices === 0,
+    ({ account }) => account?.state === "ready" && account.npub !== keySaved && account.backedUp.length === 0,
   );
 }
 
+/** Whether another device had it when last heard of. One that is lost, or signs out offline or locked, cannot say so. */
+export const useIsElsewhere = () => useStore(({ account }) => account?.state === "ready" && account.otherDevices > 0);
+
 /** A browser may clear a site's storage without asking, and nobody can reset a key. */
 export function BackupReminder() {
-  const isAtRisk = useIsOnlyCopy();
+  const [lacksBackup, isElsewhere] = [useLacksBackup(), useIsElsewhere()];
   const putOffAt = usePreferences((preferences) => preferences.backupPutOffAt) ?? 0;
-  if (!isAtRisk || Date.now() - putOffAt < PUT_OFF_MS) return null;
+  if (!lacksBackup || isElsewhere || Date.now() - putOffAt < PUT_OFF_MS) return null;
   return (
     <p className="banner backup-reminder">
       <span>

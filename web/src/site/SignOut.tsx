@@ -1,6 +1,6 @@
 import { useEffect, useState } from "react";
 import { call } from "../api/connection";
-import { draftTexts } from "../chat/drafts";
+import { draftTexts, otherTabsTexts } from "../chat/drafts";
 import { waitingTexts } from "../chat/uploads";
 import { openDialog } from "../state/overlays";
 import { useStore } from "../state/store";
@@ -10,14 +10,14 @@ import { count } from "../ui/format";
 import { Listing } from "../ui/Listing";
 import { FormDialog } from "../ui/Overlay";
 import { BackupDialog } from "../welcome/Backup";
-import { useIsOnlyCopy } from "./BackupReminder";
+import { useIsElsewhere, useLacksBackup } from "./BackupReminder";
 import { signOut } from "./ending";
 
 /** What only this browser has, besides the key, a sentence for each. */
 async function unsaved(): Promise<string[]> {
   const { account, seats } = useStore.getState();
   if (account?.state !== "ready") return ["The account, unless a backup or another device has it, and anything unsent"];
-  const drafts = draftTexts().length + waitingTexts().length;
+  const drafts = draftTexts().length + waitingTexts().length + (await otherTabsTexts()).length;
   const losses = drafts > 0 ? [count(drafts, "draft")] : [];
   if (account.unopened.length > 0) losses.push("Anything unsent in a community that could not be opened");
   for (const { id, name, holdsRecoveryKey, atRisk } of account.communities.flatMap(
@@ -33,11 +33,14 @@ async function unsaved(): Promise<string[]> {
 }
 
 export function SignOutDialog() {
-  const isOnlyCopy = useIsOnlyCopy();
+  const lacksBackup = useLacksBackup();
+  const account = useIsElsewhere()
+    ? "Your account, unless another device still has it: there is no backup"
+    : "Your account: no backup or other device has it";
   const [others, setOthers] = useState<string[]>();
   const [isAccepted, setAccepted] = useState(false);
   useEffect(() => void unsaved().then(setOthers), []);
-  const losses = [...(isOnlyCopy ? ["Your account: no backup or other device has it"] : []), ...(others ?? [])];
+  const losses = [...(lacksBackup ? [account] : []), ...(others ?? [])];
   return (
     <FormDialog
       title="Sign out?"
@@ -51,7 +54,7 @@ export function SignOutDialog() {
         another device signs you in again.
       </p>
       <Listing title="This will be lost for good" tone="waiting" lines={losses} />
-      {isOnlyCopy && <Button onPress={() => openDialog(<BackupDialog />)}>Save a backup first</Button>}
+      {lacksBackup && <Button onPress={() => openDialog(<BackupDialog />)}>Save a backup first</Button>}
       {losses.length > 0 && (
         <Checkbox isSelected={isAccepted} onChange={setAccepted}>
           Delete it anyway

@@ -1,7 +1,8 @@
 // Locking the app and signing out. Both end every tab's worker, since each has the key, and then reload every tab.
 
-import { call } from "../api/connection";
+import { call, hangUp } from "../api/connection";
 import { DRAFTS } from "../chat/drafts";
+import { allSealed } from "../state/sealed";
 import { blank, useStore } from "../state/store";
 import { WORKERS } from "./messages";
 import { HOME_FOLDER } from "./presence";
@@ -26,12 +27,22 @@ function begin(ending: Ending) {
   blank();
 }
 
+/** Words that the client has not taken go back among the drafts first. */
+async function reload(ending: Ending) {
+  if (ending === "lock") {
+    hangUp();
+    await new Promise((resolve) => setTimeout(resolve));
+    await allSealed();
+  }
+  location.reload();
+}
+
 /** Call it before this tab's worker starts. */
 export function followEndings() {
   line = new BroadcastChannel(WORKERS);
   line.onmessage = ({ data }: MessageEvent<Ending>) => {
     begin(data);
-    location.reload();
+    reload(data);
   };
 }
 
@@ -46,7 +57,7 @@ async function endAll(ending: Ending) {
   await navigator.locks.query();
   line?.postMessage(ending);
   await ended;
-  location.reload();
+  await reload(ending);
 }
 
 async function closeNotifications() {

@@ -4,7 +4,7 @@ import { hasUnstoredWords, onPush } from "../api/connection";
 import { connect } from "../api/worker";
 import { notify } from "../state/notifications";
 import { followMember } from "../state/settings";
-import { applyPush, setLink, useStore } from "../state/store";
+import { applyPush, askBeforeLeaving, setLink, useStore } from "../state/store";
 import { followEndings } from "./ending";
 import type { Breakdown } from "./messages";
 import { keepCopy, returnsToCopy } from "./offline";
@@ -24,7 +24,7 @@ export async function start() {
   keepWatch();
   keepStorage();
   // Closing the tab may end the client too, so the browser asks first.
-  addEventListener("beforeunload", (event) => hasUnstoredWords() && event.preventDefault());
+  askBeforeLeaving(hasUnstoredWords);
   connect({ onLink: setLink, onBreakdown, onCleared: () => useStore.setState({ isCleared: true }) });
 }
 

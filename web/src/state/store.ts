@@ -46,7 +46,13 @@ export function setLink(link: Link) {
 /** Nothing may keep the page on screen, not even a warning of unsent words. */
 export function blank() {
   useStore.setState({ isEnding: true });
-  addEventListener("beforeunload", (event) => event.stopImmediatePropagation(), { capture: true });
+}
+
+/** Has the browser ask before the page is closed or reloaded, while `isNeeded`. Gives a way to stop that. */
+export function askBeforeLeaving(isNeeded = () => true) {
+  const ask = (event: Event) => !useStore.getState().isEnding && isNeeded() && event.preventDefault();
+  addEventListener("beforeunload", ask);
+  return () => removeEventListener("beforeunload", ask);
 }
 
 function change(id: string, patch: (seat: Seat) => Partial<Seat>) {

@@ -5,7 +5,7 @@ import { BackupDownload, download } from "../site/BackupDownload";
 import { isSite } from "../site/mode";
 import { closeDialog, complain, messageOf, toast } from "../state/overlays";
 import { prefer } from "../state/preferences";
-import { useStore } from "../state/store";
+import { askBeforeLeaving, useStore } from "../state/store";
 import { Button, CopyButton } from "../ui/Button";
 import { Form, Switch, TextField, useDraft } from "../ui/Form";
 import { Dialog } from "../ui/Overlay";
@@ -99,9 +99,8 @@ export function BackupForm({ beside, onDone }: { beside?: ReactNode; onDone(): v
   };
   // The page must stay to hand it over.
   const save = (isOpen: () => boolean) => {
-    const stay = (event: Event) => event.preventDefault();
-    addEventListener("beforeunload", stay);
-    return handOver(isOpen).finally(() => removeEventListener("beforeunload", stay));
+    const letGo = askBeforeLeaving();
+    return handOver(isOpen).finally(letGo);
   };
   return (
     <Form submit="Save backup" beside={beside} onSubmit={save}>
