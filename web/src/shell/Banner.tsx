@@ -210,7 +210,7 @@ export function UnopenedNotice() {
             </button>
           </>
         ) : (
-          `${messageOf(account.unopened[i])} Once that is mended, ${isSite ? "close Folkmoot’s tabs and open it" : "start “moot app”"} again.`
+          `${messageOf(account.unopened[i])} Folkmoot keeps trying to open it.`
         )}
       </span>
     </p>
