@@ -114,9 +114,13 @@ function Editor({ channel, feed, reading, onIntent }: Props) {
   }, [purpose]);
   // biome-ignore lint/correctness/useExhaustiveDependencies: the box grows with its text
   useLayoutEffect(() => {
-    if (!box.current) return;
+    const frame = box.current?.parentElement;
+    if (!box.current || !frame) return;
+    // If the frame shrank meanwhile, the timeline would grow and be scrolled back, as if by the reader.
+    frame.style.minHeight = `${frame.offsetHeight}px`;
     box.current.style.height = "auto";
     box.current.style.height = `${box.current.scrollHeight}px`;
+    frame.style.minHeight = "";
   }, [text]);
 
   /** The messages that were cancelled or given up. An edit of one would reach nobody. */
@@ -201,7 +205,7 @@ function Editor({ channel, feed, reading, onIntent }: Props) {
     if (!editing) amend(feed.draft, { text: "", named: [] });
     if (editing) deliver();
     else sendInTurn({ draft: feed.draft, text: said, send: deliver, giveBack: restore });
-    if (!editing && (!feed.pinned || reading.store.getState().isBehind)) reading.skip();
+    if (!editing) reading.showOwn();
   };
 
   /** The last message sent may not be in the timeline yet, and the one before must not be taken for it. */

@@ -75,6 +75,13 @@ export class Reading {
     if (!this.feed.pinned) this.feed.showNewest();
   }
 
+  /** Goes to the newest post, where the member's own will come. What lies between stays unread. */
+  showOwn() {
+    if (this.feed.pinned) return;
+    this.pace = undefined;
+    this.feed.showNewest();
+  }
+
   /** Mentions included. */
   markAll() {
     this.tell(0, nowIn(this.community));

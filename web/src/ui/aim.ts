@@ -2,7 +2,7 @@
 
 /** About how long someone takes to notice that a row has moved. It is also the usual limit on a double click. */
 const SETTLE_MS = 500;
-const ROWS = ".rows > li, .virtual li";
+const ROWS = ".rows > li, .virtual li, .case, .statement";
 const CONTROLS = "button, label, a";
 
 /** Where a row is laid out, which scrolling does not change. */
