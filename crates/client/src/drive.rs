@@ -185,8 +185,7 @@ impl Client {
                 }
             }
             Part::Unread => {
-                let is_resting = self.idle.declared || self.following.is_idle();
-                core.net.keep_beat(is_resting, self.idle.doze.is_in_a_crowd(), &mut core.io);
+                core.net.keep_beat(self.idle.declared || self.following.is_idle(), &mut core.io);
                 self.unread.drive(core, &self.fold, &self.keys, &self.epochs)
             }
             Part::Calls => {

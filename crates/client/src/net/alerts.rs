@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use folkmoot_pool::{Alert, AlertGroup, Alerts, Batch, Config};
+use folkmoot_pool::{Alert, AlertGroup, Alerts, Config};
 
 use super::{Net, RelayId, RelaySet};
 use crate::io::Io;
@@ -24,7 +24,6 @@ pub struct Alerting {
     /// Something has been watched in this run. Until then there is no beat.
     is_used: bool,
     is_resting: bool,
-    is_in_a_crowd: bool,
 }
 
 impl Net {
@@ -43,8 +42,8 @@ impl Net {
     }
 
     /// `is_resting` says that no channel is on screen.
-    pub fn keep_beat(&mut self, is_resting: bool, is_in_a_crowd: bool, io: &mut Io) {
-        (self.alerting.is_resting, self.alerting.is_in_a_crowd) = (is_resting, is_in_a_crowd);
+    pub fn keep_beat(&mut self, is_resting: bool, io: &mut Io) {
+        self.alerting.is_resting = is_resting;
         let has_beat = is_resting && self.alerting.is_used;
         self.pool.set_keepalive(if has_beat {
             BEAT + BEAT_LASTS
@@ -67,10 +66,9 @@ impl Net {
 
     /// How long relays may keep news back. With none, it waits for the beat.
     ///
-    /// A relay sends the control events that it holds whenever it looks for news, so it does that at an idle member's ticks.
+    /// It ends at an idle member's ticks, so that news does not wake her between them.
     pub fn alert_interval(&self) -> Option<Duration> {
-        let Batch { whole, ids } = self.idle_batch();
-        (!self.alerting.is_resting).then_some(if self.alerting.is_in_a_crowd { ids } else { whole })
+        (!self.alerting.is_resting).then_some(self.idle_batch().whole)
     }
 
     pub fn is_resting(&self) -> bool {

@@ -170,7 +170,7 @@ fn news_for_a_passive_member_comes_with_her_batches_of_control_events() {
     let each = vec![(other, moot.now().unix_ms)];
     moot.command(YUL, Command::WatchUnread(Watchlist { each, first_of: Vec::new() }));
     moot.wait(20);
-    let intervals = moot.requests((primary(moot) + 1) % 8, YUL).filter_map(|asked| match *asked {
+    let intervals = moot.requests(primary(moot), YUL).filter_map(|asked| match *asked {
         Asked::Record(Request::Open { priority: Priority::Control, interval_ms, .. }) => {
             Some(("feed", interval_ms))
         }
