@@ -68,7 +68,7 @@ class Device(device.Device):
     def file(self, name, community=None):
         return os.path.join(self.home, "communities", community or self.world.community, name)
 
-    def hurt(self, clock_s=0, fsync_ms=0, stall_ms=0):
+    def hurt(self, clock_s=0, fsync_ms=0, stall_ms=0, unreadable_from=-1):
         """From now on this device's wall clock is off by so much, and its syncs and the stalls of shim.c take so long.
 
         It must first be called before the processes that it is to affect are started. It needs a C compiler.
@@ -78,7 +78,7 @@ class Device(device.Device):
             source = os.path.join(os.path.dirname(os.path.abspath(__file__)), "shim.c")
             subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", w.shim, source, "-ldl"], check=True)
         with open(os.open(self.home + ".faults", os.O_WRONLY | os.O_CREAT), "wb") as file:
-            file.write(struct.pack("=qqq", int(clock_s * 1000), fsync_ms, stall_ms))
+            file.write(struct.pack("=qqqq", int(clock_s * 1000), fsync_ms, stall_ms, unreadable_from))
 
     @contextlib.contextmanager
     def full_disk(self):

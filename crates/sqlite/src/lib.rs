@@ -3,6 +3,8 @@
 #![expect(unsafe_code, reason = "rusqlite has no calls for ciphers, or for a database's raw bytes")]
 
 mod checksum;
+#[cfg(unix)]
+mod failed_reads;
 
 use std::ffi::c_int;
 use std::path::Path;
@@ -39,6 +41,8 @@ pub fn open(
     page_bytes: u32,
 ) -> Result<(Connection, Pages)> {
     checksum::register();
+    #[cfg(unix)]
+    failed_reads::register();
     let flags = OpenFlags::default() - OpenFlags::SQLITE_OPEN_URI;
     let database = Connection::open_with_flags_and_vfs(path, flags, VFS)?;
     let reserved = reserved_bytes(&database)?;
