@@ -152,13 +152,15 @@ impl Io {
     /// Moves time on, and says how many milliseconds the wall clock jumped, if it did. `due` is when we asked to be woken.
     pub fn advance(&mut self, now: Now, due: Duration) -> Option<i64> {
         let passed = now.elapsed.saturating_sub(self.now);
-        let jump_ms = now.unix_ms as i64 - self.local_ms as i64 - passed.as_millis() as i64;
+        let jump_ms = (now.unix_ms as i64)
+            .saturating_sub(self.local_ms as i64)
+            .saturating_sub(passed.as_millis() as i64);
         if self.pauses.woke(self.now, due, now.elapsed) {
             self.resumed = Some(now.elapsed);
         }
         (self.now, self.local_ms) = (self.now + passed, now.unix_ms);
         self.paused &= passed.is_zero();
-        (jump_ms.abs() >= CLOCK_JUMP_MS).then_some(jump_ms)
+        (jump_ms.saturating_abs() >= CLOCK_JUMP_MS).then_some(jump_ms)
     }
 
     pub fn pool_now(&self) -> folkmoot_pool::Now {
@@ -176,7 +178,7 @@ impl Io {
     /// The latest date that an honest member can have given a message by now. Ours may be the clock that is wrong.
     pub fn latest_date_ms(&self) -> u64 {
         let correction_ms = self.correction_ms.max(self.suspected_correction_ms);
-        self.local_ms().saturating_add_signed(correction_ms) + CLOCK_SPREAD_MS
+        self.local_ms().saturating_add_signed(correction_ms).saturating_add(CLOCK_SPREAD_MS)
     }
 
     pub fn unix_s(&self) -> u64 {

@@ -1,5 +1,7 @@
 //! The `moot` command.
 
+#![cfg_attr(not(test), warn(clippy::arithmetic_side_effects))]
+
 mod app;
 mod cli;
 mod demo;
