@@ -59,6 +59,9 @@ pub const ROSTER_REST: u32 = 19;
 /// A stalled disk or a paused process makes the update look long.
 pub const LONGEST_ROSTER_REST: Duration = Duration::from_secs(3);
 
+/// How often the directory of names is brought up to date and found far behind again, before all members are listed without it.
+pub const DIRECTORY_TRIES: usize = 4;
+
 /// Messages fetched from the relays at a time: a few pages, so that most pages need no round trip.
 pub const HISTORY_BATCH: usize = 200;
 /// The same on opening a channel. In a quiet one each message has a key of its own, which takes 13 KB among 40,000 members.

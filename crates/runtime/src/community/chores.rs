@@ -6,7 +6,7 @@ use std::time::Duration;
 use folkmoot_client::Client;
 use tokio::sync::{Notify, watch};
 
-use crate::host::{Instant, sleep_until};
+use crate::host::{Instant, sleep_until, timeout_at};
 use crate::limits::CHORE_INTERVAL;
 use crate::lock;
 
@@ -50,8 +50,12 @@ impl Chores {
         self.due.notify_one();
     }
 
-    pub async fn until_due(&self) {
-        self.due.notified().await;
+    /// With `anyway`, also at the first beat after that time.
+    pub async fn until_due(&self, anyway: Option<Instant>) {
+        match anyway {
+            Some(at) => _ = timeout_at(at, self.due.notified()).await,
+            None => self.due.notified().await,
+        }
         self.beat.next(CHORE_INTERVAL).await
     }
 
@@ -107,7 +111,7 @@ mod tests {
         let setup = Setup { identity, name: "me".into(), seed: [0; 32], steward: false };
         let mut client = Client::found(at(0), setup, "Commons", vec!["ws://relay".into()]).unwrap();
         let chores = Chores::new();
-        let is_due = async |within| timeout(within, chores.until_due()).await.is_ok();
+        let is_due = async |within| timeout(within, chores.until_due(None)).await.is_ok();
         assert!(is_due(2 * CHORE_INTERVAL).await);
         chores.note_done(&client);
         chores.watch(&client);

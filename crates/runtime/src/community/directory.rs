@@ -6,14 +6,37 @@ use folkmoot_client::{Admitted, View};
 use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::ids::{EventId, MemberKey};
 use folkmoot_session::name_tags::Tag;
+use tokio::sync::{Mutex, Notify};
 
 use super::Community;
+use crate::host::{Instant, sleep};
 use crate::limits::{
-    DIRECTORY_FAR_BEHIND, DIRECTORY_LAG, DIRECTORY_ROWS, DIRECTORY_STEP, DIRECTORY_TENDED_FROM,
+    DIRECTORY_FAR_BEHIND, DIRECTORY_GIVES_WAY, DIRECTORY_LAG, DIRECTORY_REST, DIRECTORY_ROWS,
+    DIRECTORY_STEP, DIRECTORY_TENDED_FROM, LONGEST_DIRECTORY_REST,
 };
-use crate::store::Job;
 use crate::store::directory::{Coverage, Entry, ShortId, short};
+use crate::store::{Job, until_caught_up};
 use crate::{Result, blocking};
+
+#[derive(Default)]
+pub(super) struct Turns {
+    /// Held while the directory is added to. It has the last mark that was sent there.
+    mark: Mutex<Option<EventId>>,
+    /// Somebody is waiting for it.
+    asked: Notify,
+}
+
+/// When the present step began, if there is a rest after each.
+struct Pace(Option<Instant>);
+
+impl Pace {
+    async fn rest(&mut self) {
+        if let Some(began) = &mut self.0 {
+            sleep(LONGEST_DIRECTORY_REST.min(began.elapsed() * DIRECTORY_REST)).await;
+            *began = Instant::now();
+        }
+    }
+}
 
 /// What is to be added.
 #[derive(Default)]
@@ -86,8 +109,28 @@ impl Community {
 
     /// It works in short steps, since a browser has only one thread.
     pub async fn update_directory(&self) -> Result<()> {
-        let mut sent = self.0.directory_mark.lock().await;
-        for entry in self.directory_entries(&mut sent).await? {
+        self.0.directory_turns.asked.notify_waiters();
+        self.file_names(&mut Pace(None)).await
+    }
+
+    /// The same, for a caller who can wait. It lets the client catch up first and then rests between steps, until somebody asks.
+    pub async fn update_directory_slowly(&self) -> Result<()> {
+        let slowly = async {
+            until_caught_up(&self.0.handle, DIRECTORY_GIVES_WAY).await;
+            self.file_names(&mut Pace(Some(Instant::now()))).await
+        };
+        tokio::select! {
+            biased;
+            () = self.0.directory_turns.asked.notified() => {}
+            filed = slowly => return filed,
+        }
+        self.update_directory().await
+    }
+
+    async fn file_names(&self, pace: &mut Pace) -> Result<()> {
+        let mut sent = self.0.directory_turns.mark.lock().await;
+        for entry in self.directory_entries(&mut sent, pace).await? {
+            pace.rest().await;
             self.0.dispatch.store.message_writer.store(Job::Directory(entry)).await?;
         }
         Ok(())
@@ -101,9 +144,9 @@ impl Community {
             if let Err(error) = self.update_directory().await {
                 tracing::debug!("names are read from the log: {error}");
             }
-        } else if let Ok(mut sent) = self.0.directory_mark.try_lock() {
+        } else if let Ok(mut sent) = self.0.directory_turns.mark.try_lock() {
             let earlier = *sent;
-            let entries = self.directory_entries(&mut sent).await?;
+            let entries = self.directory_entries(&mut sent, &mut Pace(None)).await?;
             // A failing disk has yet to take the same.
             for entry in entries.into_iter().filter(|_| *sent != earlier) {
                 self.0.dispatch.store.message_writer.send(Job::Directory(entry));
@@ -112,7 +155,11 @@ impl Community {
         Ok(())
     }
 
-    async fn directory_entries(&self, sent: &mut Option<EventId>) -> Result<Vec<Entry>> {
+    async fn directory_entries(
+        &self,
+        sent: &mut Option<EventId>,
+        pace: &mut Pace,
+    ) -> Result<Vec<Entry>> {
         let view = self.stored_view();
         let asked = view.clone();
         let coverage = self.read(move |reader| reader.archive.coverage(&asked)).await?;
@@ -134,6 +181,7 @@ impl Community {
                 Ok(additions)
             };
             additions = blocking(step).await?;
+            pace.rest().await;
         }
         for first in (0..count).step_by(DIRECTORY_STEP) {
             let view = view.clone();
@@ -150,6 +198,7 @@ impl Community {
                 Ok(additions)
             };
             additions = blocking(step).await?;
+            pace.rest().await;
         }
         *sent = additions.mark;
         let entries = blocking(move || Ok(additions.into_entries())).await?;

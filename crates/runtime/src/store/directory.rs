@@ -175,17 +175,18 @@ impl Archive {
                 }
             }
             Entry::Admitted(rows) => {
+                let sql = "INSERT OR IGNORE INTO admitted VALUES (?, ?, ?, ?, ?)";
+                let mut insert = self.database.prepare_cached(sql)?;
                 for (event, Admitted { key, name, at, invite }) in rows {
                     let values = params![key.0, event, name, time(*at), invite.map(|it| it.0)];
-                    self.run("INSERT OR IGNORE INTO admitted VALUES (?, ?, ?, ?, ?)", values)?;
+                    insert.execute(values)?;
                 }
             }
             Entry::Bearers(rows) => {
+                let sql = "INSERT OR IGNORE INTO bearers VALUES (?, ?)";
+                let mut insert = self.database.prepare_cached(sql)?;
                 for (tag, member) in rows {
-                    self.run(
-                        "INSERT OR IGNORE INTO bearers VALUES (?, ?)",
-                        params![tag.0, member.0],
-                    )?;
+                    insert.execute(params![tag.0, member.0])?;
                 }
             }
             Entry::Mark { mark, unopened } => {

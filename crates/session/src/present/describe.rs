@@ -71,7 +71,9 @@ impl Describer {
     }
 
     fn listed_name(&self, key: MemberKey) -> Option<&str> {
-        self.wanted().keys.extend(self.roster.lacks(key).then_some(key));
+        if self.roster.lacks(key) && self.view.authority().is_member(Scope::Community, key) {
+            self.wanted().keys.insert(key);
+        }
         self.roster.name_of(key)
     }
 
@@ -105,6 +107,11 @@ impl Describer {
         self.named(key, listed.unwrap_or_else(|| names::account(&self.view, key).name))
     }
 
+    /// The same for an account that has been read from the log.
+    pub fn account(&self, account: &Member) -> Person {
+        self.named(account.key, self.listed_name(account.key).unwrap_or(&account.name).into())
+    }
+
     /// The tags in a sentence about `targets` that a reader can do without, since the names before them are unmistakable.
     pub fn needless_tags(&self, sentence: &str, targets: &[MemberKey]) -> Vec<String> {
         let is_needless = |tag: &&str| {
@@ -123,8 +130,7 @@ impl Describer {
         let first_at = log.admissions(Scope::Community, member.key).first().map(|event| event.at());
         let last_removal = log.removals(Scope::Community, member.key).pop();
         api::Member {
-            person: self
-                .named(member.key, self.listed_name(member.key).unwrap_or(&member.name).into()),
+            person: self.account(member),
             present: log.is_member(Scope::Community, member.key),
             purged: self.view.is_purged(member.key),
             pardoned: !log.is_banned(member.key)

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use folkmoot_client::Hold;
 use folkmoot_protocol::authority::Authority;
@@ -14,7 +15,8 @@ use super::{FoldCache, Shared, restore, warn_unsaved, with_epochs};
 use crate::driver::Handle;
 use crate::host::{self, Instant, sleep, timeout};
 use crate::limits::{
-    FOLD_AFTER_START, FOLD_QUIET, FOLD_SLICE, FOLD_UNSAVED, FOLD_WAIT, FOLD_WHILE_JOINING,
+    FOLD_AFTER_A_RETURN, FOLD_AFTER_START, FOLD_BESIDE_THE_CLIENT, FOLD_QUIET, FOLD_SLICE,
+    FOLD_UNSAVED, FOLD_WAIT, FOLD_WHILE_JOINING,
 };
 use crate::store::{StateDatabase, StateWriter, make_room};
 use crate::{Result, blocking, lock};
@@ -45,8 +47,9 @@ impl FoldCache {
         loop {
             match self.round(state, &mut progress, is_joining(client).await).await {
                 Ok(Some(log)) => {
+                    // A client that has just read the whole log goes through much of it once more, which would read all those pages back.
                     if progress.draft.is_none() {
-                        until_caught_up(client).await;
+                        until_caught_up(client, FOLD_WHILE_JOINING).await;
                     }
                     _ = client.post(move |it, now| it.handle_stored_fold(now, &log));
                 }
@@ -65,17 +68,28 @@ impl FoldCache {
         timeout(FOLD_QUIET, self.shared.is_due.notified()).await.is_ok()
     }
 
-    async fn until_due(&self, client: &Handle) {
+    pub(in crate::store) async fn until_due(&self, client: &Handle) {
         let (saved, Shared { is_due, has_root, .. }) = (self.written.load(Relaxed), &*self.shared);
         is_due.notified().await;
         // Members get the same events at the same time, and must not all stop to save them together.
         let spread = rand::random_range(0.5..1.5);
         let grown = async {
             let most = (FOLD_UNSAVED as f64 * spread) as usize;
-            while self.written.load(Relaxed) - saved < most && has_root.load(Relaxed) {
+            let unsaved = || self.written.load(Relaxed) - saved;
+            while unsaved() < most && has_root.load(Relaxed) {
                 is_due.notified().await;
             }
-            while !is_joining(client).await && self.is_written_to().await {}
+            loop {
+                let is_joining = is_joining(client).await;
+                if is_joining && unsaved() >= FOLD_BESIDE_THE_CLIENT {
+                    return;
+                } else if !self.is_written_to().await && !is_joining {
+                    break;
+                }
+            }
+            if (FOLD_UNSAVED / 2..FOLD_BESIDE_THE_CLIENT).contains(&unsaved()) {
+                sleep(FOLD_AFTER_A_RETURN.mul_f64(spread)).await;
+            }
         };
         _ = timeout(FOLD_WAIT.mul_f64(spread), grown).await;
     }
@@ -168,13 +182,13 @@ async fn is_joining(client: &Handle) -> bool {
     client.call(|it, _| it.log_progress().is_some()).await.unwrap_or(false)
 }
 
-/// A client that has just read the whole log goes through much of it once more, which would read all those pages back.
-async fn until_caught_up(client: &Handle) {
+/// For work that is not to hold up a return.
+pub async fn until_caught_up(client: &Handle, patience: Duration) {
     let is_behind = async || client.call(|it, _| it.status().hold == Some(Hold::CatchingUp)).await;
     let caught_up = async {
         while is_behind().await.unwrap_or(false) {
             sleep(FOLD_QUIET).await;
         }
     };
-    _ = timeout(FOLD_WHILE_JOINING, caught_up).await;
+    _ = timeout(patience, caught_up).await;
 }

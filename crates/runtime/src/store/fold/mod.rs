@@ -22,6 +22,7 @@ use tokio::sync::Notify;
 pub(super) use self::backlog::TABLES;
 use self::backlog::{Root, Row, Slice};
 use self::file::PageFile;
+pub(crate) use self::keeping_up::until_caught_up;
 #[cfg(test)]
 pub(super) use self::reader::READ;
 pub(crate) use self::reader::let_go;

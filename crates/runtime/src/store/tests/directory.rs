@@ -8,6 +8,7 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_session::name_tags::Tag;
 use folkmoot_session::names;
 use folkmoot_session::present::{Describer, Roster};
+use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, pending};
 use tempfile::TempDir;
 
@@ -128,6 +129,30 @@ async fn it_gives_what_the_fold_does_as_events_and_keys_come_and_go() {
         device.receive(writes);
         device.check().await;
     }
+}
+
+#[tokio::test]
+async fn a_question_does_not_wait_for_names_that_are_being_filed_slowly() {
+    let device = Device::new(9_000);
+    device.receive(device.writes.concat());
+    let community = device.open();
+    let mut slowly = Box::pin(community.update_directory_slowly());
+    let view = community.view().await.unwrap();
+    let archive = device.archive(&view);
+    while !archive.coverage(&view).unwrap().is_valid {
+        assert!((&mut slowly).now_or_never().is_none());
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    assert!(community.is_directory_far_behind().await.unwrap());
+    // It gives way in one step, though it has several left.
+    let mut asked = Box::pin(community.update_directory());
+    assert!((&mut asked).now_or_never().is_none());
+    assert!((&mut slowly).now_or_never().is_none());
+    asked.await.unwrap();
+    assert!(!community.is_directory_far_behind().await.unwrap());
+    slowly.await.unwrap();
+    community.close().await.unwrap();
+    device.check().await;
 }
 
 /// The visits to the fold and the pages read, to find a member and a channel by name after a start.

@@ -12,7 +12,9 @@ use tempfile::TempDir;
 
 use super::aged::Aged;
 use super::*;
-use crate::limits::{FOLD_FROM, FOLD_PAGE_BYTES, FOLD_RUN, FOLD_SLICE, FOLD_WAIT};
+use crate::limits::{
+    FOLD_AFTER_A_RETURN, FOLD_FROM, FOLD_PAGE_BYTES, FOLD_RUN, FOLD_SLICE, FOLD_WAIT,
+};
 use crate::store::database::Database;
 use crate::store::fold::{FoldCache, READ};
 
@@ -204,6 +206,20 @@ async fn a_running_client_saves_a_few_hundred_events_only_after_minutes() {
     }
     assert!(began.elapsed() >= FOLD_WAIT / 2, "{:?}", began.elapsed());
     saving.abort();
+    store.close().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_return_has_brought_is_folded_again_only_after_a_while() {
+    let device = Device::new(5_000, 8);
+    device.receive(0..1_024);
+    device.start();
+    let (mut store, _) = device.open();
+    let (fold, client) = (store.fold.clone(), crate::driver::Handle::stopped());
+    let began = tokio::time::Instant::now();
+    tokio::join!(biased; fold.until_due(&client), async { device.give(&mut store, 1_024..5_000) });
+    let waited = began.elapsed();
+    assert!((FOLD_AFTER_A_RETURN / 2..2 * FOLD_AFTER_A_RETURN).contains(&waited), "{waited:?}");
     store.close().unwrap();
 }
 
