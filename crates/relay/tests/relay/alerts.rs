@@ -1,16 +1,17 @@
 //! Alerts, which say once that an address has news.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use folkmoot_feeds::limits::{MAX_ALERTS, MAX_FILTER_VALUES};
 use folkmoot_feeds::{
-    Address, AddressSet, Addresses, Filter, Form, Priority, Range, Reply, Request, WriteKey,
+    Address, AddressSet, Addresses, Filter, Form, Priority, Range, Reply, Request, Start, WriteKey,
 };
 use folkmoot_relay::Limits;
 
 use crate::Fixture;
 use crate::client::now;
-use crate::feed_client::{Draft, Reader, address, ids, publish, under};
+use crate::feed_client::{Draft, Reader, address, at, ids, publish, under};
 
 /// An address's seed is its place.
 fn set() -> BTreeSet<Address> {
@@ -88,6 +89,27 @@ fn with_an_interval_news_comes_unasked() {
         publish(&fixture.url(), &[Draft::at(7).sign(), Draft::at(place).sign()]);
         assert_eq!(answer(&mut reader).unwrap().1, [u32::from(place)]);
     }
+}
+
+#[test]
+fn a_look_that_finds_no_news_sends_no_feed_along() {
+    let fixture = Fixture::new();
+    let (priority, form, start, filter) = (Priority::Control, Form::IDS, Start::Continue, at(9));
+    let mut reader = fixture.reader();
+    reader.open(Request::Open { feed: 2, priority, form, interval_ms: 10_000, start, filter });
+    reader.send(&[alert(1, Addresses::Listed(set()), (0, 0), Some(1_000))]);
+    assert_eq!(answer(&mut reader).map(|(_, places)| places), Ok(Vec::new()));
+    let began = Instant::now();
+    for envelope in Draft::at(9).times(4) {
+        publish(&fixture.url(), &[envelope]);
+        std::thread::sleep(Duration::from_millis(1_100));
+    }
+    reader.send(&[Request::Sync { request: 99, priority }]);
+    let replies = std::iter::repeat_with(|| reader.next());
+    let replies = replies.take_while(|reply| !matches!(reply, Reply::Synced { .. }));
+    let writes = replies.filter(|reply| matches!(reply, Reply::Reached { .. })).count() as u64;
+    // One for the sync, and one for each tick that may have passed.
+    assert!((1..=2 + began.elapsed().as_secs() / 10).contains(&writes), "{writes}");
 }
 
 #[test]

@@ -57,7 +57,7 @@ fn is_chosen(interval: Millis) -> bool {
     interval >= LEAST_CHOSEN_MS && !interval.is_multiple_of(ROUND_MS)
 }
 
-/// When an alert is next looked at. That sends the connection's feeds along, so it should fall on their tick.
+/// When an alert is next looked at. A client that has chosen its interval is woken by that and by its feeds together.
 pub fn next_alert(interval: Millis, now: Millis) -> Millis {
     let past = now.checked_rem(interval).filter(|_| is_chosen(interval));
     now.saturating_add(interval).saturating_sub(past.unwrap_or(0))
