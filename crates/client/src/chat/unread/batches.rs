@@ -142,10 +142,10 @@ impl Batches {
             && subject.keys.len() < REPLACED_WRITE_KEYS
             && let Some(mut batch) = self.queue.pop_front_if(|batch| batch.kind == kind)
         {
-            let mut owed = Vec::from_iter(batch.owed(tally));
-            let left = room - subject.open.len();
-            if let Some(&(cut, _)) = owed.get(left).filter(|_| kind.is_of_lists || kind.needs_probe)
-            {
+            let is_cut = kind.is_of_lists || kind.needs_probe;
+            let left = if is_cut { room - subject.open.len() } else { batch.part.len() };
+            let mut owed = Vec::from_iter(batch.owed(tally).take(left + 1));
+            if let Some(&(cut, _)) = owed.get(left) {
                 self.queue.push_front(Batch { part: cut..batch.part.end, ..batch.clone() });
                 batch.part.end = cut;
                 owed.truncate(left);

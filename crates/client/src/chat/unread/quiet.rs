@@ -61,12 +61,13 @@ impl QuietTable {
         let column = self.columns.iter_mut().find(|it| it.url == url).expect("it was just added");
         (column.before, column.premises) = (quiet.before, quiet.premises);
         let (before, mut has_grown) = (u32::try_from(quiet.before).unwrap_or(u32::MAX), false);
-        let mut answered = quiet.channels.iter().peekable();
-        for (channel, second) in self.channels.iter().zip(&mut column.seconds) {
-            let is_answered = answered.next_if_eq(&channel).is_some();
-            has_grown |= is_answered && *second == 0;
-            // The premises cover nothing later.
-            *second = if is_answered { before } else { before.min(*second) };
+        // The premises cover nothing later.
+        column.seconds.iter_mut().for_each(|second| *second = before.min(*second));
+        let mut rows = Rows::of(&self.channels);
+        for row in quiet.channels.iter().filter_map(|&channel| rows.find(channel)) {
+            if let Some(second) = column.seconds.get_mut(row) {
+                has_grown |= std::mem::replace(second, before) == 0;
+            }
         }
         has_grown
     }

@@ -2,6 +2,9 @@
 
 use folkmoot_protocol::ids::ChannelId;
 
+/// A channel that is not among so many of the next is searched for, or a few watched would cost as much as a thousand.
+const NEAR: usize = 4;
+
 /// Goes through sorted channels once, for a caller that asks in rising order too.
 #[derive(Debug)]
 pub struct Rows<'a> {
@@ -15,7 +18,11 @@ impl<'a> Rows<'a> {
     }
 
     pub fn find(&mut self, channel: ChannelId) -> Option<usize> {
-        self.next += self.channels[self.next..].iter().take_while(|&&it| it < channel).count();
+        let rest = &self.channels[self.next..];
+        self.next += match rest.iter().take(NEAR).position(|&it| it >= channel) {
+            Some(near) => near,
+            None => rest.partition_point(|&it| it < channel),
+        };
         (self.channels.get(self.next) == Some(&channel)).then_some(self.next)
     }
 }
