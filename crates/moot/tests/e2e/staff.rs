@@ -121,6 +121,24 @@ fn a_raid_is_selected_by_its_invite_and_banned_in_few_epochs() {
 }
 
 #[test]
+fn a_ban_of_newcomers_spares_whom_the_app_spares_and_names_them() {
+    let world = World::on(Kind::Ours, 3);
+    let (olive, [_, bo, _, _]) = (&world.owner, world.admit(["ana", "bo", "xan", "yul"]));
+    olive.ok(["role", "create", "Maintainers"]);
+    olive.ok(["role", "create", "Birders", "--open"]);
+    olive.ok(["role", "give", "Maintainers", "ana"]);
+    olive.ok(["role", "give", "Birders", "xan"]);
+    olive.ok(["ban", "bo", "--keep-invites"]);
+    olive.ok(["unban", "bo"]);
+    assert_eq!(olive.list(["members", "--joined-after", "1h"], "name"), ["xan", "yul"]);
+
+    let notes = olive.start(["ban", "--joined-after", "1h", "--purge"]).exits(0).errors();
+    assert!(notes.contains("has a role") && notes.contains("had a ban lifted"), "{notes}");
+    assert_eq!(olive.list(["members", "--banned"], "name"), ["xan", "yul"]);
+    assert_ne!(bo.status()["membership"], "banned");
+}
+
+#[test]
 fn what_a_compromised_admin_did_is_undone_in_bulk() {
     let world = World::on(Kind::Ours, 3);
     let olive = &world.owner;

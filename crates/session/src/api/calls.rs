@@ -311,7 +311,7 @@ pub enum ReadCall {
     Member {
         member: Id<MemberKey>,
     },
-    /// Members without a role who joined in this time and by this invite, newest first.
+    /// All but the staff who joined in this time and by this invite, newest first.
     Select {
         since: Option<u64>,
         until: Option<u64>,

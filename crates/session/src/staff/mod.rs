@@ -10,7 +10,7 @@ use std::mem::discriminant;
 
 use folkmoot_client::{InviteInfo, Member, QueuedWork, Refusal, Setting, StaffCommand, View};
 use folkmoot_protocol::control::{Field, Permissions, Rank};
-use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey};
+use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey, Scope};
 use rand::CryptoRng;
 
 pub use self::member_roles::*;
@@ -138,10 +138,27 @@ impl Selection {
             && self.invite.is_none_or(|invite| member.invite == Some(invite))
     }
 
-    /// All whom it picks: the members, and then the [departed](Self::departed).
+    /// Why one whom it contains is no raider, and is removed only by name. The app's Raid tools go by the same rules.
+    pub fn excuse(&self, view: &View, key: MemberKey) -> Option<&'static str> {
+        let log = view.authority();
+        // A raider can pick an open role.
+        let is_given = |role| view.member_role(role).is_some_and(|role| !role.open);
+        let first_at = log.admissions(Scope::Community, key).first().map(|event| event.at());
+        let last_removal = log.removals(Scope::Community, key).pop();
+        if view.roles_of(key).into_iter().any(is_given) {
+            Some("has a role")
+        } else if !log.is_banned(key) && last_removal.is_some_and(|it| it.event.action().is_ban()) {
+            Some("had a ban lifted")
+        } else {
+            first_at.filter(|&at| Some(at) < self.joined_after).map(|_| "was a member before")
+        }
+    }
+
+    /// All whom it picks and who have no [excuse](Self::excuse): the members, and then the [departed](Self::departed).
     pub fn members(&self, view: &View) -> Vec<Member> {
         let present = view.members().into_iter().filter(|member| self.contains(member));
-        present.chain(self.departed(view)).collect()
+        let all = present.chain(self.departed(view));
+        all.filter(|member| self.excuse(view, member.key).is_none()).collect()
     }
 
     /// Those whom it picks who have since left or been kicked. What they posted is still shown, and they can come back.
