@@ -69,7 +69,7 @@ pub struct Args {
     /// Give the community with this owner a share of its own, and all others only the common share. May be repeated
     #[arg(long, value_name = "KEY[,STAFF…]=SIZE", conflicts_with = "max_storage_bytes")]
     carry: Vec<Carried>,
-    /// Without --carry, let anyone store here. A relay that others can reach needs one of the two
+    /// Without --carry, let anyone store here. A relay that others can reach needs this, that or --common-share
     #[arg(long, env = "MOOT_RELAY_OPEN")]
     open: bool,
     /// The relay's public URL, which --carry needs unless clients dial the --listen address. May be repeated
@@ -187,10 +187,9 @@ struct LimitArgs {
     #[arg(long, value_name = "PART", value_parser = within(0.0, 1.0))]
     #[arg(default_value_t = Limits::DEFAULT.storage_per_client.unwrap_or_default())]
     storage_per_client: f64,
-    /// With --carry, what everyone else may store together
+    /// What all whom --carry does not name may store together. Alone, it lets a first community be made [default: 64 MiB]
     #[arg(long, value_name = "SIZE", value_parser = size)]
-    #[arg(default_value_t = Limits::DEFAULT.common_share_bytes)]
-    common_share: u64,
+    common_share: Option<u64>,
     /// Refuse events while the disk has less than this free [default: 256 MB, or a tenth of a small disk]
     #[arg(long, value_name = "BYTES")]
     min_free_bytes: Option<u64>,
@@ -310,7 +309,7 @@ impl From<LimitArgs> for Limits {
             retention: unless_zero(args.retention_days),
             max_storage_bytes: unless_zero(args.max_storage_bytes),
             storage_per_client: unless_zero(args.storage_per_client),
-            common_share_bytes: args.common_share,
+            common_share_bytes: args.common_share.unwrap_or(Limits::DEFAULT.common_share_bytes),
             min_free_bytes: args.min_free_bytes,
         }
     }
@@ -373,10 +372,12 @@ fn usual_notes() -> Option<PathBuf> {
 async fn serve(args: Args, options: &Options) -> anyhow::Result<()> {
     let is_proxied = args.client_address_header.is_some() || !args.url.is_empty();
     let is_local = args.listen.ip().to_canonical().is_loopback() && !is_proxied;
+    let only_share = args.limits.common_share.filter(|_| !args.open && args.carry.is_empty());
     ensure!(
-        is_local || args.open || !args.carry.is_empty(),
+        is_local || args.open || !args.carry.is_empty() || only_share.is_some(),
         "strangers could reach this relay and fill its disk. List the communities to carry with --carry KEY=SIZE \
-         (each owner has the key from `moot relays key`), or give --open to serve anyone"
+         (each owner has the key from `moot relays key`), or give --open to serve anyone. For a community that has yet \
+         to be made, begin with --common-share 64MiB"
     );
     let is_dialled_directly =
         args.client_address_header.is_none() && !args.listen.ip().is_unspecified();
@@ -412,6 +413,11 @@ async fn serve(args: Args, options: &Options) -> anyhow::Result<()> {
         limits: args.limits.into(),
         push: args.push.into(),
     };
+    if let Some(bytes) = only_share {
+        config.limits.max_storage_bytes =
+            Some(config.limits.max_storage_bytes.unwrap_or(bytes).min(bytes));
+        config.files.storage_bytes = 0;
+    }
     // A file would be on one process alone.
     if config.kafka.is_some() {
         config.files.storage_bytes = 0;

@@ -196,6 +196,28 @@ fn a_relay_that_strangers_can_reach_must_be_told_whom_to_serve() {
 }
 
 #[test]
+fn a_first_relay_takes_a_new_community_and_no_more_than_its_common_share() {
+    let (data, home) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let relay =
+        Process::start(data.path(), &["--url=wss://relay.example.org", "--common-share=2MB"]);
+    let moot = |arguments: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_moot"));
+        command.arg("--home").arg(home.path()).args(arguments).output().unwrap().status.success()
+    };
+    assert!(moot(&["init", "--name", "ana"]) && moot(&["create", "First", "--relay", &relay.url]));
+    assert!(moot(&["relays", "key"]));
+    let mut stranger = Client::connect(&relay.url);
+    let is_refused = |_| {
+        stranger
+            .0
+            .send(Message::text(json!(["EVENT", envelope("a", now(), 30_000)]).to_string()))
+            .unwrap();
+        stranger.try_receive().unwrap()[2] == false
+    };
+    assert!((0..100).any(is_refused), "it has taken 3 MB");
+}
+
+#[test]
 fn an_import_refuses_a_members_home() {
     let home = tempfile::tempdir().unwrap();
     let mut init = Command::new(env!("CARGO_BIN_EXE_moot"));
