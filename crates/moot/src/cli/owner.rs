@@ -1,9 +1,12 @@
 //! Who owns the community, and changing that with the recovery key.
 
 use anyhow::{Context, Result, bail, ensure};
-use folkmoot_client::{Command as Order, Fallout, Status, Succession, Theft, View};
+use folkmoot_client::{Command as Order, Fallout, StaffCommand, Status, Succession, Theft, View};
+use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::recovery::Paper;
+use folkmoot_runtime::Urgency;
 use folkmoot_session::names;
+use folkmoot_session::staff::RemovalPlan;
 use serde_json::json;
 
 use super::Session;
@@ -26,9 +29,12 @@ pub enum Change {
             required_unless_present = "lost"
         )]
         stolen_after: Option<String>,
-        /// Nobody else has the old key, so all that it signed stands
+        /// Nobody else has used the old key, so all that it signed stands. Its account is kicked, in case the key is found
         #[arg(long)]
         lost: bool,
+        /// Leave the old account a member, who goes on reading
+        #[arg(long, requires = "lost", conflicts_with = "stolen_after")]
+        keep_member: bool,
         /// Also ban this account, such as one whose rightful ban would be undone
         #[arg(long, value_name = "WHO", conflicts_with = "lost")]
         ban: Vec<String>,
@@ -40,6 +46,7 @@ pub enum Change {
 
 pub async fn run(session: &Session<'_>, change: Option<Change>) -> Result<()> {
     let community = &session.community;
+    let is_lost = matches!(change, Some(Change::Take { lost: true, keep_member: false, .. }));
     let (heir, theft, dry_run) = match change {
         None => return show(session).await,
         Some(Change::Key) => {
@@ -65,7 +72,8 @@ pub async fn run(session: &Session<'_>, change: Option<Change>) -> Result<()> {
         Some(_) => Some(ask_for_paper()?),
         None => None,
     };
-    succeed(session, Succession { paper, heir, theft }, dry_run).await
+    let lost = view.authority().owner().filter(|_| is_lost);
+    succeed(session, Succession { paper, heir, theft }, lost, dry_run).await
 }
 
 pub fn advice(paper: &Paper) -> String {
@@ -108,7 +116,12 @@ pub fn ask_for_paper() -> Result<Paper> {
     Ok(text.parse()?)
 }
 
-async fn succeed(session: &Session<'_>, succession: Succession, dry_run: bool) -> Result<()> {
+async fn succeed(
+    session: &Session<'_>,
+    succession: Succession,
+    lost: Option<MemberKey>,
+    dry_run: bool,
+) -> Result<()> {
     let (community, heir) = (&session.community, succession.heir);
     let before = community.latest_view().await?;
     let fallout = succession.paper.as_ref().zip(succession.theft.as_ref());
@@ -133,12 +146,18 @@ async fn succeed(session: &Session<'_>, succession: Succession, dry_run: bool) -
             false => "",
         };
         ensure!(is_signed, "nothing was changed: {}{way_out}", queued.reason);
+        if let Some(lost) = lost {
+            community.command(Order::Staff(kick(lost))).await?;
+        }
         bail!(queued);
     };
     (json["state"], json["owner"], json["events"]) = (json!("saved"), json!(heir), json!([saved?]));
     let mut advice = "";
     if heir == community.me() {
-        take_office(session).await?;
+        take_office(session, lost).await?;
+        if lost.is_some() {
+            advice = " The old account is no longer a member.";
+        }
         if !fallout.thiefs_relays.is_empty() {
             copy_back(session, &fallout.thiefs_relays).await?;
         }
@@ -151,9 +170,24 @@ async fn succeed(session: &Session<'_>, succession: Succession, dry_run: bool) -
     Ok(())
 }
 
-/// For one who has just become the owner.
-pub async fn take_office(session: &Session<'_>) -> Result<()> {
+fn kick(lost: MemberKey) -> StaffCommand {
+    let reason = "the key was lost".into();
+    StaffCommand::Kick { scope: Scope::Community, targets: vec![lost], reason }
+}
+
+/// For one who has just become the owner. Whoever finds a key that is `lost` must not read on.
+pub async fn take_office(session: &Session<'_>, lost: Option<MemberKey>) -> Result<()> {
     session.home.set_current(session.community.id())?;
+    if let Some(lost) = lost {
+        let (scope, commands) = (Scope::Community, vec![kick(lost)]);
+        let plan = RemovalPlan { scope, commands, is_urgent: true, revoked: Vec::new() };
+        let give_up = || session.wait_for_queued_work();
+        if session.community.remove(plan, Urgency::Now, give_up).await?.is_none() {
+            note(
+                "warning: the old key can read until its kick, which is queued. Run `moot steward`",
+            );
+        }
+    }
     let is_ready = |status: &Status| status.hold.is_none() && status.unsaved == 0;
     if session.until(session.patience(), is_ready).await?.is_none() {
         note("warning: messages wait for a new key. Run `moot steward` to make one");

@@ -219,7 +219,7 @@ async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool, take: boo
     } else {
         let paper = super::owner::ask_for_paper()?;
         let is_copied = finish(session, community.rescue_as_heir(paper, relays)).await?;
-        super::owner::take_office(session).await?;
+        super::owner::take_office(session, owner).await?;
         is_copied
     };
     if !is_copied {

@@ -147,7 +147,7 @@ async fn play(
              {moot} --home {owner} ban --purge '{}'\n  \
              {moot} --home {owner} log\n\n\
              To take the community over with its recovery key, as if the owner's key were lost, once you have joined:\n\n  \
-             echo {paper} | {moot} --home {guest} owner take --lost\n\n\
+             echo {paper} | {moot} --home {guest} owner take --lost --keep-member\n\n\
              Any three relays can be killed without stopping the chat. Their process ids are {pids:?}.\n\
              Ctrl-C stops everything, and deletes it.",
             bots.len(),

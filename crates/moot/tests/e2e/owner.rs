@@ -39,6 +39,19 @@ fn the_owner_hands_over_with_the_paper_and_not_without() {
 }
 
 #[test]
+fn a_lost_key_reads_nothing_more_unless_it_is_kept() {
+    for (keeps, read) in [(None, &[][..]), (Some("--keep-member"), &["after"])] {
+        let world = World::on(Kind::Ours, 3);
+        let (paper, lost) = (found(&world), &world.owner);
+        let [ana] = world.admit(["ana"]);
+        with_paper(&ana, ["owner", "take", "--lost"].into_iter().chain(keeps), &paper, 0);
+        ana.say("after");
+        lost.status();
+        assert_eq!(Vec::from_iter(world.readable_by(lost)), read);
+    }
+}
+
+#[test]
 fn a_thief_purges_the_staff_and_moves_the_relays_and_is_undone() {
     let world = World::on(Kind::Ours, 3);
     let (paper, thief) = (found(&world), &world.owner);
