@@ -1,6 +1,5 @@
 //! One pass over the parts of the client, in which each that is woken takes its turn.
 
-use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, PublicKey, Scope};
 
@@ -9,7 +8,8 @@ use crate::history::page::LogSearches;
 use crate::io::Notice;
 use crate::keys::unplaced::Unplaced;
 use crate::log::conversations::bar_to_beginning;
-use crate::log::{format, unverified};
+use crate::log::fold::Fold;
+use crate::log::format;
 use crate::queue::Subject;
 use crate::staff::Turn;
 use crate::steward::Tools;
@@ -39,22 +39,30 @@ impl Command {
         matches!(self, Self::Send { .. } | Self::Amend { .. } | Self::Typing | Self::Follow { .. })
     }
 
-    /// Whether a fold that began from a checkpoint is not enough for it.
-    pub(crate) fn takes_whole_log(&self, authority: &Authority, me: MemberKey) -> bool {
+    /// Whether a fold that began from a checkpoint is not enough for it. Only those that are named here do without.
+    pub(crate) fn takes_whole_log(&self, fold: &Fold, me: MemberKey) -> bool {
+        let authority = &fold.authority;
         match self {
             // A request names how often its author has been removed, which a checkpoint leaves out.
-            Self::Leave | Self::PickRole { .. } => unverified::predates_base(authority, me),
-            Self::Staff(_) | Self::Vouch | Self::Succeed(_) | Self::Rescue(_) | Self::GoOn => true,
-            Self::Refill(_) | Self::Fill(_) | Self::Tally => true,
-            Self::CopyFromFormerRelays | Self::FileReceipts { .. } => true,
+            Self::Leave | Self::PickRole { .. } => fold.predates_base(me),
             Self::File { filing: Filing::Report(_), .. } => false,
             // An appeal names its ban, for which a checkpoint has only a stand-in.
             Self::File { filing: Filing::Appeal, .. }
             | Self::ReadReports { folder: Folder::OwnAppeal, .. } => {
                 authority.unlifted_bans(me).any(|ban| authority.is_vouched_for(ban.id()))
             }
-            Self::File { .. } | Self::ReadReports { .. } => true,
-            _ => false,
+            Self::Join(_) | Self::Verify | Self::Idle(_) | Self::ForgetRecoveryKey => false,
+            Self::Send { .. } | Self::Amend { .. } | Self::Typing => false,
+            Self::Cancel(_) | Self::CancelWork(_) | Self::ResumeWork(_) => false,
+            Self::Dismiss(_) | Self::DismissAtRisk => false,
+            Self::Converse { .. } | Self::TakeRequests(_) => false,
+            // These report what they cannot vouch for.
+            Self::Follow { .. } | Self::Unfollow(_) | Self::WatchUnread(_) => false,
+            Self::History { .. } | Self::FillGaps { .. } | Self::FindThread { .. } => false,
+            Self::FindAmendments { .. } | Self::GlanceAtAmendments { .. } => false,
+            Self::WatchAmendments { .. } | Self::ReadFileNotes { .. } => false,
+            Self::NoteDeletedFiles { .. } | Self::NotePostedFiles { .. } => false,
+            _ => true,
         }
     }
 }
@@ -330,7 +338,7 @@ impl Client {
         );
         self.watch_backlog();
         // The earlier mentions are still owed.
-        if unverified::predates_base(&self.fold.authority, self.core.key()) {
+        if self.fold.predates_base(self.core.key()) {
             return;
         }
         if self.calls.has_fetched()
@@ -426,8 +434,18 @@ impl Client {
             (self.signer.pen(), &self.epochs, &mut self.pieces, self.reader.junk);
         let (withholding, ends_a_flood) =
             (&self.catch_up.withholding, self.catch_up.ignores_anyone());
-        let mut tools =
-            Tools { pen, epochs, pieces, junk, ready, has_started, ends_a_flood, withholding };
+        let awaited = &self.catch_up.awaited;
+        let mut tools = Tools {
+            pen,
+            epochs,
+            pieces,
+            junk,
+            ready,
+            has_started,
+            ends_a_flood,
+            withholding,
+            awaited,
+        };
         self.steward.drive(&mut self.core, &mut self.fold, &mut self.keys, &mut tools);
         self.signer.take(&mut self.core, &mut self.fold, tools.pen.finish());
         let is_guarding = self.steward.is_guarding();

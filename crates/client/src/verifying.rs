@@ -5,7 +5,8 @@ use crate::{Cause, Client, Event, Gap, GapChange, Verification};
 
 impl Client {
     pub(crate) fn follow_verification(&mut self) {
-        let Self { core, fold, .. } = self;
+        let Self { core, fold, standing, .. } = self;
+        fold.note_request_to_join(standing.granted.is_some() || standing.is_joining());
         let is_provisional = fold.authority.is_provisional();
         if fold.news.in_fold() && unverified::needs_whole_log(&fold.authority, core.key()) {
             self.checkpoint.hurry(&mut core.io);

@@ -36,6 +36,7 @@ use crate::keys::Keys;
 use crate::log::conversations::{Past, edit};
 use crate::log::departures::Departures;
 use crate::log::fold::Fold;
+use crate::log::unverified::unverified_move;
 use crate::net::{Incoming, Purpose};
 use crate::record::Key;
 use crate::wake::{Change, Part};
@@ -471,8 +472,15 @@ impl Direct {
             moves(known.max(self.own_past.salvaged_until)) > moves(came)
                 || (known.saturating_add(1)..=came).contains(&wiped)
         };
-        let lacks_choices =
-            are_left_behind || self.choices.are_read() && self.choices.may_be_hidden(core, fold);
+        // Only the whole log names the relays that may have our blocks.
+        let moved = unverified_move(&fold.authority).filter(|_| fold.predates_base(core.key()));
+        if moved.is_some() {
+            core.io.notify(crate::io::Notice::WholeLogWanted);
+        }
+        let left_until = left_until.max(moved.unwrap_or(0));
+        let lacks_choices = moved.is_some()
+            || are_left_behind
+            || self.choices.are_read() && self.choices.may_be_hidden(core, fold);
         let closed = || fold.earlier_lists.iter().map(|list| list.closed_s);
         let lacked_until = if lacks_choices { closed().fold(left_until, u64::max) } else { 0 };
         let (all, found) = (&fold.conversations, (wiped, left_until, lacks_choices, lacked_until));

@@ -1,6 +1,6 @@
 //! The folded log and what follows from it, which this folder owns and every part may read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use folkmoot_protocol::authority::Authority;
@@ -23,6 +23,10 @@ pub struct Fold {
     pub vouched: Lent<Option<Arc<Vouched>>, Owner>,
     /// Some rotations that the relays have shown, and that it [takes to precede its base](Authority::seems_covered).
     pub covered_rotations: Lent<BTreeSet<EventId>, Owner>,
+    /// The same for grants by sitting staff, with their holders.
+    pub covered_grants: Lent<BTreeMap<EventId, MemberKey>, Owner>,
+    /// This device has asked to join. Nobody who has been in before is admitted on a request that was made from a checkpoint.
+    pub has_asked_to_join: Lent<bool, Owner>,
     /// Our events that no relay is known to have. See [`gate`](super::gate).
     pub unpublished: Lent<BTreeSet<EventId>, Owner>,
     /// When the events arrived that claim to be much older.
@@ -57,6 +61,8 @@ impl Fold {
             authority: Lent::new(authority, OWNER),
             vouched: Lent::default(),
             covered_rotations: Lent::default(),
+            covered_grants: Lent::default(),
+            has_asked_to_join: Lent::default(),
             unpublished: Lent::default(),
             arrivals: Lent::default(),
             conversations: Lent::default(),

@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec::{Codec, DecodeError};
-use folkmoot_protocol::control::{Action, ControlEvent, Unverified};
+use folkmoot_protocol::control::{Action, ControlEvent, Permissions, Unverified};
 
 use super::fold::{Fold, News, Vouched};
 use super::payload::DecodedPayload;
-use super::{Log, OWNER, Step, backdated};
+use super::{Log, OWNER, Step, backdated, rules};
 use crate::Event;
 use crate::core::Core;
-use crate::limits::COVERED_ROTATIONS;
+use crate::limits::{COVERED_GRANTS, COVERED_ROTATIONS};
 use crate::record::Key;
 use crate::wake::Change;
 
@@ -95,6 +95,7 @@ fn swap(
 ) -> Arc<Authority> {
     *fold.vouched.edit(OWNER) = vouched.map(Arc::new);
     *fold.covered_rotations.edit(OWNER) = Default::default();
+    *fold.covered_grants.edit(OWNER) = Default::default();
     *fold.earlier_lists.edit(OWNER) = Default::default();
     *fold.filters.edit(OWNER) = Default::default();
     fold.news = News::everything();
@@ -109,14 +110,28 @@ pub(super) fn store(core: &mut Core, fold: &Fold, events: &[Arc<ControlEvent>]) 
     }
 }
 
-/// An id is a hash of the date too, so no signature needs checking.
+/// Remembers what the fold will pass over, and we may have to know of.
 pub(super) fn note_covered(fold: &mut Fold, payload: &DecodedPayload) {
-    if let DecodedPayload::Event(event) = payload
-        && matches!(event.action(), Action::Rotate { .. } | Action::Genesis { .. })
-        && fold.authority.seems_covered(event)
-        && fold.covered_rotations.len() < COVERED_ROTATIONS
-    {
-        fold.covered_rotations.edit(OWNER).insert(event.id());
+    for event in payload.unverified() {
+        match *event.action() {
+            _ if !fold.authority.seems_covered(event) => {}
+            // An id is a hash of the date too, so no signature needs checking.
+            Action::Rotate { .. } | Action::Genesis { .. }
+                if !payload.is_unchecked_pack()
+                    && fold.covered_rotations.len() < COVERED_ROTATIONS =>
+            {
+                fold.covered_rotations.edit(OWNER).insert(event.id());
+            }
+            Action::Grant { to, .. }
+                if fold.covered_grants.len() < COVERED_GRANTS
+                    && !fold.authority.holds(event.id())
+                    && rules::may(&fold.authority, event.signer(), Permissions::GRANT)
+                    && super::verified(&fold.authority, event, &*fold.work).is_some() =>
+            {
+                fold.covered_grants.edit(OWNER).insert(event.id(), to);
+            }
+            _ => {}
+        }
     }
 }
 

@@ -1,20 +1,23 @@
 //! What a fold that began from a checkpoint cannot answer, until the whole log has taken its place.
 
+use std::sync::Arc;
+
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::checkpoint::Warrant;
-use folkmoot_protocol::ids::{ChannelId, MemberKey, Scope};
+use folkmoot_protocol::control::{Action, ControlEvent, Field};
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 
 use super::fold::Fold;
-use super::roles;
+use super::{OWNER, roles};
 use crate::io::{Io, Notice};
 use crate::limits::EPOCH_DATE_MARGIN;
 use crate::{Cause, Gap, Refusal, View};
 
-/// Whether the account is known only by the checkpoint. Its earlier messages, mentions and requests then lie before the base.
-pub fn predates_base(authority: &Authority, account: MemberKey) -> bool {
-    authority.is_provisional()
-        && (authority.admissions(Scope::Community, account).iter())
-            .any(|admission| authority.is_vouched_for(admission.id()))
+/// The Unix second in which the list of relays last changed, if the fold lacks the earlier lists.
+pub fn unverified_move(authority: &Authority) -> Option<u64> {
+    let (_, edit) = authority.edition(Field::Relays).filter(|_| authority.is_provisional())?;
+    // The first is signed together with the genesis.
+    Some(authority.event(edit)?.at()).filter(|&at| Some(at) > authority.genesis().map(|it| it.at()))
 }
 
 /// Whether only the checkpoint says that the account is no member.
@@ -38,6 +41,34 @@ pub fn needs_whole_log(authority: &Authority, account: MemberKey) -> bool {
 }
 
 impl Fold {
+    /// Whether our account may have messages, mentions and requests from before the base. A checkpoint leaves out those who had
+    /// left by then, so only a request of this device's shows that it has none.
+    pub fn predates_base(&self, me: MemberKey) -> bool {
+        let is_old = |admission: &&Arc<ControlEvent>| {
+            !*self.has_asked_to_join || self.authority.is_vouched_for(admission.id())
+        };
+        self.authority.is_provisional()
+            && self.authority.admissions(Scope::Community, me).iter().any(is_old)
+    }
+
+    pub fn note_request_to_join(&mut self, has_asked: bool) {
+        *self.has_asked_to_join.edit(OWNER) = has_asked;
+    }
+
+    /// The grants that waiting events act under, and that the checkpoint lacks. Each comes with whether sitting staff are
+    /// known to have signed it. It has then raced the base, or its term ended before that.
+    pub fn unknown_grants(&self) -> impl Iterator<Item = (EventId, bool)> {
+        let authority = &*self.authority;
+        authority.waiting().take_while(|_| authority.is_provisional()).filter_map(|event| {
+            let (signer, grant) = (event.signer(), event.under()?);
+            let is_real = self.covered_grants.get(&grant) == Some(&signer);
+            let may_count =
+                is_real || matches!(event.action(), Action::Rotate { .. } | Action::Grant { .. });
+            (may_count && !authority.holds(grant) && !authority.is_banned(signer))
+                .then_some((grant, is_real))
+        })
+    }
+
     /// For work that takes the whole log. If we lack that, it is read at full speed.
     pub fn require_whole(&self, io: &mut Io) -> Result<(), Refusal> {
         if !self.authority.is_provisional() {
@@ -59,8 +90,7 @@ impl Fold {
 
     pub fn all_unverified(&self, me: MemberKey, channels: &[ChannelId]) -> Vec<(ChannelId, Gap)> {
         let Some(earlier_until) = self.earlier_epochs_until(me) else { return Vec::new() };
-        // Nobody who has been in before is admitted on a request made from a checkpoint, since that names no earlier round.
-        let has_past = predates_base(&self.authority, me);
+        let has_past = self.predates_base(me);
         let old = channels.iter().filter(|&&it| has_past || !self.conversations.contains(it));
         let gap = |&channel: &ChannelId| {
             let is_private = self.scope_of(channel) != Scope::Community;
@@ -98,9 +128,9 @@ impl View {
         self.authority().is_provisional()
     }
 
-    /// See [`predates_base`].
+    /// See [`Fold::predates_base`].
     pub fn predates_base(&self) -> bool {
-        predates_base(self.authority(), self.me())
+        self.predates_base
     }
 
     /// See [`needs_whole_log`].

@@ -30,6 +30,12 @@ impl Net {
         self.relays.get(&relay)?.returned_s
     }
 
+    /// The relays that say that they were down in any of these Unix seconds.
+    pub fn away_in(&self, seconds: std::ops::RangeInclusive<u64>) -> RelaySet {
+        let overlaps = |(from, until)| from <= *seconds.end() && until >= *seconds.start();
+        self.select(|relay| relay.outages.newest_first().any(overlaps))
+    }
+
     pub(super) fn on_former_stores(&self) -> RelaySet {
         self.select(|relay| relay.returned_s.is_some()) & self.open()
     }

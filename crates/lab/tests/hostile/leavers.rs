@@ -7,6 +7,7 @@ use folkmoot_protocol::message::Body;
 
 use crate::filled_gaps::stored_causes;
 use crate::flooder::read_history;
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::old_decisions::set_steward;
 use crate::precomputed_cohorts::admit;
@@ -67,6 +68,13 @@ fn a_lone_leave_changes_the_keys_at_once() {
 #[test]
 fn it_does_so_in_a_large_community_too() {
     assert_eq!(reads_on(&mut settled(true, 1_200)), [false; 2]);
+}
+
+#[test]
+fn a_leave_soon_after_a_rotation_leaves_the_key_in_use() {
+    let mut moot = settled(true, 0);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    known_bug("leaver-reads-on", !reads_on(&mut moot)[0]);
 }
 
 #[test]

@@ -256,7 +256,7 @@ fn a_plain_member_passes_the_rotators_grant_on_too() {
 }
 
 /// Meg bans Xan and rotates. The owner's steward then reaches only the relays that missed that, and three that deny it.
-fn does_a_steward_give_xan_a_key(were_they_wiped: bool) -> bool {
+fn does_a_steward_give_xan_a_key(were_they_wiped: bool, tell_of_outages: bool) -> bool {
     let mut moot = Moot::on(8, true);
     only_run(&mut moot, &[MEG]);
     moot.discarding = LIARS.filter(|_| !were_they_wiped).collect();
@@ -269,13 +269,20 @@ fn does_a_steward_give_xan_a_key(were_they_wiped: bool) -> bool {
     copy_to_missed(&mut moot, rotation);
     LIARS.filter(|_| were_they_wiped).for_each(|relay| crate::refills::wipe(&mut moot, relay));
     stop(&mut moot, HOLDERS);
+    if !tell_of_outages {
+        moot.boast = Box::new(|_, info| info.features.outages = Default::default());
+    }
     moot.restart_with_records(OWNER);
+    moot.wait(60);
+    // Nor may a rotation that is due for another reason give it to him.
+    moot.command(OWNER, Command::Staff(crate::old_decisions::ban(moot.key(YUL))));
     moot.wait(60);
     moot.epoch() != before && moot.fold(OWNER).in_audience(moot.epoch(), moot.key(XAN))
 }
 
 #[test]
 fn a_steward_rotates_past_a_ban_only_among_liars() {
-    assert!(!does_a_steward_give_xan_a_key(true));
-    known_bug("steward-rotates-past-a-ban", !does_a_steward_give_xan_a_key(false));
+    assert!(!does_a_steward_give_xan_a_key(true, true));
+    assert!(!does_a_steward_give_xan_a_key(false, true));
+    known_bug("steward-rotates-past-a-ban", !does_a_steward_give_xan_a_key(false, false));
 }

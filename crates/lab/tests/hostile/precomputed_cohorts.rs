@@ -319,13 +319,13 @@ fn are_all_left_out(banned: &[usize]) -> bool {
 }
 
 #[test]
-fn dealt_keys_outlive_a_ban_only_in_a_wave() {
+fn a_small_deal_outlives_no_ban_that_its_steward_has() {
     assert!(are_all_left_out(&[XAN]) && are_all_left_out(&[XAN, YUL]));
-    known_bug("dealt-keys-outlive-a-ban", are_all_left_out(&[XAN, YUL, MEG]));
+    assert!(are_all_left_out(&[XAN, YUL, MEG]));
 }
 
-#[test]
-fn many_keys_that_are_slow_to_be_saved_outlive_no_lone_ban() {
+/// Xan and so many `others` are banned while the keys for 1,600 members take 6 s to be saved.
+fn after_a_slow_deal(others: usize) -> Moot {
     let mut moot = Moot::new();
     stop(&mut moot, [OWNER]);
     (0..4).for_each(|_| admit(&mut moot, 400));
@@ -340,10 +340,26 @@ fn many_keys_that_are_slow_to_be_saved_outlive_no_lone_ban() {
     });
     moot.command(OWNER, Command::Staff(StaffCommand::Rotate(Scope::Community)));
     moot.wait(6);
-    moot.ban(ANN, moot.key(XAN));
+    let (fold, cast) = (moot.fold(ANN), Vec::from_iter((OWNER..=YUL).map(|it| moot.key(it))));
+    let others = fold.members(Scope::Community).filter(|key| !cast.contains(key)).take(others);
+    others.chain([cast[XAN]]).for_each(|target| _ = moot.ban(ANN, target));
     answer_pieces(&mut moot, |p| vec![p.frame]);
     held.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, OWNER, frame));
     moot.wait(5);
+    moot
+}
+
+#[test]
+fn large_dealt_keys_outlive_a_wave() {
+    let moot = after_a_slow_deal(2);
+    let fold = moot.fold(OWNER);
+    let rotation = fold.rotation_ids(Scope::Community).nth(1).unwrap();
+    known_bug("dealt-keys-outlive-a-ban", !fold.in_audience(rotation, moot.key(XAN)));
+}
+
+#[test]
+fn many_keys_that_are_slow_to_be_saved_outlive_no_lone_ban() {
+    let moot = after_a_slow_deal(0);
     assert_eq!(moot.fold(OWNER).rotation_count(Scope::Community), 2);
     assert_relays_hold_the_keys(&moot);
     let dealt = pieces(&moot).len();

@@ -70,7 +70,7 @@ impl Community {
     }
 }
 
-/// Tells when the list of relays has changed.
+/// Tells when the list of relays has changed, or the earlier lists have come with the whole log.
 #[derive(Debug, Default)]
 pub(super) struct Moves(watch::Sender<Option<EventId>>);
 
@@ -82,7 +82,7 @@ impl Moves {
 }
 
 fn list_edit(view: &View) -> Option<EventId> {
-    view.authority().edition(Field::Relays).map(|(_, edit)| edit)
+    view.authority().edition(Field::Relays).map(|(_, edit)| edit).filter(|_| !view.is_provisional())
 }
 
 /// Asks the relays that the community has left for successions: at the start, after each move, and then now and again.

@@ -86,6 +86,10 @@ pub struct CatchUp {
     pub aside: Option<Aside>,
     /// The voucher of our checkpoint had lost the owner's trust before we were caught up.
     pub is_voucher_out: bool,
+    /// The relays have lost the past of its base.
+    pub is_base_lost: bool,
+    /// The grants that waiting events act under, and that we have looked for.
+    sought_grants: BTreeSet<EventId>,
     /// Events of the staff seem to reach behind our checkpoint's base.
     seems_spoiled: bool,
     /// They do, or have a past that may lie there. No denial settles that, so the search is over.
@@ -139,6 +143,8 @@ pub struct CatchUp {
     unjudged: BTreeSet<(MemberKey, Scope)>,
     /// Those whose rotation of a scope has a past that a majority denies, and that only they can be keeping back.
     pub withholding: BTreeMap<(MemberKey, Scope), orphans::Orphan>,
+    /// The scopes with a rotation whose past is likely to be on relays that we cannot reach. A new key could go to someone banned there.
+    pub awaited: BTreeSet<Scope>,
     complain_at: Option<Duration>,
     /// Events that only a message or a request has named, and when to look for them.
     unresolved_heads: Vec<EventId>,
@@ -174,7 +180,7 @@ impl CatchUp {
     }
 
     pub fn needs_whole_log(&self) -> bool {
-        self.is_spoiled || self.is_voucher_out
+        self.is_spoiled || self.is_voucher_out || self.is_base_lost
     }
 
     /// Set while a gap is open that has turned out to be long.
@@ -198,11 +204,11 @@ impl CatchUp {
         self.resume.forget(core);
         self.first_answers.restart(core);
         self.waited_for.clear();
-        (self.is_voucher_out, self.whole_at) = (false, None);
+        (self.is_voucher_out, self.is_base_lost, self.whole_at) = (false, false, None);
         core.net.reread_control();
     }
 
-    fn judge_footing(&mut self, fold: &Fold, ignored: &BTreeSet<MemberKey>) {
+    fn judge_footing(&mut self, core: &mut Core, fold: &Fold, ignored: &BTreeSet<MemberKey>) {
         let footing = fold.authority.footing();
         let is_given_up = self.is_spoiled || self.fruitless > 0 || !ignored.is_empty();
         self.seems_spoiled = footing == Footing::Spoiled;
@@ -212,6 +218,15 @@ impl CatchUp {
             // An event of the base's own second seems to precede it, until its parents have come.
             Footing::Spoiled => is_given_up || self.passes > HONEST_PASSES,
         };
+        for (grant, is_real) in fold.unknown_grants() {
+            self.is_spoiled |= is_real;
+            if !is_real
+                && self.sought_grants.len() < COVERED_GRANTS
+                && self.sought_grants.insert(grant)
+            {
+                self.hear_of(core, fold, grant);
+            }
+        }
     }
 
     /// For whenever the streams of control events have been set. A start with stored positions is a reconnection.
@@ -370,7 +385,7 @@ impl CatchUp {
         self.is_fed = self.is_drawn_out(core);
         self.gives_way = ends_a_term && is_online && (self.gives_way || self.is_fed);
         self.review_shortfall(core, fold);
-        self.judge_footing(fold, ignored);
+        self.judge_footing(core, fold, ignored);
         let is_on_packs = |pass: &Pass| matches!(pass.phase, Phase::Packs(_));
         self.has_had_packs |= self.pass.is_none() && fold.authority.genesis().is_some();
         let gap = self.survey(core, fold, log, ignored) || !(self.has_had_packs || self.gives_way);
@@ -438,8 +453,10 @@ impl CatchUp {
         let enough = Reach::new(0, core.net.count(), core.net.majority()).needed;
         self.unjudged.clear();
         self.withholding.clear();
+        self.awaited.clear();
         for &orphans::Held { sponsor, scope, is_alone, latest } in self.holds.of(fold) {
-            let denials = self.waited_for.get(&sponsor).map_or(0, |asked| asked.len());
+            let deniers = self.waited_for.get(&sponsor).copied().unwrap_or_default();
+            let denials = deniers.len();
             // That says nothing of a past that was shown to the signer alone. So we go on waiting if another could have
             // done that, and for whoever can end terms, since those have the most enemies.
             if denials < enough
@@ -448,7 +465,14 @@ impl CatchUp {
             {
                 self.unjudged.insert((sponsor, scope));
             }
-            if is_alone && denials >= core.net.majority() && fold.is_settled() {
+            // Relays that were down have missed an honest signer's ban too, and the others may all be liars.
+            let away = core.net.away_in(latest.at.saturating_sub(LOCKOUT_S)..=latest.at) & deniers;
+            if denials < enough
+                && !away.is_empty()
+                && (deniers - away).len() <= core.net.most_liars()
+            {
+                self.awaited.insert(scope);
+            } else if is_alone && denials >= core.net.majority() && fold.is_settled() {
                 self.withholding.insert((sponsor, scope), latest);
             }
         }

@@ -10,7 +10,7 @@ mod verify;
 use std::sync::Arc;
 use std::time::Duration;
 
-use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::authority::{Authority, Footing};
 use folkmoot_protocol::checkpoint::{self, Manifest, Offer, Warrant};
 use folkmoot_protocol::codec::{Codec, DecodeError};
 use folkmoot_protocol::ids::{CommunityId, MemberKey};
@@ -136,6 +136,12 @@ impl Claim {
             || log.succession().map(|succession| succession.id()) != warrant.succession
             || Warrant::of(log)
                 .is_some_and(|it| it.number > warrant.number && !it.names(self.voucher))
+    }
+
+    /// Whether a base whose past the relays deny may be the voucher's invention. The owner has no need of one.
+    fn may_be_made_up(&self, core: &Core) -> bool {
+        self.voucher != self.evidence.warrant.owner
+            && core.net.renewed_since(self.offer.at).len() < core.net.majority()
     }
 
     /// Whether a fold that is caught up would have the base, were that real. If the relays have lost part of the log, it would not.
@@ -269,6 +275,10 @@ impl Checkpoint {
             Stage::Provisional(mut it) => {
                 self.is_hurried |= it.needs_whole_log(core, fold, catch_up);
                 match it.verify(core, fold, self.is_hurried) {
+                    true if it.awaits_lost_past(core, fold) => {
+                        catch_up.is_base_lost = true;
+                        Stage::Provisional(it)
+                    }
                     true => it.replace(core, fold, (log, catch_up), self.is_hurried),
                     false => Stage::Provisional(it),
                 }
@@ -280,6 +290,7 @@ impl Checkpoint {
                 let readiness = catch_up.readiness(core, fold);
                 let is_named = readiness.has_heard_all()
                     && readiness.has_started()
+                    && claim.may_be_made_up(core)
                     && claim.should_have_base(&fold.authority);
                 if is_named {
                     warn!(voucher = %claim.voucher, "the base of our checkpoint is not in the log");
@@ -364,6 +375,15 @@ impl Provisional {
             self.link_search = Some(core.net.search(search, &core.io));
         }
         fold.is_settled() && self.link_search.is_some_and(|it| core.net.finished(it).is_some())
+    }
+
+    /// Whether to keep what we have shown, though the relays lack the base's past. That ends if the staff go on without it.
+    fn awaits_lost_past(&self, core: &Core, fold: &Fold) -> bool {
+        let (whole, base) = (&self.verifier.whole.fold.authority, self.claim.offer.base);
+        let is_anothers = |signer| signer != self.claim.voucher && rules::is_staff(whole, signer);
+        let is_real = !self.claim.may_be_made_up(core)
+            || fold.authority.event(base).is_some_and(|it| is_anothers(it.signer()));
+        is_real && !whole.is_placed(base) && fold.authority.footing() == Footing::Vouched
     }
 
     /// Says whether that is over.

@@ -126,6 +126,7 @@ impl Seek {
             self.fetch_parts(core, &warrant, voucher, offer).filter(|_| answer == Answer::Final)?;
             match self.open(core, &warrant, voucher, offer) {
                 Ok(it) if rules::is_staff(&it.provisional, core.key()) => break,
+                Ok(it) if follows_a_move(core, &it.provisional) => break,
                 Ok(chosen) => return Some(Sought::Chosen(Box::new(chosen))),
                 Err(error) => warn!(%voucher, "cannot begin from a checkpoint: {error}"),
             }
@@ -233,6 +234,11 @@ impl Seek {
         let manifest = self.manifests[&voucher].1.clone();
         Ok(Chosen { warrant: warrant.clone(), manifest, contents, provisional })
     }
+}
+
+fn follows_a_move(core: &Core, provisional: &Authority) -> bool {
+    let moved = crate::log::unverified::unverified_move(provisional);
+    moved.is_some_and(|at| at.saturating_add(CHECKPOINT_AFTER_A_MOVE_S) > core.io.unix_s())
 }
 
 fn newest(core: &Core, place: Place<'_>, by: Vec<MemberKey>, count: u32) -> Search {

@@ -4,6 +4,7 @@ mod honest;
 mod long_logs;
 mod lying_relays;
 mod meanwhile;
+mod stand_ins;
 mod vouchers;
 
 use std::time::Duration;
