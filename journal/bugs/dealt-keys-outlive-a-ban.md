@@ -16,3 +16,14 @@ It keeps the cohorts that are saved, and makes only those above the removed agai
 **An attempt that failed.** Without the 5 s, slow stewards dealt three times, and four tests of `batches` and `deadlines` failed, two of which hold the lockout to a minute.
 
 **Why the rest stays.** In a wave there is a new ban during every deal, so a steward who waited for a clean one would lock nobody out until the wave ended. A ban that is saved and still on its way to the steward cannot be known at all. Such accounts go in the next batch.
+
+## Later: the last deal is not waited for
+
+After two deals in vain, a deal of up to four pieces is made once more, and signed in the same turn. Its pieces go out just ahead of the rotation. So in a wave a small community's key leaves out every ban that its steward has.
+`a_small_deal_outlives_no_ban_that_its_steward_has` tests that, and `large_dealt_keys_outlive_a_wave` is expected to fail.
+
+**Cost.** One more small deal in a wave. If the steward dies with the rotation out and those pieces not, messages wait for the next rotation.
+
+**Tried and narrowed.** The last deal at first followed any small deal that had missed a ban, however slow. That locked the account out sooner, but three tests of `batches` need a slow rotation to miss one, and a slow line is where unsaved pieces are most at risk.
+
+**Not tried: the same at 40,000.** There the top piece would go to every member twice, and with no head start on its rotation. Both would show in the time from send to read.

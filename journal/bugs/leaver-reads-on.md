@@ -30,3 +30,8 @@ A member who leaves and returns can force no more than before: returns already t
 ## Later
 
 Every scope now rotates a lone leave out at once, and later ones in batches of 42 s to two minutes. See [the decision](../batching-leaves.md).
+
+`hostile::leavers::a_leave_soon_after_a_rotation_leaves_the_key_in_use` is expected to fail. Two more fixes were weighed, and neither was built:
+
+- **The bans' 38 s at every size** takes about 15 epochs in `tidewater`, whose limit is 12.
+- **Answering a leave only when its rotation is due** would list her as a member for as long as she can read, and would cover the time without a steward. She would read just as much, and `moot leave` would take up to two minutes after any rotation.

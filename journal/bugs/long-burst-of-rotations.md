@@ -33,3 +33,9 @@ and lists may bring four times their bytes. A signer whose list brings more is n
 
 **What is left.** A rotation that follows no removal known to the sender can still be hidden by its own signer (`a_long_burst_hides_no_rotation`, expected to fail). To wait then too would let any moderator stop all chat until her demotion,
 which `a_burst_that_never_ends` forbids.
+
+## A second attempt, which failed
+
+A sender waited whenever 64 KB of one rotator's oversized envelopes had reached her without being pushed, until a senior had rotated after them. A senior's steward treated that junk like a withheld past: she rotated, and demoted the signer at the third time. That closed the leak in `a_long_burst_hides_no_rotation`.
+
+It broke four other tests of `stock_tricks`. On a slow line a sync overtakes the pushes, so ten large envelopes held a member's messages for an hour when no steward was online. And on 1 Mbit/s the owner's steward no longer had a member's post saved, or her own ban out, in time. [The part that counts the junk](../trials/waiting-under-a-heap.patch) is kept.

@@ -18,3 +18,10 @@ But one made-up rotation by any moderator then held every member's messages whil
 That stall is within the three faulty relays that we allow for, and the leak takes at least five.
 
 No format tells the two apart either. A hostile moderator can run the honest program, and publish its rotation to those two relays and nothing else anywhere.
+
+## Later: outages tell the two apart
+
+Our relays say when they were down. A denial now counts for little if its relay was down in the minute before the rotation's date. If the others could all be liars, the steward makes no rotation of that scope on her schedule or to end the hold, until seven relays have denied the past or it comes.
+The test's first two cases hold, with another ban due meanwhile. The third is expected to fail: the two relays tell of no outage, as stock relays do not, or missed the ban in a partition.
+
+**Cost.** A moderator can hold messages until a senior acts by hand, if two relays are out of reach and she dates a made-up rotation into an outage of others.
