@@ -82,3 +82,19 @@ test("a new identity takes the community back from a thief", async ({ world }) =
   await expect(thief.post("Back again")).toBeHidden();
   await expect(dot.text("You were banned from this community.")).toBeVisible();
 });
+
+test("a lost key is locked out when its place is taken", async ({ world }) => {
+  const [lost] = await world.community("Ada");
+  const { address } = await lost.bot.call("trust", {});
+  const ada = await world.newcomer();
+  await ada.bot.call("start", { name: "Ada again" });
+  await ada.bot.call("join", { link: address });
+  await ada.button("Use the recovery key").click();
+  await ada.dialog.getByLabel("Recovery key").fill(world.recoveryKey);
+  await ada.text("It is only lost").click();
+  await ada.submit("Take over");
+  await expect.poll(() => lost.bot.community?.membership).toBe("kicked");
+  await ada.say("After");
+  await expect(ada.post("After")).toContainText("Saved on");
+  await expect(lost.post("After")).toBeHidden();
+});

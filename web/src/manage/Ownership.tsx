@@ -128,10 +128,16 @@ function TakeOverDialog() {
   const [cause, setCause] = useState<"stolen" | "lost">("stolen");
   const [[stolenAfter, setStolenAfter], [recoveryKey, setRecoveryKey]] = [useState(""), useState("")];
   const [offset, setOffset] = useState(0);
+  const [keepsMember, setKeepsMember] = useState(false);
   const entries = useQuery("audit", { by: owner, voidOnly: false, offset, limit: CHOICES }).data ?? [];
   const isStolen = cause === "stolen";
   const submit = async () => {
-    if (!isStolen) return ask("succeed", { recoveryKey }).then(report("You are the owner.", UNSAVED));
+    if (!isStolen) {
+      const done = await ask("succeed", { recoveryKey });
+      const isKicked = owner !== null && !keepsMember;
+      const kicked = isKicked ? await ask("kick", { members: [owner], reason: "the key was lost", now: true }) : done;
+      return report("You are the owner.", UNSAVED)(done.saved ? kicked : done);
+    }
     const theft = { recoveryKey, stolenAfter };
     openDialog(<FalloutDialog theft={theft} plan={await ask("planRecovery", theft)} />);
   };
@@ -140,7 +146,7 @@ function TakeOverDialog() {
       title="Become the owner"
       submit={isStolen ? "See what is undone" : "Take over"}
       tone={isStolen ? undefined : "danger"}
-      disabled={isStolen && !stolenAfter}
+      disabled={isStolen ? !stolenAfter : !owner}
       onSubmit={submit}
     >
       <TextField {...PAPER} autoFocus value={recoveryKey} onChange={setRecoveryKey} />
@@ -162,7 +168,12 @@ function TakeOverDialog() {
           }}
         />
       ) : (
-        <p className="help">All that it did stands, and its account stays as an ordinary member.</p>
+        <>
+          <p className="help">All that it did stands. Its account is kicked, in case someone finds the key.</p>
+          <Checkbox isSelected={keepsMember} onChange={setKeepsMember}>
+            Leave that account a member, who goes on reading
+          </Checkbox>
+        </>
       )}
     </FormDialog>
   );
