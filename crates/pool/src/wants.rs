@@ -7,9 +7,9 @@ use std::time::Duration;
 use folkmoot_feeds::limits::{MAX_BULK_FETCH, MAX_FETCH};
 use folkmoot_feeds::{Priority, ShortId};
 
-use crate::StreamId;
 use crate::arrivals::Arrivals;
 use crate::context::{Context, Timer};
+use crate::{RelayId, StreamId};
 
 #[derive(Debug, Clone)]
 pub struct Want {
@@ -296,6 +296,22 @@ impl Wants {
     pub fn begins_after_a_position(&self) -> bool {
         let first = self.asked.first().or(self.new.front()).or(self.asked_elsewhere.front());
         first.is_some_and(|want| want.offsets.start > 0 && want.offsets.end < u64::MAX)
+    }
+
+    /// To be called before [`Self::answered`]. A large answer is slow anyway, and any but an urgent one is sent last.
+    pub fn time_answer(
+        &self,
+        relay: RelayId,
+        (bytes, priority): (usize, Priority),
+        context: &mut Context,
+    ) {
+        if priority <= Priority::Control
+            && bytes <= context.config.fetch_bytes
+            && !self.asked.is_empty()
+        {
+            let waited = (context.now - self.asked_at).saturating_sub(context.round_trip);
+            context.queueing.note(relay, waited, context.now);
+        }
     }
 
     /// The fetch was answered with so many bytes. Returns how many ids the relay named and then did not serve.

@@ -14,6 +14,7 @@ mod publishing;
 mod queries;
 mod random;
 mod refills;
+mod repeats;
 mod resuming;
 mod shortage;
 mod stock;

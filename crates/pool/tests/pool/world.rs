@@ -111,6 +111,8 @@ pub struct Relay {
     pub bytes_per_second: Option<usize>,
     /// A turn on its line goes on until it has so much, if the reader has that many waiting.
     pub turn_bytes: usize,
+    /// How long a message with a whole envelope waits on its line, and holds up those behind it.
+    pub queue: Duration,
     /// What it was offered, and when.
     /// Each interval for which it has been told that an `OK` may wait.
     pub deferrals: Vec<u32>,
@@ -132,6 +134,8 @@ struct Link {
     paid: [usize; 2],
     /// The bytes that have been written since its reader's last turn.
     unread: usize,
+    /// When its last records arrive.
+    busy_until: Duration,
 }
 
 enum Packet {
@@ -161,6 +165,7 @@ impl World {
             drops: None,
             bytes_per_second: None,
             turn_bytes: 0,
+            queue: Duration::ZERO,
             deferrals: Vec::new(),
             offered: Vec::new(),
             requests: 0,
@@ -331,6 +336,7 @@ impl World {
         let until = self.now + time;
         while self.now < until {
             self.now += TICK;
+            self.packets.make_contiguous().sort_by_key(|&(at, ..)| at);
             while let Some((_, link, packet)) =
                 self.packets.pop_front_if(|(at, ..)| *at <= self.now)
             {
@@ -467,6 +473,9 @@ impl World {
             }
             let link = &mut self.links[number];
             relay.line_time = paid;
+            let is_whole = replies.iter().any(|reply| matches!(reply, Reply::Event { .. }));
+            let queue = if is_whole { relay.queue } else { Duration::ZERO };
+            link.busy_until = link.busy_until.max(self.now + ONE_WAY + queue);
             let mut message = Vec::new();
             for reply in replies.into_iter().flat_map(&mut relay.tamper) {
                 if let Reply::End { request, .. } | Reply::Refused { number: request, .. } = reply {
@@ -477,11 +486,7 @@ impl World {
             relay.credit -= message.len() as isize;
             link.unread += message.len();
             link.paid[class] = paid + message.len() * charge(priority);
-            self.packets.push_back((
-                self.now + ONE_WAY,
-                number,
-                Packet::Down(Frame::Binary(message)),
-            ));
+            self.packets.push_back((link.busy_until, number, Packet::Down(Frame::Binary(message))));
             turns.insert((link.paid[class], class, number));
         }
     }
@@ -527,6 +532,7 @@ impl World {
                         unanswered,
                         paid: [0; 2],
                         unread: 0,
+                        busy_until: Duration::ZERO,
                     });
                 }
                 Output::Disconnect(connection) => self.close(find(connection).unwrap()),
