@@ -35,6 +35,9 @@ const BACKLOG_SHOWN_BY: f64 = 1.02;
 const EASED: f64 = 0.95;
 const EASED_FOR: Duration = Duration::from_secs(10);
 
+/// A trial that is not borne out is forgotten this long after the strain. The rate has passed the best by then.
+const TRIAL_LAPSES: Duration = Duration::from_secs(7);
+
 /// The best rate counts for this much less after each review that was late at half of it, in case the link has become slower.
 const BEST_FADES: f64 = 0.99;
 
@@ -85,6 +88,8 @@ pub struct Speed {
     last_full: Option<Instant>,
     measured_until: Instant,
     strain: Strain,
+    /// The rate is only that of a trial.
+    is_on_trial: bool,
     eased_until: Instant,
     /// When a trial last failed.
     last_in_vain: Option<Instant>,
@@ -101,6 +106,7 @@ impl Speed {
             next_review: now,
             last_full: None,
             strain: Strain::new(now),
+            is_on_trial: false,
             measured_until: now,
             eased_until: now,
             last_in_vain: None,
@@ -169,17 +175,18 @@ impl Speed {
             self.strain = Strain::new(now);
         }
         let strained = self.strain.review(now);
-        if is_full || strained.is_some() {
+        let remembered = if self.is_on_trial { TRIAL_LAPSES } else { REMEMBER_FOR };
+        if is_full || self.strain.run > 0 {
             (self.last_full, self.measured_until) = (Some(now), now + MEASURE_FOR);
         }
         if let Some(delay) = least_delay.filter(|_| is_full) {
-            self.strain.run = 0;
+            (self.strain.run, self.is_on_trial) = (0, false);
             if let Some(delivered) = delivered {
                 self.slow_down(delivered, delay);
             }
         } else if let Some(delay) = strained {
             delivered.into_iter().for_each(|it| self.try_less(it, delay, held_back, now));
-        } else if self.last_full.is_some_and(|full| now > full + REMEMBER_FOR) {
+        } else if self.last_full.is_some_and(|full| now > full + remembered) {
             (self.found, self.best, self.last_full) = (None, 0.0, None);
         } else if held_back && (on_time > 0 || late == 0) && self.strain.run == 0 {
             self.speed_up(delivered.unwrap_or(0.0), now);
@@ -209,11 +216,12 @@ impl Speed {
         match (self.found, self.strain.run) {
             // It has come back with a higher rate, which bears out the trial.
             (Some(rate), 1) if rate > self.best && held_back => {
-                self.best = best;
+                (self.best, self.is_on_trial) = (best, false);
                 self.slow_down(self.best * EASED, delay);
                 self.eased_until = now + EASED_FOR;
             }
             (_, run) if run == TRIAL.0 || run > TRIAL.0 && is_limit => {
+                self.is_on_trial |= self.found.is_none();
                 self.strain.run = TRIAL.0;
                 self.best = best;
                 self.slow_down(self.best * EASED, delay);

@@ -124,7 +124,9 @@ impl Shard<'_> {
         let arrived = progress.acknowledged_bytes > probe.from;
         let packets = progress.packets.wrapping_sub(probe.before.packets);
         let packets = packets.saturating_add(probe.before.packets_in_flight);
-        let lost = progress.repeats.wrapping_sub(probe.before.repeats);
+        // One repeat may be TCP asking for an acknowledgement that the reader holds back.
+        let repeats = progress.repeats.wrapping_sub(probe.before.repeats);
+        let lost = repeats.saturating_sub((!probe.was_late).into());
         // TCP does not say how many it backs off for.
         let is_backing_off = probe.before.is_backing_off || progress.is_backing_off;
         let lost = lost.max(if is_backing_off { packets.div_ceil(2) } else { 0 });

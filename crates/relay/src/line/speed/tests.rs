@@ -121,6 +121,16 @@ fn losses_on_readers_own_links_slow_the_relay_only_for_a_short_trial() {
 }
 
 #[test]
+fn strain_that_passes_leaves_no_limit_behind() {
+    let mut link = Link { lossy: WATCHED / 4, demand: 0.1, ..Link::new() };
+    link.run(1e7, 25);
+    assert!(link.speed.found().is_some());
+    link.lossy = 0;
+    link.run(1e7, 100);
+    assert_eq!(link.speed.found(), None);
+}
+
+#[test]
 fn slow_readers_do_not_slow_the_relay_while_one_is_quick_or_they_are_few() {
     let late = Verdict::Late(Duration::from_secs(1));
     let with = |count, other, others| [vec![late; count], vec![other; others]].concat();
