@@ -280,3 +280,41 @@ impl Slice {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// Relays with feeds agree that a slice has nothing. Those without can never be seen to.
+    #[test]
+    fn a_pass_that_takes_up_below_many_spans_asks_about_all_of_them_a_few_at_a_time() {
+        let (client, count) = (crate::testing::founder(), 200);
+        for do_relays_agree in [true, false] {
+            let span = |number: u8| Span {
+                secret: Secret([number; 32]),
+                own: None,
+                other_keys: vec![crate::testing::key(0).public(); SHARED_SLICE_KEYS],
+                first_s: u64::from(number) * 100,
+                last_s: u64::from(number) * 100 + 99,
+            };
+            let places = Places { channels: vec![ChannelId([1; _])], ..Places::default() };
+            let dates = Dates { resumed_at: Some(550), is_whole: true, ..Dates::default() };
+            let mut slices = Slices::new(places, (0..count).map(span).collect(), dates);
+            let (mut until, mut asked) = (dates.resumed_at, BTreeSet::new());
+            while until.is_some() {
+                slices.turn_to(&client.fold, &client.keys, until, 30_000);
+                assert!(slices.open.len() <= 2 * MOST_NEW_SLICES, "{}", slices.open.len());
+                let in_full = slices.open.iter().filter(|slice| {
+                    slice.until(until).is_none_or(|from| from >= 550.min(slice.first_s + 99))
+                });
+                asked.extend(in_full.map(|slice| slice.addresses[0]));
+                let agreed = (0..slices.open.len()).filter(|_| do_relays_agree);
+                slices.go_on(until, &agreed.map(|number| (number, None)).collect());
+                until = slices.floor().or(slices.last_page());
+            }
+            assert_eq!(asked.len(), usize::from(count));
+        }
+    }
+}
