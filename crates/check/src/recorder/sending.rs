@@ -9,6 +9,7 @@ use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::{Body, Decrypted, EpochRef, KeyRef, Proof};
+use folkmoot_protocol::tally::ANNOUNCEMENT;
 use folkmoot_protocol::wire::{FromRelay, Payload, Received};
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
@@ -84,6 +85,8 @@ pub struct Context<'a> {
     pub stage: &'a Stage,
     pub disk: &'a Disk,
     pub heads: &'a [Short],
+    /// It went in bulk, as nothing does that has just been sealed.
+    pub is_copy: bool,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -241,6 +244,10 @@ impl Sending {
         let key = KeyRef::of(content, &address.control).ok()?;
         let open = |secret: &Secret| Decrypted::open(content, (key, secret)).ok();
         if let Entry::Vacant(unknown) = self.keys.entry(key) {
+            // A guess goes through the whole disk, on the member's own thread, and one that fails is made again each time.
+            if context.is_copy || key == ANNOUNCEMENT {
+                return None;
+            }
             let secret = disk.guesses(key.community).find_map(|community| match key.channel {
                 None => Some(community.chat_key()).filter(|secret| open(secret).is_some()),
                 Some(channel) => {
