@@ -689,6 +689,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A waiting ban held its target's posts only during the search](waiting-ban-holds-posts-too-briefly.md)
 - [After a pause, new chat overtook the chat that was held](new-chat-overtakes-held-chat.md)
 - [Beside four silent relays, a member who had dozed marked every post](dozer-marks-every-post.md)
+- [A reader who was behind on the log took honest chat for junk](lateness-passes-for-a-flood.md)
+- [After each reconnection, sends waited 2 s for a relay that could not answer](sends-wait-for-a-caught-liar.md)
 - [A saved staff action cited an event that was then discarded](saved-action-cites-a-discarded-one.md)
 - [A queued staff action was set aside for an older one](queued-action-is-settled-by-an-older-one.md)
 - [A queued staff action cited a discarded event, and never counted](queued-action-loses-its-parent.md)

@@ -7,7 +7,8 @@ use folkmoot_client::{Command, Event, Setting, StaffCommand};
 use folkmoot_feeds::Request;
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::ids::{ChannelId, Scope};
-use folkmoot_protocol::wire::Place;
+use folkmoot_protocol::message::Body;
+use folkmoot_protocol::wire::{Payload, Place};
 
 use crate::costs::{sign, strangers};
 use crate::hidden_pasts::only_run;
@@ -159,6 +160,10 @@ fn is_guarded_after_a_late_rotation(late_s: u64) -> bool {
     held.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, YUL, frame));
     moot.wait(10);
     assert_eq!(moot.shown(YUL).len(), 40);
+    is_guarded(&moot)
+}
+
+fn is_guarded(moot: &Moot) -> bool {
     moot.requests(0, YUL).any(|asked| {
         matches!(asked, Asked::Record(Request::Open { filter, .. }) if !filter.write_keys.is_empty())
     })
@@ -168,6 +173,56 @@ fn is_guarded_after_a_late_rotation(late_s: u64) -> bool {
 #[test]
 fn chat_that_overtakes_its_rotation_is_junk_only_after_some_seconds() {
     assert_eq!([1, 6].map(is_guarded_after_a_late_rotation), [false, true]);
+}
+
+/// Until the tamper function is replaced, Yul is sent no control event that `picks` picks.
+fn withhold_control(moot: &mut Moot, picks: fn(&Action) -> bool) -> Lies {
+    let control = moot.address.control.clone();
+    withhold(moot, move |passing| {
+        let payload = passing.envelope().and_then(|it| control.open(&it.content).ok());
+        passing.member == YUL
+            && match payload {
+                Some(Payload::Control(event)) => picks(event.action()),
+                Some(Payload::Pack { .. }) => true,
+                _ => false,
+            }
+    })
+}
+
+/// `author` sends 120 KB, and Yul gets the rest of the log 6 s later. Returns whether she names write keys then.
+fn is_guarded_after_lagging(mut moot: Moot, lies: &Lies, author: usize) -> bool {
+    for number in 0..40 {
+        let body = Body::text(format!("{number:03000}"));
+        moot.command(author, Command::Send { channel: moot.general(), body });
+    }
+    moot.wait(6);
+    lies.assert_told();
+    assert!(moot.shown(YUL).is_empty());
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    moot.set(OWNER, Field::Name, Setting::Text("Later".into()));
+    moot.wait(40);
+    assert_eq!(moot.shown(YUL).len(), 40);
+    is_guarded(&moot)
+}
+
+#[test]
+fn chat_under_a_rotation_that_waits_for_its_past_is_no_junk() {
+    let mut moot = Moot::on(3, true);
+    let lies = withhold_control(&mut moot, |action| matches!(action, Action::Ban { .. }));
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(1);
+    assert!(moot.fold(YUL).holds(moot.epoch()) && !moot.fold(YUL).is_placed(moot.epoch()));
+    assert!(!is_guarded_after_lagging(moot, &lies, ANN));
+}
+
+#[test]
+fn nor_is_chat_that_overtakes_its_authors_admission() {
+    let mut moot = Moot::on(3, true);
+    let invite = moot.invite();
+    let lies = withhold_control(&mut moot, |action| matches!(action, Action::Admit { .. }));
+    let newcomer = moot.arrive(&invite);
+    moot.wait(10);
+    assert!(!is_guarded_after_lagging(moot, &lies, newcomer));
 }
 
 #[test]
