@@ -87,7 +87,7 @@ impl Refills {
                 .subscriptions
                 .entry(stream)
                 .and_modify(|it| it.raise_floor(date, Floor { offset, since }));
-            reading.revision = reading.revision.saturating_add(1);
+            reading.revision += 1;
         }
     }
 }
