@@ -166,12 +166,11 @@ fn a_list_of_relays_stays_in_the_log_while_the_relays_that_stored_it_are_silent(
     let mut moot = Moot::on(5, true);
     drop(crate::moves::Move::new(&mut moot));
     let list = Setting::Text(RelayList::new(urls(0..6), None).to_text());
-    moot.members[OWNER].lag = TICK * 5;
+    withhold(&mut moot, |it| it.member == OWNER && (it.live || it.frame.is_ok()));
     moot.command(OWNER, Command::Staff(StaffCommand::Edit(vec![(Field::Relays, list)])));
     let edit = until_signed(&mut moot, OWNER, |action| matches!(action, Action::Edit { .. }));
-    stop(&mut moot, [OWNER]);
     moot.part(OWNER, 0..6);
-    moot.wake(OWNER);
+    withhold(&mut moot, |_| false);
     assert!(is_on_a_relay(&moot, edit));
     for second in 0..100 {
         if second == 40 {
