@@ -45,6 +45,9 @@ pub struct HostArgs {
     /// Do not list what the relay holds at the end, which takes 8 bytes of record for each event
     #[arg(long)]
     no_holdings: bool,
+    /// Run the relay before any member on this machine, which only root may
+    #[arg(long)]
+    go_first: bool,
 }
 
 pub async fn main(args: HostArgs) -> anyhow::Result<()> {
@@ -77,6 +80,13 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
     let mut options =
         args.kafka.map_or(vec![], |brokers| vec![format!("--kafka={brokers}"), topic]);
     options.extend(service.map(|service| format!("--push-mock={service}")));
+    if args.go_first
+        && let Err(error) = process::go_first()
+    {
+        eprintln!(
+            "relay {index} may not go first, so members will keep it from the cores: {error}"
+        );
+    }
     let relay = program.process(limits, backend, data, options).await?;
     relay.start().await?;
     if let Some(service) = service.filter(|_| !is_back) {

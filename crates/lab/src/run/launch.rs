@@ -9,7 +9,7 @@ use tokio::process::{Child, Command};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::cluster::Host;
-use super::process::{raise_open_files, subcommand};
+use super::process::{is_crowded, raise_open_files, subcommand};
 use super::program::{RelayProgram, private_address, publish, vouch_as_owner};
 use super::setting::{PlanArgs, RunArgs};
 use super::{serve, shortage};
@@ -178,11 +178,14 @@ async fn play(
         credentials["start_ms"] = run.start.into();
         println!("{credentials}");
     }
+    // Strangers are played by the relays' hosts, and take all that they can get.
+    let relays_go_first = is_crowded(plan)? && plan.scenario.strangers.is_empty();
     for (which, listen) in Host::all(&run.relays).zip(&hosted) {
         let mut host = subcommand("relay")?;
         host.args(run.to_args()).args(program.to_args());
         host.args([format!("--index={}", which.relay), format!("--process={}", which.process)]);
         host.args(args.kafka.iter().map(|brokers| format!("--kafka={brokers}")));
+        host.args(relays_go_first.then_some("--go-first"));
         host.arg(format!("--listen={listen}"));
         let name = format!("relay-{}", which.number(&run.relays));
         start(children, name.clone(), host.arg("--data").arg(folder.join(name)))?;

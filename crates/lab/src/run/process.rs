@@ -17,6 +17,8 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 
+use crate::plan::Plan;
+
 /// A relay reads its whole journal before it listens, perhaps on a busy machine.
 const STARTUP_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -52,6 +54,25 @@ pub fn subcommand(name: &str) -> io::Result<Command> {
 pub fn give_way() -> io::Result<()> {
     const NICENESS: i32 = 8;
     Ok(rustix::process::nice(NICENESS).map(drop)?)
+}
+
+/// Whether a rotation or a few returns would fill this machine if it played all members. A shortage is meant to.
+pub fn is_crowded(plan: &Plan) -> io::Result<bool> {
+    const MEMBERS_A_CORE: usize = 100;
+    let crowd = MEMBERS_A_CORE * std::thread::available_parallelism()?.get();
+    Ok(plan.scenario.shortage.is_none() && plan.running().count() >= crowd)
+}
+
+/// Has the calling thread, and all that it starts, run before any ordinary one, as if it had a machine of its own. Only root may.
+///
+/// Niceness does not do it: a thread that wakes still waits for the end of another's turn, so on a crowded machine relays
+/// waited for cores longer than they ran. See `journal/the-labs-share-of-the-peak.md`.
+pub fn go_first() -> io::Result<()> {
+    let lowest = libc::sched_param { sched_priority: 1 };
+    #[allow(unsafe_code)]
+    // SAFETY: the call only reads `lowest`.
+    let result = unsafe { libc::sched_setscheduler(0, libc::SCHED_RR, &raw const lowest) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// Keeps the calling thread to a quarter of the cores. Ten thousand members who all open a new key at once would
