@@ -75,6 +75,12 @@ pub fn go_first() -> io::Result<()> {
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
+/// Leaves the calling thread, and those that it starts, a quarter of the share of a full core that it had.
+pub fn take_a_smaller_share() -> io::Result<()> {
+    const NICENESS: i32 = 6;
+    Ok(rustix::process::nice(NICENESS).map(drop)?)
+}
+
 /// Keeps the calling thread to a quarter of the cores. Ten thousand members who all open a new key at once would
 /// otherwise hold up those who are talking, as they never could from machines of their own.
 pub fn keep_to_a_corner() -> io::Result<()> {

@@ -110,6 +110,11 @@ fn drive(worker: &Arc<Worker>, group: ThreadGroup, seats: Vec<Seat>) -> anyhow::
     if passive && worker.readers_apart {
         process::keep_to_a_corner()?;
     }
+    // Otherwise a thread of forty senders, or of hundreds who need a key, gets no more of a full machine than one returner.
+    let plays_one = matches!(group, ThreadGroup::Unshared(_) | ThreadGroup::Alone(_));
+    if plays_one && worker.readers_apart && process::is_crowded(&worker.run.plan)? {
+        process::take_a_smaller_share()?;
+    }
     let judged =
         matches!(group, ThreadGroup::Unshared(member) if !worker.run.plan.is_insider(member));
     let account = judged.then(Account::open);
