@@ -19,8 +19,9 @@ pub const PUSH_BACKLOG: usize = 1024;
 pub const MENTIONS_BACKLOG: usize = 8_192;
 pub const ENDINGS_BACKLOG: usize = 131_072;
 
-/// How often to look for what other programs have done in the home.
+/// How often to look for what commands have done in the home while any runs, and otherwise for what has been done to its files.
 pub const HOME_POLL: Duration = Duration::from_secs(1);
+pub const HOME_REST: Duration = Duration::from_secs(15);
 
 /// How long a device that is caught up must go on being a member before it lists again what another device has unlisted.
 /// A client learns of a removal within that time.

@@ -6,11 +6,11 @@ use anyhow::{Result, ensure};
 use folkmoot_client::{Command, Membership};
 use folkmoot_protocol::ids::CommunityId;
 use folkmoot_protocol::invite::{Address, Invite, LinkError};
-use folkmoot_runtime::host::sleep;
-use folkmoot_runtime::{Community, Damage, Duty, Error, Home, contain};
+use folkmoot_runtime::host::{sleep, timeout};
+use folkmoot_runtime::{Community, Damage, Duty, Error, Home, Visitors, contain};
 
 use super::Account;
-use crate::limits::HOME_POLL;
+use crate::limits::{HOME_POLL, HOME_REST};
 use crate::seat::{Followers, Seat};
 use crate::{blocking, lock};
 
@@ -45,13 +45,19 @@ impl Link {
 pub async fn watch_home(account: Weak<Account>) {
     loop {
         sleep(HOME_POLL).await;
-        let Some(account) = account.upgrade() else { return };
-        let _turn = account.turn.lock().await;
+        let (visitors, Some(account)) = (Visitors::from_now(), account.upgrade()) else { return };
+        let turn = account.turn.lock().await;
         if account.is_closed() {
             return;
         }
-        if let Err(error) = account.reread_home().await {
+        let read = account.reread_home().await.inspect_err(|error| {
             tracing::debug!("cannot see what other programs have done in the home: {error:#}");
+        });
+        let is_settled = read.is_ok() && lock(&account.unopened).is_empty();
+        drop(turn);
+        drop(account);
+        if is_settled {
+            _ = timeout(HOME_REST, visitors.any()).await;
         }
     }
 }

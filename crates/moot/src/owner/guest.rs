@@ -272,7 +272,7 @@ impl<'a> Guest<'a> {
                     (next, has_interrupted) = (Some(FromGuest::Interrupt), true);
                     continue;
                 }
-                said = timeout(host::BEAT, line.receive()) => said,
+                said = timeout(if is_own { Duration::MAX } else { host::BEAT }, line.receive()) => said,
             };
             let Ok(said) = said else {
                 silence += host::BEAT;

@@ -240,7 +240,7 @@ async fn converse(house: Arc<House>, stream: UnixStream) -> io::Result<std::conv
         }
         FromGuest::Answer(_) | FromGuest::Interrupt => return Err(hung_up()),
     };
-    let mut asking = None;
+    let (mut asking, is_own) = (None, line.process == Some(std::process::id()));
     loop {
         tokio::select! {
             biased;
@@ -257,8 +257,8 @@ async fn converse(house: Arc<House>, stream: UnixStream) -> io::Result<std::conv
                 asking = reply.or(asking);
                 line.send(&message).await?;
             }
-            // A guest that waits at a prompt reads none.
-            () = sleep(BEAT), if asking.is_none() => line.send(&FromOwner::Beat).await?,
+            // A guest that waits at a prompt reads none, and this process knows that it is alive.
+            () = sleep(BEAT), if asking.is_none() && !is_own => line.send(&FromOwner::Beat).await?,
         }
     }
 }
