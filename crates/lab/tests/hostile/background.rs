@@ -5,12 +5,13 @@ use std::time::Duration;
 use folkmoot_client::{Command, StaffCommand};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
+use folkmoot_protocol::publish::Publisher;
 
 use crate::moot::*;
 use crate::moves::stop;
 use crate::refills::{post_many, posts_on, wipe};
 use crate::tallying::tallied_ids;
-use crate::traffic::BOTH_KINDS;
+use crate::traffic::{BOTH_KINDS, general_address};
 
 /// Five relays. Only the owner, who is the steward, is online.
 fn with_a_steward_alone() -> Moot {
@@ -103,4 +104,28 @@ fn a_member_who_was_stopped_keeps_the_relays_whose_answers_she_has_yet_to_read()
         moot.wait(10);
         assert_eq!((moot.shown(YUL).contains(&"hi"), attempts(&moot)), (true, connections));
     }
+}
+
+/// The first relay has every other post, so its pages reach further back than those of the three that have all. The last was down.
+#[test]
+fn a_refill_beside_a_relay_with_holes_announces_no_late_finds() {
+    let (mut moot, posts) = (with_a_steward_alone(), 3_000);
+    let (away, key) = (moot.stop_relay(4), moot.secret_key(XAN));
+    for number in 0..posts {
+        moot.wait(u64::from(number % 100 == 0));
+        let (content, sealed, to) = moot.seal(XAN, &format!("old {number}"), moot.now().unix_ms);
+        let (control, date) = (&moot.address.control, moot.unix_s());
+        let envelope = Publisher { control, key: &key, date }.message(&content, &sealed, &to);
+        (number % 2..4).for_each(|relay| moot.publish_to(relay, &envelope.frame));
+    }
+    moot.wait(100);
+    (moot.relays[4], moot.discarding) = (away, vec![0]);
+    moot.members[OWNER].cost = Default::default();
+    moot.wait(30);
+    assert_eq!(posts_on(&mut moot, 4), posts);
+    let address = general_address(&mut moot).to_string();
+    let stored = moot.relays[1].as_ref().unwrap().events().filter(|json| json.contains(&address));
+    assert_eq!(stored.count(), posts, "the rest are announcements");
+    let sent = moot.members[OWNER].cost.bytes_out;
+    assert!(sent < (posts + posts / 2) * 700, "{sent}");
 }

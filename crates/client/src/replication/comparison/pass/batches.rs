@@ -151,8 +151,13 @@ impl Pass {
             draft.note(id, channel, event.created_at, holders);
         }
         let is_early = Some(event.created_at) <= self.found.next;
+        let late_find = channel.filter(|_| !lacking.is_empty());
+        let late_find =
+            late_find.and_then(|it| self.late_find((core, fold, keys), it, holders, &event));
+        // Most relays may only seem to lack it because their pages end sooner, and every follower would be told to read again.
+        let doubted = if late_find.is_some() { self.relays() - holders } else { lacking };
         let may_be_held = || {
-            self.listed_by_all.is_none() || !self.page.have_passed(lacking, &id, event.created_at)
+            self.listed_by_all.is_none() || !self.page.have_passed(doubted, &id, event.created_at)
         };
         // A relay that lacks what most have is a refill's concern, whose budget keeps a liar from being filled without end.
         if lacking.is_empty()
@@ -166,9 +171,7 @@ impl Pass {
             self.has_copied = true;
             self.copied_early.extend(is_early.then_some((id, event.created_at)));
             self.tallied.settle(id);
-            late_finds.extend(
-                channel.and_then(|it| self.late_find((core, fold, keys), it, holders, &event)),
-            );
+            late_finds.extend(late_find);
             for relay in lacking.iter() {
                 *job.copied.copies.entry(relay).or_default() += 1;
                 *job.copied.given.entry(relay).or_default() += event.size();

@@ -110,7 +110,7 @@ impl Pass {
         Some(self.fetch_tallied(core, fold, keys, job))
     }
 
-    /// For an envelope of `channel` that has just been copied.
+    /// For an envelope of `channel` that is to be copied.
     pub(super) fn late_find(
         &self,
         (core, fold, keys): (&Core, &Fold, &Keys),
