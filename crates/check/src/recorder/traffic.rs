@@ -50,7 +50,7 @@ pub struct Traffic {
     /// Telling chat from the rest costs a hash a frame.
     sorts: bool,
     control_address: Address,
-    /// The feeds, lists and fetches of the control log, keys and requests, by relay and number.
+    /// The feeds and lists of the control log, keys and requests, by relay and number.
     control_numbers: HashSet<(usize, u32)>,
     /// The feeds of chat, by relay and number.
     chat_feeds: HashSet<(usize, u32)>,
@@ -89,20 +89,18 @@ impl Traffic {
                     _ => self.chat_feeds.remove(&(relay, feed)),
                 };
             }
-            let (number, priority, reads_log) = match request {
-                Request::Open { feed: number, priority, filter, .. }
-                | Request::List { request: number, priority, filter, .. } => {
-                    (number, priority, filter.addresses.contains(&self.control_address))
-                }
-                Request::Fetch { request, priority, .. } => (request, priority, false),
-                _ => continue,
-            };
-            let is_for_keys_or_staff =
-                matches!(priority, Priority::Rotation | Priority::Control | Priority::Admission);
-            match is_for_keys_or_staff || reads_log {
-                true => self.control_numbers.insert((relay, number)),
-                false => self.control_numbers.remove(&(relay, number)),
-            };
+            if let Request::Open { feed: number, priority, filter, .. }
+            | Request::List { request: number, priority, filter, .. } = request
+            {
+                let is_for_keys_or_staff = matches!(
+                    priority,
+                    Priority::Rotation | Priority::Control | Priority::Admission
+                );
+                match is_for_keys_or_staff || filter.addresses.contains(&self.control_address) {
+                    true => self.control_numbers.insert((relay, number)),
+                    false => self.control_numbers.remove(&(relay, number)),
+                };
+            }
         }
     }
 
@@ -134,10 +132,8 @@ impl Traffic {
             record.clear();
             encode(&reply, &mut record);
             counted = match reply {
-                // To open a pack of the log here as well would add to the time of a return.
-                Reply::Event { number, envelope } => {
-                    counted = !self.control_numbers.contains(&(relay, number))
-                        && self.count_envelope(now, stage, &envelope.content, record.len());
+                Reply::Event { envelope, .. } => {
+                    counted = self.count_envelope(now, stage, &envelope.content, record.len());
                     continue;
                 }
                 Reply::Ids { number, .. } => !self.control_numbers.contains(&(relay, number)),
