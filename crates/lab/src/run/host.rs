@@ -80,13 +80,9 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
     let mut options =
         args.kafka.map_or(vec![], |brokers| vec![format!("--kafka={brokers}"), topic]);
     options.extend(service.map(|service| format!("--push-mock={service}")));
-    if args.go_first
-        && let Err(error) = process::go_first()
-    {
-        eprintln!(
-            "relay {index} may not go first, so members will keep it from the cores: {error}"
-        );
-    }
+    let refused =
+        |error: &_| eprintln!("relay {index} may not go first, and will wait for cores: {error}");
+    let is_real_time = args.go_first && process::go_first().inspect_err(refused).is_ok();
     let relay = program.process(limits, backend, data, options).await?;
     relay.start().await?;
     if let Some(service) = service.filter(|_| !is_back) {
@@ -120,7 +116,11 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
         (relay.pid().is_some(), format!("relay-{}", host.number(&run.args.relays)));
     let usage = Usage {
         peak_memory_mb: relay.pid().map_or(0.0, peak_memory_mb),
-        ..Usage::of_this_process(Role::Relay { index, fronts_cpu_s, back_at_s }, cpu_s, not_run)
+        ..Usage::of_this_process(
+            Role::Relay { index, fronts_cpu_s, back_at_s, is_real_time },
+            cpu_s,
+            not_run,
+        )
     };
     drop(fronts);
     relay.kill().await;

@@ -257,6 +257,10 @@ impl Usages {
         [sum(&self.workers), sum(&self.relays), self.values(fronts).sum()]
     }
 
+    fn are_relays_real_time(&self) -> bool {
+        self.all().any(|usage| matches!(usage.role, Role::Relay { is_real_time: true, .. }))
+    }
+
     fn turns(&self) -> Turns {
         let mut all = Turns::default();
         for usage in self.workers.values() {
@@ -276,6 +280,7 @@ impl Usages {
             "workers": { "count": self.workers.len(), "cpu_s": workers, "memory_max_mb": memory(&self.workers) },
             "relays": { "count": self.relays.len(), "cpu_s": relays, "memory_max_mb": memory(&self.relays) },
             "fronts": { "cpu_s": fronts },
+            "relays_at_real_time_priority": self.are_relays_real_time(),
             "members_late_at_start": self.late(),
         })
     }
@@ -313,8 +318,9 @@ impl Usages {
     fn summary(&self, plan: &Plan) -> String {
         let [workers, relays, fronts] =
             self.cpu_s().map(|cpu_s| cpu_s / plan.scenario.duration_s + 0.0);
+        let priority = if self.are_relays_real_time() { " (at real-time priority)" } else { "" };
         format!(
-            "{}Cores busy under load: members {workers:.2}, relays {relays:.2}, lying fronts {fronts:.2}",
+            "{}Cores busy under load: members {workers:.2}, relays {relays:.2}{priority}, lying fronts {fronts:.2}",
             self.turns()
         )
     }

@@ -59,7 +59,9 @@ pub fn give_way() -> io::Result<()> {
 /// Whether a rotation or a few returns would fill this machine if it played all members. A shortage is meant to.
 pub fn is_crowded(plan: &Plan) -> io::Result<bool> {
     const MEMBERS_A_CORE: usize = 100;
-    let crowd = MEMBERS_A_CORE * std::thread::available_parallelism()?.get();
+    // More than any test plays, on however few cores.
+    const LEAST_CROWD: usize = 1000;
+    let crowd = LEAST_CROWD.max(MEMBERS_A_CORE * std::thread::available_parallelism()?.get());
     Ok(plan.scenario.shortage.is_none() && plan.running().count() >= crowd)
 }
 

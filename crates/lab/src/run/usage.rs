@@ -39,6 +39,8 @@ pub enum Role {
         fronts_cpu_s: f64,
         /// When it listened again, if its host was started in the middle of the run. CPU is counted from then.
         back_at_s: Option<f64>,
+        /// It ran before any member on its machine.
+        is_real_time: bool,
     },
 }
 
