@@ -731,6 +731,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## Tests and checks
 
+- [The checker passed a page with holes](checker-passes-pages-with-holes.md)
 - [Some tests failed only now and then](unsteady-tests.md)
 - [A relay that had left the list was expected to get a listing](relay-never-gets-a-listing.md)
 
