@@ -9,7 +9,9 @@ pub fn added(old: &Filter, new: &Filter) -> Vec<Filter> {
     let until = |filter: &Filter| filter.until.unwrap_or(u64::MAX);
     let lifted_authors = new.authors.is_empty() && !old.authors.is_empty();
     let lifted_keys = new.write_keys.is_empty() && !old.write_keys.is_empty();
-    if lifted_authors || lifted_keys || new.since < old.since || until(new) > until(old) {
+    if std::ptr::eq(old, new) {
+        return Vec::new();
+    } else if lifted_authors || lifted_keys || new.since < old.since || until(new) > until(old) {
         return vec![new.clone()];
     }
     let mut parts = Vec::new();
