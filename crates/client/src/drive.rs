@@ -34,11 +34,6 @@ impl Command {
         }
     }
 
-    /// Whether it shows that the member is taking part in chat.
-    pub(crate) fn is_the_members_own(&self) -> bool {
-        matches!(self, Self::Send { .. } | Self::Amend { .. } | Self::Typing | Self::Follow { .. })
-    }
-
     /// Whether a fold that began from a checkpoint is not enough for it. Only those that are named here do without.
     pub(crate) fn takes_whole_log(&self, fold: &Fold, me: MemberKey) -> bool {
         let authority = &fold.authority;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use folkmoot_protocol::ids::Scope;
 
+use crate::Command;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::fold::Fold;
@@ -22,8 +23,9 @@ pub struct Doze {
     busy_since: Option<Duration>,
     /// When the last message came, and how many have come close together.
     talk: (Duration, u32),
-    /// When the member last did something, or there was last talk.
-    stirred: Duration,
+    /// When the member last wrote something or there was last talk, and when she last opened a channel.
+    stirred: Option<Duration>,
+    followed: Duration,
     /// When it last ended. The relays may still be holding a ban from before.
     pub woke: Option<Duration>,
 }
@@ -46,8 +48,20 @@ impl Doze {
     }
 
     /// The same.
-    pub fn stir(&mut self, now: Duration) -> bool {
-        self.stirred = now;
+    pub fn note_command(&mut self, command: &Command, now: Duration) -> bool {
+        match command {
+            Command::Send { .. } | Command::Amend { .. } | Command::Typing => self.stir(now),
+            // In a crowd she starts dozing, or every start would open her feeds twice.
+            Command::Follow { .. } => {
+                self.followed = now;
+                !self.is_in_a_crowd && self.end(now)
+            }
+            _ => false,
+        }
+    }
+
+    fn stir(&mut self, now: Duration) -> bool {
+        self.stirred = Some(now);
         self.end(now)
     }
 
@@ -60,7 +74,8 @@ impl Doze {
         let (now, spread) = (core.io.now, DOZE_SPREAD * u32::from(core.key().0[0]) / 256);
         self.is_in_a_crowd = fold.authority.member_count(Scope::Community) >= DOZE_CROWD;
         if may_doze && self.is_in_a_crowd {
-            self.is_dozing |= core.io.due(self.stirred + DOZE_AFTER_IN_A_CROWD + spread);
+            let is_quiet = |stirred| core.io.due(stirred + DOZE_AFTER_IN_A_CROWD + spread);
+            self.is_dozing |= self.stirred.is_none_or(is_quiet);
             return;
         }
         let ends = core.net.log_last_busy().map(|at| at + BUSY_LOG_SPAN + spread);
@@ -69,8 +84,8 @@ impl Doze {
             self.end(now);
             return;
         };
-        self.is_dozing =
-            *self.busy_since.get_or_insert(now) + spread <= now && self.stirred + DOZE_AFTER <= now;
+        self.is_dozing = *self.busy_since.get_or_insert(now) + spread <= now
+            && self.stirred.unwrap_or_default().max(self.followed) + DOZE_AFTER <= now;
         if self.is_dozing {
             core.io.wake_at(ends);
         }

@@ -57,8 +57,9 @@ impl Idle {
             released = std::mem::take(&mut self.covered);
             unanswered = core.awaits_answers(at).then_some(at);
         }
-        if !self.waiting.is_empty() && self.synced.is_none_or(|at| core.io.due(at + IDLE_SYNC_GAP))
-        {
+        // One who has just woken needs only one more.
+        let is_time = |at| Some(at) < self.doze.woke || core.io.due(at + IDLE_SYNC_GAP);
+        if !self.waiting.is_empty() && self.synced.is_none_or(is_time) {
             (self.covered, self.synced) = (std::mem::take(&mut self.waiting), Some(core.io.now));
             core.net.sync(&core.io);
             core.io.wake_at(core.io.now + SLOWER_RELAYS_WAIT);

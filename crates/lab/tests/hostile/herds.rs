@@ -258,7 +258,7 @@ fn a_return_after_a_wave_and_a_rotation() {
     crowd.moot.command(YUL, follow);
     crowd
         .play("a return, and its first minute", 60, Log::Calm)
-        .assert_within([225, 420, 90_000, 26]);
+        .assert_within([190, 385, 88_000, 26]);
     crowd.assert_caught_up();
 }
 
@@ -272,6 +272,18 @@ fn an_announcement_of_three_posts_opens_no_feed_and_talk_does() {
         spent.opens > 0
     });
     assert_eq!(opens, [false, false, false, true]);
+}
+
+#[test]
+fn the_talk_that_wakes_her_waits_for_two_round_trips() {
+    let mut crowd = Crowd::new(Part::Passive);
+    let moot = &mut crowd.moot;
+    for number in 0..6 {
+        moot.post(OWNER, &format!("number {number}"), moot.now().unix_ms);
+        moot.tick();
+    }
+    (0..2).for_each(|_| moot.tick());
+    assert_eq!(moot.shown(YUL).len(), 6);
 }
 
 /// Three liars and a relay that hangs leave no quorum to answer her sync. A member who is awake asks for none, and shows the posts.
