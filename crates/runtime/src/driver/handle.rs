@@ -1,9 +1,9 @@
 //! Reaching a running client from other tasks.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use folkmoot_client::{Accepted, Client, Command, Now, Refusal};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::limits::MAX_QUEUED_CALLS;
 
@@ -22,8 +22,22 @@ pub(super) enum Call {
 #[derive(Debug, Clone)]
 pub struct Handle {
     calls: mpsc::UnboundedSender<Call>,
-    /// Each call that waits for the driver holds a permit.
+    /// Each queued call whose caller has given up holds a permit. The others must not, since waiting for one loses their order.
     room: Arc<Semaphore>,
+}
+
+/// When it goes, it leaves a permit with its call, which keeps that for as long as it is queued.
+struct Caller<'a> {
+    room: &'a Arc<Semaphore>,
+    permit: Arc<OnceLock<OwnedSemaphorePermit>>,
+}
+
+impl Drop for Caller<'_> {
+    fn drop(&mut self) {
+        if let Ok(permit) = self.room.clone().try_acquire_owned() {
+            self.permit.get_or_init(|| permit);
+        }
+    }
 }
 
 impl Handle {
@@ -44,11 +58,11 @@ impl Handle {
         work: impl FnOnce(&mut Client, Now) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
         let (reply, answer) = oneshot::channel();
-        // Waiting for a permit can yield though there is one, and so let a later call pass.
-        let permit = match self.room.clone().try_acquire_owned() {
-            Ok(permit) => permit,
-            Err(_) => self.room.clone().acquire_owned().await.map_err(|_| Stopped)?,
-        };
+        if self.room.available_permits() == 0 {
+            drop(self.room.acquire().await.map_err(|_| Stopped)?);
+        }
+        let caller = Caller { room: &self.room, permit: Arc::default() };
+        let permit = caller.permit.clone();
         self.post(move |client, now| _ = (reply.send(work(client, now)), permit))?;
         answer.await.map_err(|_| Stopped)
     }
@@ -79,4 +93,15 @@ fn calls_that_were_given_up_do_not_pile_up_before_a_stalled_driver() {
     assert_eq!(queue.len(), MAX_QUEUED_CALLS);
     drop(queue);
     assert_eq!(handle.call(|_, _| ()).now_or_never(), Some(Err(Stopped)));
+}
+
+#[test]
+fn any_number_of_awaited_calls_are_queued_as_they_are_made() {
+    use futures_util::FutureExt;
+    let (calls, queue) = mpsc::unbounded_channel();
+    let handle = Handle::new(calls);
+    let call = |_| Box::pin(handle.call(|_, _| ()));
+    let mut awaited = Vec::from_iter((0..3 * MAX_QUEUED_CALLS).map(call));
+    awaited.iter_mut().for_each(|call| assert!(call.now_or_never().is_none()));
+    assert_eq!(queue.len(), awaited.len());
 }
