@@ -163,6 +163,27 @@ test("several communities and a passphrase outlast a reload, and a removed commu
   await expect(bede.page.locator(".rail").getByRole("link")).toHaveCount(2);
 });
 
+test("a first passphrase is set on a home of seven communities", async ({ site }) => {
+  const links = (await Promise.all(Array.from({ length: 7 }, () => site.community()))).map(([, link]) => link);
+  const [bede, secret] = [await site.visitor(links[0]), "ebb and flow and ebb"];
+  await bede.join("Bede");
+  for (const link of links.slice(1)) {
+    await bede.page.goto(link);
+    await bede.button("Join").press("Enter");
+    await expect(bede.box).toBeVisible();
+  }
+  await bede.button("Your settings").click();
+  await bede.button("Set a passphrase").click();
+  await bede.page.getByLabel("Passphrase", { exact: true }).fill(secret);
+  await bede.page.getByLabel("Passphrase again").fill(secret);
+  await bede.submit("Set passphrase");
+
+  await bede.page.reload();
+  await bede.page.getByLabel("Passphrase").fill(secret);
+  await bede.button("Unlock").click();
+  await expect(bede.page.locator(".rail").getByRole("link")).toHaveCount(7);
+});
+
 test("a backup unlocks a browser whose passphrase is forgotten, and another's backup does not", async ({ site }) => {
   const [, link] = await site.community();
   const [bede, cuthbert, secret] = [await site.visitor(link), await site.visitor(link), "ebb and flow and ebb"];

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::CommunityId;
 
-use super::files::{exists, make_room, read_file, remove_file, write_file};
+use super::files::{exists, read_file, remove_file, write_file};
 use super::{Archive, Notes, StateDatabase};
 use crate::{Damage, Error, Result};
 
@@ -54,10 +54,7 @@ pub(crate) async fn encrypt_home(
         let state = (StateDatabase::location(&folder, &key), Damage::State as fn(_) -> _);
         for (location, damage) in [state, (Archive::location(&folder, &key), Damage::Archive)] {
             if exists(&location.path) {
-                let made = match make_room().await {
-                    Ok(()) => location.make_fit().await,
-                    full => full,
-                };
+                let made = location.make_fit().await;
                 outcome =
                     outcome.and(match made.map_err(Error::or_damaged(|| damage(location.path))) {
                         Err(Error::Damaged(damage)) => vacate(id, &damage),
