@@ -1,12 +1,15 @@
 //! A fetch has time for as long as it makes progress, and a new try does not begin again.
 
-use folkmoot_client::{Command, Event, Outcome};
-use folkmoot_protocol::ids::MessageId;
+use std::time::Duration;
+
+use folkmoot_client::{Command, Event, Outcome, StaffCommand};
+use folkmoot_protocol::ids::{MessageId, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::Tag;
 
 use crate::moot::*;
 use crate::traffic::{BOTH_KINDS, junk, lists, withhold};
+use crate::whole_pages::is_doubted;
 
 const REPLIES: usize = 400;
 
@@ -102,4 +105,22 @@ fn a_second_try_at_a_page_shares_the_first() {
     moot.wait(60);
     let each = moot.members[YUL].received_bytes / REPLIES;
     assert!((1_250..2_500).contains(&each), "{each} bytes for each");
+}
+
+#[test]
+fn a_page_outlasts_a_run_of_rotations_that_move_its_channel() {
+    let mut moot = Moot::on(3, true);
+    moot.post(XAN, "before", moot.now().unix_ms);
+    moot.restart(YUL);
+    moot.wait(5);
+    moot.members[YUL].lag = Duration::from_millis(200);
+    moot.members[YUL].events.clear();
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    for _ in 0..60 {
+        moot.command(OWNER, Command::Staff(StaffCommand::Rotate(Scope::Community)));
+        (0..5).for_each(|_| moot.tick());
+    }
+    moot.wait(10);
+    assert!(moot.members[YUL].events.iter().any(|it| matches!(it, Event::Finished { .. })));
+    assert!(moot.shown(YUL).contains(&"before") && !is_doubted(&moot));
 }
