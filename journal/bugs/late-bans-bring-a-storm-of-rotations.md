@@ -15,3 +15,14 @@ Once the ban is signed, only public channels wait. A private channel has its own
 **Tests.** `hostile::late_bans`. `hostile::waited_work` still shows that the target reads nothing.
 
 **Cost.** In a wave, her public posts wait for the batch, which is up to 38 s. A lone ban has its rotation at once, as before.
+
+In a wave of 165 bans, in which three of six moderators heard nothing from three of five relays for 12 s, with 24 members online and one run each:
+
+| | Before | After |
+| --- | --- | --- |
+| Rotations that broke `bans_batch` | 3 of 5 | 0 of 2 |
+| Silence, p99 | 11 s | 5 s |
+| Send to read, p99 | 16 s | 33 s |
+| Pairs of a post and a follower that were never timed | 0 | 5 of 1,256, with `delivery` kept |
+
+Those three moderators wrote much of that chat. A run that ends under 38 s after such a ban can end with their posts still waiting.
