@@ -86,6 +86,22 @@ Either saves about 30% of a join, and the second adds nothing. Batches are for b
 
 Those are profiles of two kinds of processor, so some of the gain is the processor's. The comb was not switched off on one machine at that size.
 
+### Switched off on one machine
+
+Later we played one build with and without the comb, at once, on the same four cores of a busy EPYC with IFMA. It had 300 connected and 200 messages a second, with three liars and one rotation. These are samples of one profile of 26 s, at 499 a second.
+
+| | Without: signatures, of all | With | The comb saves |
+| --- | --- | --- | --- |
+| Readers who run the app, with their archives | 3,343 of 14,018 | 1,332 of 13,145 | 14% |
+| Relays' shards and writers | 1,108 of 6,007 | 527 of 5,655 | 10% |
+| Passive members who run the app | 51 of 1,089 | 35 of 1,046 | 1% |
+
+The totals differ by only 6%, since other work took longer in the second run. In three such pairs all members took 2, 8 and 5% less with the comb, and the relays 6, 9 and 2%.
+A reader's share grows with her rate. At 400 messages a second signatures were 13% of her with the comb, so by the ratio above it saves 17%, and Tidewater's readers take 600.
+A relay saves 30 µs an event, which at the peak would be 0.7 of about 6.7 cores.
+
+**So the comb stays, for a busy reader's sake. For a relay it is just at the tenth.** The whole peak was not played without it, and the batches were not measured again.
+
 ## An independent review of the comb
 
 A model that wrote none of it worked through `feeds/src/verify` by reading, and found no input on which it differs from libsecp256k1. That is no audit.

@@ -18,6 +18,8 @@ No original is left out, on any relay. The date is also no later than a minute b
 | Move every feed's `since` on a timer | Eight `OPEN`s for each member, for something rare |
 | Remember more ids | Any number is too few for someone who has followed for a day |
 
+With the fix, the wiped relay sent 7, 7 and 1 MB/s in the three tens of seconds after the last message, where it had sent 5, 18 and 22 and was not done. That is one run each. At that rate ids are forgotten after 40 s, so some copies still came.
+
 **Test.** `refills::*` in `crates/pool/tests/pool`. A refill of 6,000 forgotten messages cost 2.6 MB, and now under a tenth of that.
 
 **Cost.** One `OPEN` and one list on the refilled relay. Copies of the last minute or two are still announced. Nothing is spared if the relays tell no time, or for chat since a listed relay was last in reach.
