@@ -206,6 +206,7 @@ impl Visit {
         // Anything at a marker's address would make an emptied relay pass for a witness.
         !self.is_given_up
             && !self.settled.contains(&event)
+            && !fold.unpublished.contains(&event)
             && ![core.address.community.genesis(), refill::marker(core, fold)].contains(&event)
     }
 

@@ -24,7 +24,6 @@ use tracing::warn;
 pub use self::delayed::former_staff_among;
 pub use self::pen::{Pen, Signed};
 pub use self::reread::{EndingPermit, Reread};
-use crate::Refusal;
 use crate::core::Core;
 use crate::keys::Keys;
 use crate::limits::*;
@@ -34,6 +33,7 @@ use crate::log::{Log, gate, newcomers};
 use crate::net::batching::is_throttled;
 use crate::record::Key;
 use crate::wake::{Change, Part};
+use crate::{Connection, Refusal};
 
 #[derive(Debug)]
 struct Unsaved {
@@ -44,7 +44,8 @@ struct Unsaved {
     taken_on: Duration,
     /// When it was signed, or last found not to be [overtaken](delayed), if that was in this run.
     checked: Option<Duration>,
-    /// A relay has acknowledged it in this run.
+    /// It has had an envelope in this run, and a relay has acknowledged one.
+    was_offered: bool,
     was_taken: bool,
     is_suspended: bool,
     /// We took it on without all of its past, and have yet to review it. Its parent may have been discarded.
@@ -55,7 +56,16 @@ impl Unsaved {
     fn new(fold: &Fold, event: Arc<ControlEvent>, now: Duration) -> Self {
         let is_orphan = !fold.authority.is_placed(event.id());
         let (taken_on, checked, was_taken, is_suspended) = (now, Some(now), false, false);
-        Self { event, sent: None, taken_on, checked, was_taken, is_suspended, is_orphan }
+        Self {
+            event,
+            sent: None,
+            taken_on,
+            checked,
+            was_offered: false,
+            was_taken,
+            is_suspended,
+            is_orphan,
+        }
     }
 }
 
@@ -70,6 +80,8 @@ pub struct Signer {
     /// Signs the envelopes of an unsaved succession, since clients do not yet listen to the heir.
     pub recovery_key: Option<SecretKey>,
     latest: LatestSecond,
+    /// Those that we had when an event was last unsaved.
+    connections: Vec<Connection>,
     /// Something was delayed at our last turn, so its review has been asked for.
     was_delayed: bool,
     /// Since when that has waited only for what former staff have published.
@@ -259,6 +271,7 @@ impl Signer {
                 }
                 None if index < going => {
                     self.latest.count(core.io.unix_s());
+                    unsaved.was_offered = true;
                     unsaved.sent = Some((
                         publish(core, fold, &unsaved.event, priority, self.recovery_key.as_ref()),
                         core.io.now,
@@ -271,10 +284,15 @@ impl Signer {
 
     fn withdraw_stale(&mut self, core: &mut Core, fold: &mut Fold, is_offline: bool) {
         let mut follows_a_decision = false;
-        for Unsaved { event, sent, .. } in &mut self.unsaved {
-            // The pool would send it as soon as it reconnects, and what follows it too.
-            let is_unsent = is_offline && fold.unpublished.contains(&event.id());
-            follows_a_decision |= is_unsent && delayed::is_decision(event.action());
+        let before = std::mem::replace(&mut self.connections, core.net.connections().collect());
+        let has_reconnected = self.connections.iter().any(|it| !before.contains(it));
+        for Unsaved { event, sent, checked, .. } in &mut self.unsaved {
+            // The pool would send it on any new connection, and what follows it too.
+            let is_unsent = fold.unpublished.contains(&event.id());
+            let is_old = checked.is_none_or(|checked| checked + WATCHED <= core.io.now);
+            follows_a_decision |= is_unsent
+                && delayed::is_decision(event.action())
+                && (is_offline || has_reconnected && is_old);
             if let Some((envelope, _)) =
                 sent.take_if(|sent| is_unsent && follows_a_decision || needs_replacing(core, *sent))
             {
@@ -291,7 +309,7 @@ impl Signer {
     fn first_to_wait(&self, core: &mut Core, fold: &Fold) -> usize {
         let is_decision = |each: &Unsaved| delayed::is_decision(each.event.action());
         let is_unanswered = |each: &&Unsaved| {
-            each.sent.is_some() && is_decision(each) && fold.unpublished.contains(&each.event.id())
+            each.was_offered && is_decision(each) && fold.unpublished.contains(&each.event.id())
         };
         let mut new = self.unsaved.iter().enumerate().filter(|(_, each)| {
             each.sent.is_none() && !each.is_suspended && fold.unpublished.contains(&each.event.id())

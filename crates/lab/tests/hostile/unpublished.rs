@@ -66,6 +66,21 @@ fn an_overtaken_ban_stays_on_a_laptop_that_wakes() {
     }
 }
 
+#[test]
+fn nor_does_it_go_out_on_one_new_connection() {
+    let mut moot = audited(5, true);
+    let xan = moot.key(XAN);
+    (moot.swallowing, moot.swallowing_at) = ((0..5).collect(), Some(Place::Removals));
+    moot.command(ANN, Command::Staff(ban(xan)));
+    let signed = until_signed(&mut moot, ANN, Action::is_removal);
+    moot.order(OWNER, grant(xan, Rank::MODERATOR));
+    moot.wait(10);
+    moot.swallowing.clear();
+    moot.reconnect(ANN, 0);
+    moot.wait(20);
+    assert!(!is_on_a_relay(&moot, signed));
+}
+
 /// The relays take all that Ann sends but her ban, as they may under a rate limit.
 #[test]
 fn a_rotation_carries_no_overtaken_ban() {
@@ -78,7 +93,8 @@ fn a_rotation_carries_no_overtaken_ban() {
         moot.command(ANN, Command::Staff(ban(xan)));
         let signed = until_signed(&mut moot, ANN, Action::is_removal);
         let rotation = until_signed(&mut moot, ANN, is_rotation);
-        moot.wait(5);
+        // After a minute the ban gets a new envelope.
+        moot.wait(if restarts { 5 } else { 70 });
         stop(&mut moot, [ANN]);
         moot.swallowing.clear();
         assert!(!is_on_a_relay(&moot, rotation), "it would hold everyone's sends");

@@ -16,6 +16,8 @@ pub struct Repeats {
     placed: usize,
     /// The Unix second from which packs are asked for.
     pub(super) since: u64,
+    /// The date of a copy that has ended.
+    ended: Option<u64>,
 }
 
 impl Repeats {
@@ -23,7 +25,9 @@ impl Repeats {
         if let Some(pack @ (DecodedPayload::Pack { .. } | DecodedPayload::Checked { .. })) = payload
         {
             self.packed += pack.ids().count();
-            self.newest = self.newest.max(envelope.created_at);
+            if self.ended.is_none_or(|ended| envelope.created_at < ended) {
+                self.newest = self.newest.max(envelope.created_at);
+            }
         }
     }
 
@@ -32,11 +36,15 @@ impl Repeats {
         Self { placed: fold.authority.events().len(), ..Self::default() }
     }
 
+    pub(super) fn end_copy(&mut self, fold: &Fold) {
+        *self = Self { ended: Some(self.since), ..Self::begin(fold) };
+    }
+
     /// For the stretch after one that has been folded.
     pub(super) fn go_on(&mut self, fold: &Fold) {
         let new = fold.authority.events().len().saturating_sub(self.placed);
         let is_repeated = self.since == 0 && self.packed > new + new / 2;
-        *self =
-            Self { since: if is_repeated { self.newest } else { self.since }, ..Self::begin(fold) };
+        let since = if is_repeated { self.newest } else { self.since };
+        *self = Self { since, ended: self.ended, ..Self::begin(fold) };
     }
 }

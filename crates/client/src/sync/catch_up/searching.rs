@@ -154,7 +154,7 @@ impl CatchUp {
             Phase::Packs(_) if goes_on => self.climb_on(core, fold, log, from.0, kept),
             // The newest copy may have ended here.
             Phase::Packs(_) if self.repeats.since > 0 => {
-                self.repeats = Repeats::begin(fold);
+                self.repeats.end_copy(fold);
                 let phase = Phase::Packs(self.pack_buckets(FIRST_PACK_BUCKETS));
                 self.begin(core, fold, log, phase, (from.0, fold.authority.frontier()))
             }
