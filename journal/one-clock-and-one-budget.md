@@ -31,6 +31,8 @@ It does not see starvation that makes no timer late. A handshake takes several t
 
 **Not bounded.** A move counts the log's events twice, each time in one turn (`moving/survey.rs`), and `undo` walks it. A query whose connection ends still lists again from the top, since the next connection may be to another store.
 
+On three stock relays, a new device downloaded 18.6 MB for 3.5 MB of packs, and 24 MB more about 8 s later. We guess that the second is her first comparison of the log, since such relays list nothing without sending it. It is not traced.
+
 ## What was measured
 
 Neither change has been timed alone on real processes. Compilers kept the machine's load between 40 and 180, and took a different part of our four cores in each run.

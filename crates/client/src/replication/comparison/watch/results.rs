@@ -184,8 +184,6 @@ impl Watch {
             }
             Reason::Skim => {}
             Reason::SpotCheck => {
-                let share = bytes / targets.len().max(1);
-                targets.iter().for_each(|relay| self.settle(core, reason, relay, share, true));
                 let lacked_much = copied.copies.iter().filter(|&(relay, &copies)| {
                     SPOT_CHECK_SHARE * copies
                         > copied.listed.get(relay).copied().unwrap_or_default()
