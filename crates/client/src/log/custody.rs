@@ -104,8 +104,10 @@ pub fn of_channel(
     };
     let mut evidence = evidence_after(core, fold, fold.scope_of(channel), answered, &was_seen);
     let first_key = first_epochs.iter().filter_map(|&it| Some(authority.event(it)?.at())).min();
-    evidence.since = (evidence.since.max(rules::first_second(authority, channel)))
-        .max(first_key.unwrap_or(0).saturating_sub(RESUME_SLACK_S));
+    let keyed = first_key.unwrap_or(0).saturating_sub(RESUME_SLACK_S);
+    // A signer's date that has yet to come does not show that nothing was said before it.
+    let begun = [rules::first_second(authority, channel), keyed].into_iter();
+    evidence.since = begun.filter(|&it| it <= core.io.unix_s()).fold(evidence.since, u64::max);
     if let Some(entry) = fold.conversations.get(channel) {
         // No move copies a conversation, and no refill but that of a device which keeps it.
         let relays = evidence.lists.iter_mut().flat_map(|list| &mut list.relays);

@@ -4,17 +4,19 @@
 use std::collections::BTreeSet;
 use std::hint::black_box;
 
-use folkmoot_client::{Command, Folder, InviteTerms, Outcome, StaffCommand};
+use folkmoot_client::{
+    Cause, Command, Event, Folder, GapChange, InviteTerms, Outcome, StaffCommand,
+};
 use folkmoot_protocol::checkpoint::Warrant;
-use folkmoot_protocol::control::Action;
+use folkmoot_protocol::control::{Action, Draft};
 use folkmoot_protocol::direct::Pair;
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_session::{audit, status};
 use rand::Rng;
 use rayon::prelude::*;
 
-use super::insider::{FORGERIES, Insider, LAX};
+use super::insider::{self, FORGERIES, Insider, LAX};
 use crate::moot::*;
 
 const SEEDS: u64 = 48;
@@ -152,4 +154,32 @@ fn extreme_numbers_that_are_well_signed_stop_no_client() {
     assert_eq!(Vec::from_iter(runs.iter().filter_map(|run| run.clone().err())), [0; 0]);
     let signed = BTreeSet::from_iter(runs.into_iter().flatten().flatten());
     assert_eq!(signed.len(), 14, "some kind was never signed: {signed:?}");
+}
+
+#[test]
+fn a_channel_that_is_dated_in_the_future_does_not_pass_for_whole_once_its_posts_are_lost() {
+    for ahead_s in [0, 86_400, u64::MAX] {
+        let mut moot = Moot::on(3, true);
+        let channel = ChannelId::random(false, &mut moot.rng);
+        let at = moot.unix_s().saturating_add(ahead_s);
+        let naming = insider::naming(&mut moot, channel).unwrap();
+        let draft = moot.draft(ANN, Action::Edit { edits: vec![naming] });
+        moot.forge(ANN, Draft { at, ..draft });
+        moot.wait(2);
+        moot.command(XAN, Command::Send { channel, body: Body::text("lost") });
+        moot.wait(5);
+        crate::moves::stop(&mut moot, [XAN]);
+        let stopped = Vec::from_iter((0..3).map(|relay| moot.stop_relay(relay).unwrap()));
+        for (relay, mut server) in stopped.into_iter().enumerate() {
+            server.wipe_at(std::time::Duration::from_millis(moot.now().unix_ms));
+            moot.relays[relay] = Some(server);
+        }
+        moot.wait(SETTLING_S);
+        assert!(crate::moves::read_afresh(&mut moot, channel).0.is_empty());
+        let mut gaps = moot.members[YUL].events.iter().flat_map(|event| match event {
+            Event::GapsChanged { change: GapChange::Fetched { left, .. }, .. } => &left[..],
+            _ => &[],
+        });
+        assert!(gaps.any(|gap| matches!(gap.cause, Cause::Lost { .. })), "{ahead_s} s ahead");
+    }
 }

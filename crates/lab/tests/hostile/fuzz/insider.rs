@@ -42,6 +42,14 @@ pub const FORGERIES: [Forgery; 13] = [
     Insider::checkpoint,
 ];
 
+/// The edit that makes a channel.
+pub fn naming(moot: &mut Moot, channel: ChannelId) -> Option<Edit> {
+    let (field, view) = (Field::ChannelName(channel), moot.members[OWNER].client.view());
+    let context = [&b"field"[..], &field.to_bytes()].concat();
+    let sealed = view.keyring().seal_text(moot.epoch(), &context, b"late", &mut moot.rng);
+    Some(Edit { field, value: Value::Text(sealed.ok()?) })
+}
+
 pub struct Insider {
     pub moot: Moot,
     pub rng: ChaCha20Rng,
@@ -167,11 +175,8 @@ impl Insider {
     }
 
     fn channel(&mut self) -> Option<&'static str> {
-        let name = Field::ChannelName(ChannelId::random(false, &mut self.rng));
-        let view = self.moot.members[OWNER].client.view();
-        let context = [&b"field"[..], &name.to_bytes()].concat();
-        let sealed = view.keyring().seal_text(self.moot.epoch(), &context, b"late", &mut self.rng);
-        self.set(ANN, [(name, Value::Text(sealed.ok()?))]).map(|()| "a channel")
+        let edits = vec![naming(&mut self.moot, ChannelId::random(false, &mut self.rng))?];
+        self.sign(ANN, Action::Edit { edits }).map(|()| "a channel")
     }
 
     /// Drops the last relay, or lists it again.
