@@ -1,6 +1,6 @@
 //! A panic, or a read that fails where no error can be returned, stops one community and leaves the program running.
 //!
-//! A browser cannot unwind. There either of them ends the worker, which its tab starts again.
+//! A browser cannot unwind. There either of them ends the worker, which its tab starts again: see `host/crashes.rs`.
 
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use folkmoot_protocol::ids::CommunityId;
 use futures_util::FutureExt;
 use tokio::sync::watch;
 
-use crate::host::Instant;
+use crate::host::{Instant, on_behalf_of};
 use crate::{Error, Result};
 
 /// The first and the longest wait before a community that has failed is opened again.
@@ -31,12 +31,19 @@ fn cause(panic: Box<dyn Any + Send>) -> Error {
 }
 
 /// Why one community cannot go on. It stops as soon as this is raised, and the first reason is kept.
-#[derive(Debug, Clone, Default)]
-pub(crate) struct Failure(watch::Sender<Option<Error>>);
+#[derive(Debug, Clone)]
+pub(crate) struct Failure {
+    community: CommunityId,
+    first: watch::Sender<Option<Error>>,
+}
 
 impl Failure {
+    pub fn of(community: CommunityId) -> Self {
+        Self { community, first: watch::Sender::default() }
+    }
+
     fn raise(&self, error: Error) {
-        self.0.send_modify(|first| _ = first.get_or_insert(error));
+        self.first.send_modify(|first| _ = first.get_or_insert(error));
     }
 
     /// For code that cannot return the error. It also leaves whatever the caller was doing.
@@ -50,15 +57,17 @@ impl Failure {
 
     /// Runs work that the community cannot do without.
     pub async fn guard<T>(self, work: impl Future<Output = T>) -> Result<T> {
-        contain(work).await.inspect_err(|error| self.raise(error.clone()))
+        contain(on_behalf_of(self.community, work))
+            .await
+            .inspect_err(|error| self.raise(error.clone()))
     }
 
     pub fn error(&self) -> Option<Error> {
-        self.0.borrow().clone()
+        self.first.borrow().clone()
     }
 
     pub async fn until_raised(&self) {
-        _ = self.0.subscribe().wait_for(Option::is_some).await;
+        _ = self.first.subscribe().wait_for(Option::is_some).await;
     }
 }
 

@@ -65,11 +65,11 @@ impl FoldCache {
         let file = PageFile::new(folder, key);
         let shared = Shared {
             community: state.community,
+            failure: Failure::of(state.community),
             file,
             state,
             is_due: Notify::new(),
             has_root: AtomicBool::new(false),
-            failure: Failure::default(),
         };
         Arc::new(Self {
             shared: Arc::new(shared),
