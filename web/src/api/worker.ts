@@ -3,6 +3,7 @@
 import {
   type Breakdown,
   type Cleared,
+  type Closures,
   DOOR,
   type FileOrder,
   type FileOutcome,
@@ -23,7 +24,20 @@ const RESTARTS_MS = [50, 200, 500, 1000, 2000];
 /** A worker that lasted this long was not failing as it started, so the count of restarts begins again. */
 const STEADY_MS = 60_000;
 
+/** How long a community stays closed after each crash that it causes, so that the others can be used. */
+const CLOSED_MS = [0, 2 * STEADY_MS, 10 * STEADY_MS, 60 * STEADY_MS];
+
+const crashes = new Map<string, { panic: string; times: number; until: number }>();
 let nextTransfer = 0;
+
+function noteCrash(community: string, panic = "") {
+  const times = crashes.get(community)?.times ?? 0;
+  const until = performance.now() + (CLOSED_MS[times] ?? Math.max(...CLOSED_MS));
+  crashes.set(community, { panic, times: times + 1, until });
+}
+
+const closures = (): Closures =>
+  [...crashes].map(([community, { panic, until }]) => [community, panic, Math.max(0, until - performance.now())]);
 
 interface Watcher {
   onLink(link: Link): void;
@@ -51,11 +65,13 @@ export function connect(watcher: Watcher) {
 /** Runs this tab's worker, and replaces it if it fails. All that it had confirmed is stored. */
 function keepWorker(stop: AbortSignal, giveUp: Watcher["onBreakdown"], failures = 0) {
   if (stop.aborted) return;
-  const [worker, startedAt] = [new Worker(ownScript(script), { type: "module" }), performance.now()];
+  const worker = new Worker(ownScript(script), { type: "module", name: JSON.stringify(closures()) });
+  const startedAt = performance.now();
   const end = () => Object.assign(worker, { onmessage: null, onerror: null }).terminate();
   const restart = (breakdown: Breakdown) => {
     end();
     console.warn("The client stopped.", breakdown.cause, breakdown.detail);
+    if (breakdown.community) noteCrash(breakdown.community, breakdown.detail);
     const inARow = performance.now() - startedAt > STEADY_MS ? 0 : failures;
     if (inARow < RESTARTS_MS.length) setTimeout(keepWorker, RESTARTS_MS[inARow], stop, giveUp, inARow + 1);
     else giveUp(breakdown);

@@ -2,6 +2,7 @@
 declare module "folkmoot-browser" {
   export default function init(options?: { module_or_path: Response }): Promise<unknown>;
   export function open(inherited?: string): Promise<App>;
+  export function keepClosed(community: string, panic: string, ms: number): void;
   export function convertKey(text: string, passphrase: string): string | undefined;
   export function judgePush(
     briefing: Uint8Array,

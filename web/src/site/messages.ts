@@ -45,7 +45,12 @@ export interface FileOutcome {
 export interface Breakdown {
   cause: "framed" | "insecure" | "download" | "storage" | "cleared" | "otherVersion" | "crash" | "signOut";
   detail?: string;
+  /** The one whose work has crashed the client, if that is known. */
+  community?: string;
 }
+
+/** The communities that a new worker is to leave closed, and for how long. Its name is the JSON of this. */
+export type Closures = [community: string, panic: string, ms: number][];
 
 /** Resolves once the lock is ours. It is held until `released`, or else for the life of this tab or worker. */
 export function hold(lock: string, released = new Promise<void>(() => {}), mode?: LockMode): Promise<void> {

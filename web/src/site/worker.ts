@@ -1,10 +1,11 @@
 // The whole client. It is a dedicated worker because no other kind may use files synchronously, as SQLite must.
 
-import init, { type App, convertKey, open } from "folkmoot-browser";
+import init, { type App, convertKey, keepClosed, open } from "folkmoot-browser";
 import { ownScript } from "../api/scripts";
 import {
   type Breakdown,
   type Cleared,
+  type Closures,
   DOOR,
   type FileOrder,
   type FileOutcome,
@@ -26,8 +27,8 @@ const ASIDE = "passphrase";
 let cause: Breakdown["cause"] = "download";
 
 /** The tab ends this worker in answer, which frees its locks and its files. */
-function breakDown(error: unknown) {
-  postMessage({ cause, detail: error instanceof Error ? error.message : String(error) } satisfies Breakdown);
+function breakDown(error: unknown, community?: string) {
+  postMessage({ cause, detail: error instanceof Error ? error.message : String(error), community } satisfies Breakdown);
 }
 
 /** `transfers` has what stops each of the tab's. */
@@ -96,6 +97,7 @@ async function run() {
   };
   heirs.postMessage(null);
   await init();
+  for (const closure of JSON.parse(self.name || "[]") as Closures) keepClosed(...closure);
   cause = "storage";
   await hold(id);
   await hold(HOME_LOCK);

@@ -28,6 +28,27 @@ test("a worker that crashes is replaced, and a frozen tab hands over", async ({ 
   await ada.hears("Awake again");
 });
 
+test("a community that keeps crashing the client is left closed, and the others go on", async ({ site }) => {
+  const [[ada, link], [, other]] = [await site.community(), await site.community()];
+  const bede = await site.visitor(other);
+  await bede.join("Bede");
+  const faulty = new URL(bede.page.url()).hash.split("/")[1];
+  await bede.page.goto(link);
+  await bede.button("Join").click();
+  await expect(bede.page).toHaveURL(new RegExp(ada.bot.community?.id ?? ""));
+  for (const time of [1, 2]) {
+    await ada.bot.say(`Before crash ${time}`);
+    await expect(bede.post(`Before crash ${time}`)).toBeVisible();
+    const replaced = bede.page.waitForEvent("worker");
+    // As the panic hook does. No panic is known that a test could cause.
+    await bede.page.workers()[0]?.evaluate(`void setTimeout(() => folkmoot.crashed("out of range", "${faulty}"), 100)`);
+    await replaced;
+  }
+  await expect(bede.text(/Cannot open.*met a bug \(out of range\)/)).toBeVisible();
+  await bede.say("Still here");
+  await ada.hears("Still here");
+});
+
 test("a hidden tab stops following its channel, and has all of it on waking", async ({ site, browser }) => {
   const [ada, link] = await site.community();
   const profile = await browser.newContext();
