@@ -5,25 +5,25 @@ use std::ffi::{c_int, c_void};
 use std::mem::transmute;
 use std::sync::{Once, OnceLock};
 
+use errno::{Errno, errno, set_errno};
 use rusqlite::ffi;
 
 type Call = unsafe extern "C" fn();
 type Pread = unsafe extern "C" fn(c_int, *mut c_void, usize, i64) -> isize;
 
-/// It has this number on every Unix.
-const EIO: c_int = 5;
-const NO_FILE: c_int = -1;
+/// These have the same numbers on every Unix.
+const EIO: Errno = Errno(5);
+const EBUSY: Errno = Errno(16);
 
 static PREAD: OnceLock<Pread> = OnceLock::new();
 
 unsafe extern "C" fn pread(file: c_int, into: *mut c_void, count: usize, at: i64) -> isize {
-    // SAFETY: SQLite's buffer goes to the call that it would have made itself.
-    let read = |file| unsafe { PREAD.wait()(file, into, count, at) };
-    match read(file) {
-        // That fails too, and leaves `EBADF` in `errno`.
-        ..0 if std::io::Error::last_os_error().raw_os_error() == Some(EIO) => read(NO_FILE),
-        bytes => bytes,
+    // SAFETY: SQLite's arguments go to the call that it would have made itself.
+    let read = unsafe { PREAD.wait()(file, into, count, at) };
+    if read < 0 && errno() == EIO {
+        set_errno(EBUSY);
     }
+    read
 }
 
 pub(crate) fn register() {
