@@ -8,7 +8,7 @@ use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
 use folkmoot_protocol::ids::CommunityId;
-use futures_util::FutureExt;
+use futures_util::{FutureExt, TryFutureExt};
 use tokio::sync::watch;
 
 use crate::host::{Instant, on_behalf_of};
@@ -18,9 +18,9 @@ use crate::{Error, Result};
 const FIRST_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_WAIT: Duration = Duration::from_secs(300);
 
-/// Gives an error in place of a panic.
-pub async fn contain<T>(work: impl Future<Output = T>) -> Result<T> {
-    AssertUnwindSafe(work).catch_unwind().await.map_err(cause)
+/// Gives an error in place of a panic. The work is boxed, since a browser's stack has no room for copies of large futures.
+pub fn contain<F: Future>(work: F) -> impl Future<Output = Result<F::Output>> {
+    AssertUnwindSafe(Box::pin(work)).catch_unwind().map(|outcome| outcome.map_err(cause))
 }
 
 fn cause(panic: Box<dyn Any + Send>) -> Error {
@@ -56,10 +56,8 @@ impl Failure {
     }
 
     /// Runs work that the community cannot do without.
-    pub async fn guard<T>(self, work: impl Future<Output = T>) -> Result<T> {
-        contain(on_behalf_of(self.community, work))
-            .await
-            .inspect_err(|error| self.raise(error.clone()))
+    pub fn guard<F: Future>(self, work: F) -> impl Future<Output = Result<F::Output>> {
+        contain(on_behalf_of(self.community, work)).inspect_err(move |it| self.raise(it.clone()))
     }
 
     pub fn error(&self) -> Option<Error> {

@@ -4,7 +4,6 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::pin::pin;
 use std::time::Duration;
 
 use folkmoot_protocol::ids::CommunityId;
@@ -18,15 +17,14 @@ thread_local! {
     static CLOSED: RefCell<BTreeMap<CommunityId, (String, Instant)>> = RefCell::default();
 }
 
-pub async fn on_behalf_of<T>(id: CommunityId, work: impl Future<Output = T>) -> T {
-    let mut work = pin!(work);
-    poll_fn(|cx| {
+pub fn on_behalf_of<F: Future>(id: CommunityId, work: F) -> impl Future<Output = F::Output> {
+    let mut work = Box::pin(work);
+    poll_fn(move |cx| {
         let outer = AT_WORK.replace(Some(id));
         let polled = work.as_mut().poll(cx);
         AT_WORK.set(outer);
         polled
     })
-    .await
 }
 
 /// For the panic hook.
