@@ -11,4 +11,4 @@
 
 **The choice.** On. The median is 1.3% higher, which is inside the noise of either. The browser's profile inherits the setting, and its cost there was not timed.
 
-**What it trades.** An overflow that a stranger can cause now stops a relay or client where it used to wrap. That is a stall in place of a wrong answer, and the fuzzers look for exactly those.
+**What it trades.** An overflow that a stranger can cause now stops a relay or client where it used to wrap. That is a stall in place of a wrong answer, and the fuzzers look for exactly those. They [missed six](numbers-from-the-wire.md), and a lint now forbids such sums.

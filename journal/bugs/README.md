@@ -250,6 +250,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A member's flood made readers hang up on every stock relay](flood-cuts-off.md)
 - [One liar held the first message after every start for 30 s](dragged-look.md)
 - [A private channel's rotation held its members' messages in every channel](private-orphan.md)
+- [A signed date at the end of time stopped clients](a-signed-date-stops-clients.md)
+- [A channel that was dated in the future passed for whole](future-channel-passes-for-whole.md)
 
 ## Requests that never end
 
@@ -451,6 +453,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [After a `forget`, commands went to another community](forget-redirects.md)
 - [A pipe lost the recovery key](piped-create.md)
 - [A running app of 0fc936e stops once its home is upgraded](old-app-stops-after-an-upgrade.md)
+- [A command hung after a panic](command-hangs-after-a-panic.md)
+- [A read that failed was a panic, and the app stayed closed](read-error-panics.md)
+- [A read that failed lost stored posts](failed-read-loses-posts.md)
 
 ## Clusters
 
@@ -524,6 +529,12 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A tab that woke showed old text, and hid a hole](woken-tab-shows-a-deleted-post.md)
 - [Faces lost their underscores](faces-lose-their-underscores.md)
 - [Pasted code loses its indentation](pasted-code-loses-indentation.md)
+- [Sign out deleted the only copy of an account unasked](sign-out-deletes-the-only-copy.md)
+- [Lock lost the words that waited behind a file](lock-loses-waiting-words.md)
+- [Sign out deleted another tab's drafts unasked, and after a lock one tab took another's](tabs-lose-drafts.md)
+- [A reply marked a whole backlog as read](reply-marks-a-backlog-read.md)
+- [A click removed the post of the next case](click-hits-the-next-case.md)
+- [Typing a second line stopped the timeline from following](second-line-stops-the-timeline.md)
 
 ## Staff decisions, roles and owners
 
@@ -562,6 +573,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A second take lifted the first one's bans](second-take-lifts-the-first-takes-bans.md)
 - [Undos and takes ignored a withdrawn ban](undo-ignores-a-withdrawal.md)
 - [An undo missed an unban beside a withdrawal](undo-misses-an-unban.md)
+- [A ban of newcomers took those who had a role](raid-ban-takes-role-holders.md)
+- [A lost owner's key read on after it was replaced](lost-owner-reads-on.md)
+- [A founder's first relay had to be open to all](first-relay-needs-open.md)
 
 ## Files
 
