@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use folkmoot_relay::{Config, Relay};
 use folkmoot_runtime::protocol::message::Body;
@@ -9,8 +10,11 @@ use folkmoot_runtime::session::names;
 use folkmoot_runtime::{Duty, Home, Identity, Result};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
 
 const POSTS: usize = 200;
+const POLL: Duration = Duration::from_millis(20);
+const HUNG: Duration = Duration::from_secs(120);
 
 /// It counts the bytes that the relay sends.
 async fn front(relay: String, count: Arc<AtomicUsize>) -> String {
@@ -49,15 +53,26 @@ async fn each_deletion_does_not_fetch_all_the_earlier_ones() -> Result<()> {
     for number in 0..POSTS {
         posts.push(owner.send(general, Body::text(number.to_string())).await?);
     }
-    owner.until(|status| status.unsaved == 0).await?;
+    // The archive has a message only some time after the relays do.
+    let until_stored = async |deleted: bool| {
+        while owner.posts(posts.clone()).await?.iter().filter(|it| it.deleted == deleted).count()
+            < POSTS
+        {
+            tokio::time::sleep(POLL).await;
+        }
+        owner.until(|status| status.unsaved == 0).await
+    };
+    timeout(HUNG, until_stored(false)).await.unwrap()?;
 
     count.store(0, Relaxed);
+    let began = Instant::now();
     for &of in &posts {
         owner.send(general, Body::Delete { of }).await?;
     }
-    owner.until(|status| status.unsaved == 0).await?;
-    assert!(owner.posts(posts).await?.iter().filter(|post| post.deleted).count() == POSTS);
+    // Each second allows one more look, which fetches every deletion at most once.
+    let most = 8_000 + 500 * began.elapsed().as_secs() as usize;
+    timeout(HUNG, until_stored(true)).await.unwrap()?;
     let each = count.load(Relaxed) / POSTS;
-    assert!(each < 8_000, "{each} bytes for each");
+    assert!(each < most, "{each} bytes for each");
     Ok(())
 }
