@@ -28,11 +28,15 @@ What the manual leaves out is in [the workings](workings.md), [client policy in 
 - [Batching leaves](batching-leaves.md), [who admits a newcomer](who-admits-a-newcomer.md), and [locking out in one place](locking-out-in-one-place.md)
 - [The fold in pages](the-fold-in-pages.md), [no pass over the past](no-pass-over-the-past.md), and [a start at 200,000 events](a-start-at-full-age.md)
 - [Checkpoints](checkpoints.md), and [what a join of an old community costs](joining-an-old-community.md)
+- [One gate for what leaves the disk](one-gate-for-what-leaves-the-disk.md)
 
 ## Transport
 
 - [Positions and feeds](positions-and-feeds.md), which is the place to start
 - [When every relay is slow](when-everyone-is-slow.md), [making a shortage end](making-a-shortage-end.md), and [idle members](idle-members.md)
+- [No herds](no-herds.md): what a member costs at a rotation, in a wave and at a start
+- [One clock for patience, and one budget for background work](one-clock-and-one-budget.md)
+- [Repeats and frames on the wire](repeats-and-frames.md)
 - [Write keys](write-keys.md), which keep outsiders' junk away from readers, and [junk that is fetched twice](junk-fetched-twice.md)
 - [Polling stock relays](polling-stock-relays.md) with NIP-77, [what other people's relays really do](other-peoples-relays.md), and [proxies](proxies.md)
 - [A member who changes sides](changing-sides.md) in a partition
@@ -50,6 +54,7 @@ What the manual leaves out is in [the workings](workings.md), [client policy in 
 - [One socket for all of a member's communities](shared-sockets.md)
 - [Unread marks for a screen](marks-for-a-screen.md), [a return in few round trips](a-return-in-few-round-trips.md), and [degrading gently](degrading-gently.md)
 - [Copying in bulk](copying-in-bulk.md), and [reading copies back](reading-copies-back.md)
+- [Packing only what a relay lacks](packing-only-what-a-relay-lacks.md)
 
 ## The relay
 
@@ -59,6 +64,7 @@ What the manual leaves out is in [the workings](workings.md), [client policy in 
 - [Notes outside the folder](notes-outside-the-folder.md), and [asking the owner](the-owner-is-asked.md) after most relays lost data
 - [A relay on several machines](a-relay-on-several-machines.md)
 - [Smaller postings](smaller-postings.md)
+- [Finding the link's speed, however it is limited](finding-the-links-speed.md)
 
 ## The client, the command line and the app
 
@@ -73,6 +79,8 @@ What the manual leaves out is in [the workings](workings.md), [client policy in 
 - [Listing a post after what its author had seen](order-follows-causes.md)
 - [Waking the parts of the client, and their layers](waking-and-layers.md), and [what a delivery costs](what-a-delivery-costs.md)
 - [Driving the client](driving-the-client.md), and [one owner for a home](one-owner-for-a-home.md)
+- [An app that costs little when nothing concerns its member](an-app-at-rest.md)
+- [When one community fails](one-community-fails.md)
 - [What a returning member is shown](catching-up-on-chat.md), and [traces in private channels](private-traces.md)
 - [Storing messages](storing-messages.md), and [what the disk cannot say about queued work](what-the-disk-cannot-say.md)
 - [Encrypting the store](encrypting-the-store.md), and [erasing deleted text](erasing-deleted-text.md)
@@ -100,7 +108,9 @@ What the manual leaves out is in [the workings](workings.md), [client policy in 
 - [First runs on several machines](first-runs-on-several-machines.md), and [real faults on many](real-faults-on-many-machines.md)
 - [The peak on many machines](the-peak-on-many-machines.md)
 - [Where the time goes at the peak](where-the-time-goes.md), [what the redesigns cost](what-the-redesigns-cost.md), and [overflow checks in releases](overflow-checks.md)
+- [Numbers from the wire](numbers-from-the-wire.md): a lint against bare arithmetic, and a fuzzer that signs
 - [Members who run the app](members-who-run-the-app.md), [the peak with them](the-peak-with-the-app.md), [getting the peak back](getting-the-peak-back.md), [the same on many machines](the-app-on-many-machines.md), and [playing Old Harbour whole](old-harbour.md)
+- [The peak before and after the work on herds](the-peak-before-and-after.md), and [the lab's share of it](the-labs-share-of-the-peak.md)
 - [Opening the site](opening-the-site.md)
 
 ## Bugs and attacks
@@ -130,6 +140,7 @@ What the manual leaves out is in [the workings](workings.md), [client policy in 
 - Fault scenarios [on the first transport](runs/first-transport.md), and [at 0.1.0](runs/final-runs.md) with the black box and the simulator, and [since](runs/faults.md)
 - [All checks after the bug fixes](runs/after-the-bug-fixes.md), and [after the second fixes](runs/after-the-second-fixes.md)
 - [Overload scenarios](runs/overload.md)
+- [Three seeds of the simulator, traced](runs/three-seeds-traced.md)
 - [The check of the promises under load](runs/under-load.md), [with reports and filters](runs/reports-under-load.md), and [with checkpoints](runs/the-outside-check.md)
 
 ## Code that did not land
@@ -140,6 +151,7 @@ Each series names the commit that it applies to with `git am`.
 - [Pulling chat by its dates](trials/pulling-by-dates.mbox) in a burst, and [excusing the primary for removed authors](trials/removed-authors-and-the-primary.mbox). Neither helped
 - [Holding chat while the log is stale](trials/holding-chat-while-stale.patch), so that [it overtakes no ban](bugs/chat-overtakes-a-ban.md)
 - [Skimming large events](trials/skimming-large-events.mbox) on a thin line, with other changes that have since landed. It cut 30 s to 21, and cost every other join 25 requests
+- [Fewer announcers in lively chat](trials/fewer-announcers-in-lively-chat.patch), which [made some messages very late](repeats-and-frames.md#what-failed)
 
 ## Replaced
 

@@ -8,7 +8,7 @@ A returner also folded her log twice and filed 40,000 names while she was catchi
 ## Figures
 
 Four cores of a machine with a load of 60 to 130, so **trust processor time and wake-ups, and no wait**. "Before" is 7224acf9 with thin LTO. Our builds had no LTO and had frame pointers, which counts against them.
-The last build also has other changes of the same hour, to the client and the pool.
+The last build also has unrelated changes to the client and the pool.
 
 ### A passive member
 

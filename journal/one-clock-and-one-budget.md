@@ -42,7 +42,7 @@ A cut of `shortage`, with 785 members and 400 messages a second, needs about fou
 | Code | Cores that it got | p50, p99 | Deliveries missed | At the end |
 | --- | --- | --- | --- | --- |
 | 7224acf9 | 2.8 | 6.7 s, 28 s | 12,356 | Converged, all sends saved |
-| With both, and other work of that day | 3.5 | 0.6 s, 23 s | 9,551 | The same |
+| With both, and unrelated changes | 3.5 | 0.6 s, 23 s | 9,551 | The same |
 | A little later | 2.0 | 20 s, infinite | 129,947 | Neither |
 
 None recovered while the load lasted, and the rows cannot be compared. In the second, the clients gave up 14 requests and hung up on no honest relay that they had reached.

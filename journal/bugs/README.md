@@ -84,6 +84,12 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A public channel on a restored relay passes for whole](restored-public-channel-passes-for-whole.md)
 - [A silent private channel is called lost](silent-channel-is-called-lost.md)
 - [Retention deletes the signs of a refill](expired-marks-raise-false-alarms.md)
+- [A refill made a steward hang up on every honest relay](refill-hangs-up-on-every-relay.md)
+- [A relay that discarded its copies was refilled for ever](discarding-relay-is-refilled-for-ever.md)
+- [A refill told every follower to read again what they all had](refill-announces-false-late-finds.md)
+- [An audit that resumed deep in history asked about every newer address at once](resumed-audit-opens-every-span.md)
+- [Every follower downloaded a refill](followers-download-a-refill.md)
+- [One late event had the whole log packed again](late-event-doubles-the-log.md)
 
 ## Reading and following
 
@@ -146,6 +152,10 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [`read --follow` prints more old posts than its limit](follow-prints-old-lines.md)
 - [A wipe marks a former channel](wipe-marks-a-former-channel.md)
 - [Four alarms that were not traced](untraced-false-alarms.md)
+- [A lagging follower's pages and searches passed for whole](lagging-follower-gets-whole-pages.md)
+- [Reads gave up while their data was coming](reads-give-up-while-data-flows.md)
+- [A read blamed all the relays during a run of rotations](read-blames-all-relays.md)
+- [Each deletion fetched all the earlier ones](each-deletion-fetches-all-earlier-ones.md)
 
 ## The relay's disk
 
@@ -205,6 +215,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [The owner vouched for a restored relay that lacked her log](owner-vouches-before-her-log-is-back.md)
 - [After a restore, a member who missed a rotation cannot send](lost-key-waits-for-a-steward.md)
 - [An admission that a later command saved brought no key](queued-admission-loses-its-key.md)
+- [A grant that raced a checkpoint hid its holder's rotation](late-grant-hides-a-rotation.md)
 
 ## Hostile and former staff
 
@@ -275,6 +286,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Rewritten notes filled the common share](rewritten-notes-fill-the-common-share.md)
 - [A share stayed full after its chat had expired](share-stays-full-after-expiry.md)
 - [A stolen key keeps the community's share](stolen-key-keeps-the-share.md)
+- [Forged copies were checked at thirteen times their address's rate](forged-copies-pass-the-rate-limit.md)
+- [A very large flag stopped a relay](large-flag-stops-a-relay.md)
 
 ## Losses and leaks
 
@@ -295,6 +308,9 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Edits and deletions did not share the fate of a post that was still in the outbox](cancelled-posts-edit-goes-out.md)
 - [A post that was sent again reached people who may not read it, and changed its place](resent-post-changes-its-audience.md)
 - [A post that was sent again came back after its deletion](resent-post-undoes-its-deletion.md)
+- [A post was saved under a key that no relay had](post-under-a-key-that-no-relay-has.md)
+- [After an upgrade, a post passed the held ban that it was queued behind](upgraded-post-passes-a-held-ban.md)
+- [A device on a checkpoint knew of no earlier relays](checkpoint-hides-a-move.md)
 
 ## Wrong answers
 
@@ -344,6 +360,11 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [Small surprises of the command line and of search](command-line-oddities.md)
 - [A post for a reply's thread was in no thread that is shown](nested-thread.md)
 - [Search missed some words, and confused others](search-splits-other-scripts.md)
+- [A long burst of one sender was shuffled](long-burst-is-shuffled.md)
+- [Over 1,024 calls at once lost their order](many-calls-lose-their-order.md)
+- [A switch of format was called queued, and was not](switch-is-called-queued.md)
+- [A device on a checkpoint rolled back with its relays, and blamed the voucher](checkpoint-device-rolls-back.md)
+- [The log took back a list of relays that all relays had stored](log-takes-back-a-stored-change.md)
 
 ## Joining and leaving
 
@@ -386,6 +407,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A link to a stored post waited 12 s](stored-post-waits-12-s.md)
 - [The app never filled a gap that a command had left](commands-gap-is-never-filled-by-the-app.md)
 - [A leave or a block overtook accepted messages](leave-overtakes-a-goodbye.md)
+- [A steward who stopped after an admission held all chat](half-an-admission-holds-chat.md)
+- [On a checkpoint, a member who had come back passed for a newcomer](returner-passes-for-a-newcomer.md)
 
 ## Direct messages
 
@@ -456,6 +479,8 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A command hung after a panic](command-hangs-after-a-panic.md)
 - [A read that failed was a panic, and the app stayed closed](read-error-panics.md)
 - [A read that failed lost stored posts](failed-read-loses-posts.md)
+- [Many communities ran out of files](many-communities-run-out-of-files.md)
+- [A browser's first passphrase failed with several communities](passphrase-fails-with-several-communities.md)
 
 ## Clusters
 
@@ -576,6 +601,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A ban of newcomers took those who had a role](raid-ban-takes-role-holders.md)
 - [A lost owner's key read on after it was replaced](lost-owner-reads-on.md)
 - [A founder's first relay had to be open to all](first-relay-needs-open.md)
+- [An overtaken ban went out all the same](overtaken-ban-leaves-the-disk.md)
 
 ## Files
 
@@ -663,6 +689,14 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 - [A fetch that was dropped in a siege was never made again](dropped-turn-strands-a-gap.md)
 - [Pages from stock relays can fill a slow line](stock-pages-fill-a-slow-line.md)
 - [A new device on a slow line downloaded much of the log twice](slow-line-adopts-late.md)
+- [Late bans brought a storm of rotations](late-bans-bring-a-storm-of-rotations.md)
+- [After a pause of its own, a client dropped every relay](own-pause-drops-every-relay.md)
+- [A steward who refilled a relay stood still for minutes in the lab](recorder-stalls-a-steward.md)
+- [A relay took its line for seven times as fast](relay-misjudges-its-line.md)
+- [On full lines, the log and keys were fetched twice](slow-answers-are-fetched-twice.md)
+- [After one dropped message, no follow's mark moved until a restart](one-drop-freezes-the-marks.md)
+- [Calls piled up before a stalled driver](calls-pile-up-before-a-stalled-driver.md)
+- [A demotion had every member read every stored post](demotion-reads-every-post.md)
 
 ## Promises that broke in random or large runs
 

@@ -6,7 +6,7 @@
 
 **Fix.** The chores wait for their last round. `Handle::call` waits while too many calls that were given up are still queued.
 
-**A bug in the fix.** At first every call took a permit, and `seq 4000 | moot send --lines` was shuffled in six runs of six. Another model found that within the hour, and made only abandoned calls count.
+**A bug in the fix.** At first every call took a permit, and `seq 4000 | moot send --lines` was shuffled in six runs of six. Another model [found that](many-calls-lose-their-order.md), and made only abandoned calls count.
 
 **Tests.** Those in `driver/handle.rs`.
 

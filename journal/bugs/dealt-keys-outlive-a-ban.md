@@ -9,7 +9,7 @@
 **Fix.** A steward that learns of a kick or a ban meanwhile deals again: at most twice, for deals of up to 16 pieces, and within 5 s of beginning.
 It keeps the cohorts that are saved, and makes only those above the removed again. So a large or slow deal is mended too, if it has missed one or two removals and that should take at most 5 s.
 
-**Test.** `hostile::precomputed_cohorts::dealt_keys_outlive_a_ban_only_in_a_wave`. Its last case is expected to fail. `many_keys_that_are_slow` shows a forest of 65 pieces mended with two.
+**Test.** `hostile::precomputed_cohorts::dealt_keys_outlive_a_ban_only_in_a_wave`, since renamed. Its last case was expected to fail. `many_keys_that_are_slow` shows a forest of 65 pieces mended with two.
 
 **Cost.** Up to two more round trips for a small rotation.
 

@@ -12,3 +12,8 @@ The stored gaps stay open. Such a look ends with the first relays that are enoug
 **Test.** `runtime/tests/deleting_many.rs`.
 
 **Cost.** In a batch, an edit that another device has made since the last look is not seen first.
+
+## What is left
+
+That cost is a wrong answer, as a model that tested this fix from outside showed. One account has two devices, and B's clock is 0.8 s ahead. A, B and A edit one post within a second, each saved before the next.
+Readers then show B's text for good, in eight runs of eight. 7224acf9 shows A's last edit, and so does this code with equal clocks. No test shows it.

@@ -29,3 +29,10 @@ A follow also ends at a rotation whose key has not come after 10 s.
 A line that brings nothing at all is still noticed only by a read that may fetch, or by the keepalive.
 
 **Seen beside it.** On one stock relay and 120 kbit/s, a follower had 855 of 1,000 posts after 400 s. It says that it is behind. That is probably [the known limit of stock relays](stock-pages-fill-a-slow-line.md).
+
+## What is left
+
+A model that tested this fix from outside found two cases that it misses. No test shows them.
+
+- A line of 500 kbit/s stalls for 23 s during a burst, and returns. For 5 to 6 s, pages then skip posts that were saved about 20 s before, with no gap and `caughtUp` true. That showed in three runs of three. By reading, posts that are fetched never count as late live ones.
+- With 60 posts of 7 KB on 48 kbit/s, `caughtUp` stayed true for over 30 s with ten of them, and a search listed no gap.

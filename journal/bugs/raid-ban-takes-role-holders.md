@@ -8,6 +8,6 @@ Found by a model that followed the guides as a new owner would.
 
 **Fix.** `Selection` has the rule, for `ban`, `kick`, `members` and bots. The command names whom it spares, and at a terminal gives the count and asks. The local API's `select` still lists them, since the page offers them unticked, and its reference now says so.
 
-**Test.** `a_ban_of_newcomers_spares_whom_the_app_spares_and_names_them`. The question was tried by hand, under `script`.
+**Test.** `a_ban_of_newcomers_spares_whom_the_app_spares_and_names_them`. The question was only tried under `script`.
 
 **Cost.** A script that relied on those being removed must name them.

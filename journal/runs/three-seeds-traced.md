@@ -1,6 +1,6 @@
 # Three seeds of the simulator, traced
 
-They come from [the checks after the bug fixes](after-the-bug-fixes.md). All were replayed with `--trace --trace` on the code of the bug round, and not on their own commits.
+They come from [the checks after the bug fixes](after-the-bug-fixes.md). All were replayed with `--trace --trace` on code from after 7224acf9, and not on their own commits.
 
 ## 83000214, `--scarce --compound --insider`: history never ended
 
