@@ -40,6 +40,8 @@ struct Unsaved {
     event: Arc<ControlEvent>,
     /// Its envelope, and when that was made.
     sent: Option<(NostrId, Duration)>,
+    /// What we were adding to our clock when that envelope was dated.
+    correction_ms: i64,
     /// When it was signed, or read from the disk.
     taken_on: Duration,
     /// When it was signed, or last found not to be [overtaken](delayed), if that was in this run.
@@ -59,6 +61,7 @@ impl Unsaved {
         Self {
             event,
             sent: None,
+            correction_ms: 0,
             taken_on,
             checked,
             was_offered: false,
@@ -272,6 +275,7 @@ impl Signer {
                 None if index < going => {
                     self.latest.count(core.io.unix_s());
                     unsaved.was_offered = true;
+                    unsaved.correction_ms = core.io.correction_ms;
                     unsaved.sent = Some((
                         publish(core, fold, &unsaved.event, priority, self.recovery_key.as_ref()),
                         core.io.now,
@@ -286,16 +290,16 @@ impl Signer {
         let mut follows_a_decision = false;
         let before = std::mem::replace(&mut self.connections, core.net.connections().collect());
         let has_reconnected = self.connections.iter().any(|it| !before.contains(it));
-        for Unsaved { event, sent, checked, .. } in &mut self.unsaved {
+        for Unsaved { event, sent, checked, correction_ms, .. } in &mut self.unsaved {
             // The pool would send it on any new connection, and what follows it too.
             let is_unsent = fold.unpublished.contains(&event.id());
             let is_old = checked.is_none_or(|checked| checked + WATCHED <= core.io.now);
             follows_a_decision |= is_unsent
                 && delayed::is_decision(event.action())
                 && (is_offline || has_reconnected && is_old);
-            if let Some((envelope, _)) =
-                sent.take_if(|sent| is_unsent && follows_a_decision || needs_replacing(core, *sent))
-            {
+            if let Some((envelope, _)) = sent.take_if(|sent| {
+                is_unsent && follows_a_decision || needs_replacing(core, *sent, *correction_ms)
+            }) {
                 core.net.withdraw(&envelope);
                 // Whoever acknowledged it may have lied.
                 if self.log.unheard.contains(&event.id()) {
@@ -347,9 +351,16 @@ fn is_beyond_any_move(
 }
 
 /// A relay that is only slow is waited for, until the envelope's date is too old for stock relays to push it to readers.
-fn needs_replacing(core: &mut Core, (envelope, made): (NostrId, Duration)) -> bool {
+/// One that was refused is replaced at once if our clock has been corrected since, as a founder's is after her first envelopes.
+fn needs_replacing(
+    core: &mut Core,
+    (envelope, made): (NostrId, Duration),
+    correction_ms: i64,
+) -> bool {
     let is_hopeful = core.net.may_reach(&[envelope], core.net.majority());
-    core.io.due(made + if is_hopeful { CONTROL_LIFETIME } else { CONTROL_RETRY })
+    let is_misdated = correction_ms.abs_diff(core.io.correction_ms) > CLOCK_TOLERANCE_MS;
+    !is_hopeful && is_misdated
+        || core.io.due(made + if is_hopeful { CONTROL_LIFETIME } else { CONTROL_RETRY })
 }
 
 fn publish(
