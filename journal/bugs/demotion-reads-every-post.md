@@ -10,7 +10,7 @@
 
 **Test.** `a_demotion_has_all_posts_read_only_if_it_bears_on_which_are_hidden`.
 
-**Cost.** A search that is needed takes eight times as many steps. They are still 10 ms apart, so by estimate it takes 20 s for a million posts, newest first. Beyond about three million, old purged text outlasts its minute.
-[A patch](../trials/hidden-scan-without-pauses.patch) puts them 1 ms apart, and fills the gap between commits with them. The store's unit tests pass with it. It was not timed.
+**Cost.** A search that is needed takes eight times as many steps. At first they stayed 10 ms apart, which by estimate made it 20 s for a million posts, and let old purged text outlast its minute beyond about three million.
+Now they are 1 ms apart, and fill the gap between commits. A new message waits for one step at most. That was not timed, and no test bounds the search's length.
 
 **What is left.** A purge still reads all posts, and so does a demotion that was stored just before a crash.
