@@ -99,7 +99,7 @@ With relays first and 5,000 connected, most seconds have a p99 under 64 ms. The 
 The cores are from the middle column's profile. With 10,000 the returners leave the machine 40 s behind, and it catches up only when the load stops.
 
 **Ten deliveries were lost in a calm stretch.** The plan shows how for the first: its reader was disconnected from 27 to 46 s, its author posted at 29 s and left at 41, and a rotation came at 43.
-The same seed passed when that rotation came at 39 s, before the leave. Earlier runs in which one reader lacked seven messages of one channel may be the same.
+The same seed passed when that rotation came at 39 s, before the leave. Earlier runs in which one reader lacked seven messages of one channel may be the same. [It did not reproduce in a small community.](bugs/peak-loses-a-leavers-posts.md)
 
 ## What stands in the way
 

@@ -11,3 +11,4 @@
 **Cost.** While a slow rotation is under way, a second steward may admit the same newcomer and rotate too. That was not measured.
 
 **What is left.** The two are still two envelopes, written together. A steward who stops between them, or after one of those waits has run out, holds chat as before.
+`hostile::open_bugs::a_steward_who_stops_between_an_admission_and_its_rotation_holds_up_no_chat` is expected to fail.

@@ -11,3 +11,4 @@
 **Test.** `hostile::unpublished::a_list_of_relays_stays_in_the_log_while_the_relays_that_stored_it_are_silent`.
 
 **What is left.** An unanswered change of owner is still taken out at once, and comes back when a relay shows it. Treating it like a list failed two tests of `old_decisions`: the reading that comes first is made without listening to the old owner, so her later bans were missed.
+`hostile::open_bugs::a_change_of_owner_stays_in_the_log_while_the_relays_that_stored_it_are_silent` is expected to fail.

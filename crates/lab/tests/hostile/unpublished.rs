@@ -15,7 +15,7 @@ use crate::private_channels::vault;
 use crate::traffic::{BOTH_KINDS, withhold};
 
 /// Goes on until `member` has signed such an event.
-fn until_signed(moot: &mut Moot, member: usize, is_it: impl Fn(&Action) -> bool) -> EventId {
+pub fn until_signed(moot: &mut Moot, member: usize, is_it: impl Fn(&Action) -> bool) -> EventId {
     let before = moot.fold(member).events().len();
     let signed = (0..3_000).find_map(|_| {
         moot.tick();
@@ -26,11 +26,11 @@ fn until_signed(moot: &mut Moot, member: usize, is_it: impl Fn(&Action) -> bool)
     signed.expect("it was never signed")
 }
 
-fn is_rotation(action: &Action) -> bool {
+pub fn is_rotation(action: &Action) -> bool {
     matches!(action, Action::Rotate { .. })
 }
 
-fn is_on_a_relay(moot: &Moot, event: EventId) -> bool {
+pub fn is_on_a_relay(moot: &Moot, event: EventId) -> bool {
     let address = moot.address.control.address(Place::Event(event));
     let mut stored = moot.relays.iter().flatten().flat_map(|relay| relay.events());
     stored.any(|envelope| envelope.contains(&address.to_string()))
