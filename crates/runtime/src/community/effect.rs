@@ -13,7 +13,7 @@ use crate::host::{Instant, timeout};
 use crate::limits::{AMENDMENT_SKEW_S, OWN_EDITS_PATIENCE};
 use crate::{Result, lock};
 
-/// A batch of edits or deletions shares one glance at the present for this long, and for this many times as long as it took.
+/// A batch of deletions shares one glance at the present for this long, and for this many times as long as it took.
 const GLANCE_LASTS: Duration = Duration::from_secs(1);
 const GLANCE_LASTS_TIMES: u32 = 4;
 
@@ -54,7 +54,7 @@ impl Community {
         match self.post(target).await? {
             Some(post) if post.channel != channel => refuse("that message is in another channel"),
             Some(post) if body.amends().is_some() => match post.author == self.me() {
-                true => self.fetch_own_edits(post).await,
+                true => self.fetch_own_edits(post, body).await,
                 false => refuse(
                     "only its author can edit or delete a message, though staff can remove it",
                 ),
@@ -93,7 +93,7 @@ impl Community {
     }
 
     /// An edit has to follow those from the member's other devices, and a deletion has to reach whomever they named.
-    async fn fetch_own_edits(&self, mut post: Post) -> Result<()> {
+    async fn fetch_own_edits(&self, mut post: Post, body: &Body) -> Result<()> {
         let channel = post.channel;
         let gaps = self.mark_unchecked_beside(channel, [&mut post], None, None).await?;
         let Some(oldest) = first_open(&gaps) else {
@@ -106,7 +106,7 @@ impl Community {
         let oldest = oldest.saturating_sub(AMENDMENT_SKEW_S);
         let open = self.gaps_in(channel, crate::store::Stream::Amendments).await?;
         let since = first_open(&open.within(&(oldest..=u64::MAX))).unwrap_or(oldest);
-        let fetch = self.glance_at_amendments(channel, since);
+        let fetch = self.glance_at_amendments(channel, since, body);
         let has_come = tokio::select! {
             biased;
             _ = self.until(|status| matches!(status.hold, Some(Hold::Offline { .. }))) => return Ok(()),
@@ -117,10 +117,12 @@ impl Community {
     }
 
     /// Fetches what earlier glances have left of a channel's edits and deletions from a Unix second on. Says whether all have come.
-    async fn glance_at_amendments(&self, channel: ChannelId, since: u64) -> bool {
+    async fn glance_at_amendments(&self, channel: ChannelId, since: u64, body: &Body) -> bool {
         let all = &self.0.dispatch.waiting;
         let mut glances = lock(all).glances.get(&channel).cloned().unwrap_or_default();
-        let shared = glances.present.filter(|&(_, until)| Instant::now() < until);
+        // A deletion wins whatever its date, but an edit can lose to one that has been saved since the last glance.
+        let may_share = matches!(body, Body::Delete { .. });
+        let shared = glances.present.filter(|&(_, until)| may_share && Instant::now() < until);
         let mut last = shared.map_or(Some(u64::MAX), |(from, _)| from.checked_sub(1));
         while let Some(gap) =
             last.and_then(|last| glances.unseen.within(&(since..=last)).into_iter().next_back())
