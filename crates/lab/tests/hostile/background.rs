@@ -89,6 +89,23 @@ fn a_relay_that_loses_a_large_history_again_and_again_is_charged_all_of_it() {
     assert_eq!(posts_on(&mut moot, 4), posts);
 }
 
+#[test]
+fn a_relay_that_is_often_down_in_a_busy_spell_is_filled_each_time_and_after_a_wipe() {
+    let (mut moot, each) = (with_a_steward_alone(), 300);
+    moot.wait(200);
+    for outage in 1..=4 {
+        let server = moot.stop_relay(4);
+        (0..each).for_each(|n| moot.post(XAN, &format!("{outage}{n:15000}"), moot.now().unix_ms));
+        moot.wait(30);
+        moot.relays[4] = server;
+        moot.wait(400);
+        assert_eq!(posts_on(&mut moot, 4), outage * each);
+    }
+    wipe(&mut moot, 4);
+    moot.wait(400);
+    assert_eq!(posts_on(&mut moot, 4), 4 * each);
+}
+
 /// She is stopped with a sync and a post unanswered.
 #[test]
 fn a_member_who_was_stopped_keeps_the_relays_whose_answers_she_has_yet_to_read() {

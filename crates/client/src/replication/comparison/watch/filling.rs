@@ -34,13 +34,15 @@ impl Filling {
         self.retry_at.max(self.given.available_at(self.allowance()))
     }
 
-    /// For a comparison that has ended, having given the relay so many bytes.
+    /// For a comparison that has ended, having given the relay so many bytes that it should have had.
     pub fn charge(&mut self, core: &mut Core, relay: RelayId, bytes: usize, copied: &Copied) {
         // A refill that was cut short again and again has listed far more than it has copied.
         let mut counts = Vec::from_iter(copied.listed.values().copied());
         counts.sort_unstable();
         let listed = counts.into_iter().nth_back(core.net.most_liars()).unwrap_or_default();
-        self.history_bytes = self.history_bytes.max(bytes).max(listed * SHORT_POST_BYTES);
+        let each = copied.copies.get(&relay).and_then(|&copies| bytes.checked_div(copies));
+        let listed_bytes = listed.saturating_mul(each.unwrap_or_default().max(SHORT_POST_BYTES));
+        self.history_bytes = self.history_bytes.max(bytes).max(listed_bytes);
         self.given.charge(bytes, self.allowance(), core.io.now);
         if copied.discarding.contains(relay) {
             self.retry_at = core.io.now + core.io.backoff(COPY_AGAIN, self.failures);

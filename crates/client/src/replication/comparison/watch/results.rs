@@ -159,7 +159,10 @@ impl Watch {
     fn ended(&mut self, core: &mut Core, running: &Running, copied: &Copied) {
         let &Running { reason, sources, targets, counts, .. } = running;
         debug!(subject = ?self.subject, ?reason, whole = ?copied.whole, copies = ?copied.copies, "a comparison has ended");
+        // What was said after a relay's marks is new to it, and no refill.
+        let is_news = matches!(reason, Reason::Targets | Reason::Sources) && running.from_s > 0;
         for (&relay, &bytes) in &copied.given {
+            let bytes = if is_news { 0 } else { bytes };
             self.fillings.entry(relay).or_default().charge(core, relay, bytes, copied);
         }
         let bytes = copied.cost();
