@@ -836,7 +836,9 @@ The second reader was a model that wrote none of them.
 | `orphans::a_steward_rotates_past_a_ban_only_among_liars` | Stricter | Its expected failure is now asserted, with a further ban due meanwhile. In a new one, the relays tell of no outage |
 | `precomputed_cohorts::dealt_keys_outlive_a_ban_only_in_a_wave` is now `a_small_deal_outlives_no_ban_that_its_steward_has` | Stricter | Its expected failure is now asserted. `large_dealt_keys_outlive_a_wave` is the new one |
 | The unit test of `signing/pen.rs` does not assert `withheld_until` | Sound, and as strict | The method is gone |
-| The recorder did not count chat that came on control feeds | **Weaker, and so reverted** | It loosened the limit on downloads. No run in CI was judged by it |
+| A page that calls itself whole must hold all that was stored 10 s before | Stricter | `doctored::pages` breaks it on purpose |
+| `tidewater` limits a return to 3 s and a first send to 4 s, and `returners` a first send to 3 s. Each line of `scripts/open-scenarios.txt` has a ceiling | Stricter | No other limit or load changed |
+| The recorder did not count chat that came on control feeds | **Weaker, and so reverted** | It loosened the limit on downloads. |
 | The lab's relays run at real-time priority, and threads of many members have four shares | Accepted as [the lab's gain alone](the-labs-share-of-the-peak.md), to be reported apart | Unshared returners have the same share as unshared readers |
 | `slow_readers_do_not_slow_the_relay_while_one_is_quick_or_they_are_few` has its late readers at seven addresses | **Narrower, on purpose** | The old rule was [the bug](bugs/relay-misjudges-its-line.md). `losses_on_readers_own_links_slow_the_relay_only_for_a_short_trial` bounds the wider case |
 | `deleting_many` waits until the archive has the posts and deletions. Its bound of 8,000 bytes a deletion grows by 500 for each second that the batch takes | A new test, **changed after it failed in CI** | The race was in the test, which read the archive too early. The product looks for edits once a second |
@@ -845,8 +847,6 @@ These have only their authors' word.
 
 | Change | By its author |
 | --- | --- |
-| A page that calls itself whole must hold all that was stored 10 s before | Stricter. `doctored::pages` breaks it on purpose |
-| `tidewater` limits a return to 3 s and a first send to 4 s, and `returners` a first send to 3 s. Each line of `scripts/open-scenarios.txt` has a ceiling | Stricter |
 | The pool's world has `Relay::queue`, and sorts its packets by time. The simulated relay has `takes_any_date`, and the disk stories' shim a fault for reads | All but the sorting are off by default |
 
 ### New tests that were not seen to fail without their fix
@@ -858,5 +858,8 @@ These are the ones that their pages admit to. Not every other page says that its
 - "a community that keeps crashing the client is left closed, and the others go on" calls what the panic hook calls, so the hook itself is untested.
 - `a_list_of_relays_stays_in_the_log_while_the_relays_that_stored_it_are_silent` at first passed without its fix. It now holds back the relays' echo too.
 
-These fixes have no test: [asking earlier relays after verifying](bugs/checkpoint-hides-a-move.md), [filling a gap after a drop](bugs/one-drop-freezes-the-marks.md), [two bounds on a refill](bugs/resumed-audit-opens-every-span.md),
+By their authors' word, these were not seen to fail either: the tests of the relay's flags and of its link's model, `three_slow_relays…`, those of an ended lane and of forged copies, of the bound and the order of calls to the driver, `deleting_many`,
+`e2e::slow_line`, the switch's black-box step, the passphrase's spec, the check in `layers.rs`, `nor_does_it_go_out_on_one_new_connection`, and the command's tests of a raid, a lost key and a first relay.
+
+These fixes have no test: [the endless page of replies](bugs/reads-give-up-while-data-flows.md), [a wiped relay's answer](bugs/dozer-marks-every-post.md), [asking earlier relays after verifying](bugs/checkpoint-hides-a-move.md), [filling a gap after a drop](bugs/one-drop-freezes-the-marks.md), [two bounds on a refill](bugs/resumed-audit-opens-every-span.md),
 [the recorder's time](bugs/recorder-stalls-a-steward.md), and [the question before a mass ban](bugs/raid-ban-takes-role-holders.md).

@@ -368,6 +368,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## Joining and leaving
 
+- [A founder whose clock was far ahead waited 20 s](founder-with-a-fast-clock-waits.md)
 - [Joining again within the second of an admission failed](rejoining-within-a-second.md)
 - [Giving up a role overtook accepted posts to its channel](role-drop-overtakes-posts.md)
 - [Someone added to a private channel could never read what followed](added-member-misses-later-posts.md)
@@ -676,6 +677,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## The peak
 
+- [A follower at the peak was never shown a leaver's posts](peak-loses-a-leavers-posts.md)
 - [In a ban wave, sends waited for a moment without any gap](overlapping-gaps-hold-sends.md)
 - [A member who reconnected in a ban wave adopted late](reconnection-in-a-wave-adopts-late.md)
 - [In a ban wave, members searched for bans that were on their way](announced-past-is-searched-for.md)

@@ -17,3 +17,13 @@ The same story now gives it 1.3 MB and downloads 6.3. With an honest relay those
 **Tests.** `hostile::background::a_relay_that_discards_its_copies_is_given_few_and_is_filled_once_it_keeps_them` and `a_relay_that_loses_a_large_history_again_and_again_is_charged_all_of_it`.
 
 **The cost.** An honest relay that loses a large history four times in a day waits up to a day for the fourth refill, unless someone asks for it. The accounts are in memory, so each start of a client tries such a relay afresh. A long copy makes up to five more small searches.
+
+## The fix starved honest relays
+
+A model that tested it from outside found that, before any release. After two outages of 800 posts of 4 KB each, a relay's first wipe stayed empty for at least 13 minutes. 7224acf9 refilled it in 5 s.
+
+The posts of an outage were charged like a refill, and twice, since an audit copied them at the same time. And the history's size was taken from one outage, or from 512 bytes for each listed post.
+Now what comes after a relay's marks is free, and a listed post counts for as much as the copies did on average. The wipe is refilled in 5 s again.
+
+`hostile::background::a_relay_that_is_often_down_in_a_busy_spell_is_filled_each_time_and_after_a_wipe` fails without that. The cost: a liar that shows an old mark and passes the read-back is limited only by the older account, to about one comparison in ten minutes.
+An audit's copies are still charged, so outages can use up one of the three refills.

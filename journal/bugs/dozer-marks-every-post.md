@@ -13,3 +13,7 @@ Only an even number of relays is affected, since otherwise the two counts are eq
 **Test.** `herds::a_member_who_dozed_through_a_wave_shows_posts_while_half_of_the_relays_answer` failed before. With five silent relays it still requires the marks.
 
 **Cost.** A post is shown unmarked if three liars and one honest relay that lacks its author's ban answer, and the other four take over 2 s. Before, that took one more honest relay without the ban.
+
+**The fix counted wiped relays.** A model that tested it from outside found that, before any release. A purge was saved on five relays, one of them was wiped, and a paused reader's lines to the other four stalled.
+She was shown the purged post as new, with its mention. The four answers now count only if their relays have kept their disks, and the post is marked again. Only the tester's script shows it, and no test.
+A liar in place of the wiped relay should still do it, which is the cost above.

@@ -11,3 +11,12 @@
 **Tests.** `hostile::unpublished::an_overtaken_ban_stays_on_a_laptop_that_wakes`, `a_rotation_carries_no_overtaken_ban` and `a_private_key_waits_for_the_admission_that_gives_a_right_to_it`.
 
 **Cost.** One round trip before the key of a private channel is delivered.
+
+## What is left
+
+A model that tested the fix from outside found two more ways, which 7224acf9 has too. Proxies refused or dropped an admin's ban for 15 s, and kept her connections open. The owner appointed its target, her app saw that, and the ban still went out and stood. With a hang-up it is held.
+
+- After `rate-limited:` or `error:`, the pool sends the same envelope again, unreviewed. `Signer::withdraw_stale` acts only when the device is offline or reconnects.
+- After a silent drop, her app signs a merge that cites the ban. `Signer::first_to_wait` holds only rotations, so the merge goes out, and the review then takes the ban for public.
+
+The causes are read, not proved. No fix has been tried, and no test shows it.

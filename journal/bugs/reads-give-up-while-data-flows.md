@@ -22,4 +22,8 @@ A relay that sends under 4 KB within a reader's patience wins no time. One that 
 
 **Cost.** A liar that sends junk quickly can hold a page of edits for about 30 s, where it was 15.
 
+**The fix made a fetch endless.** A model that tested it from outside found that, before any release. Each new address has a page of replies begin again, and what it fetched again passed for progress.
+With a rotation every 3 s on 500 kbit/s, `moot thread` ran for as long as the rotations did, and the app's abandoned page kept the line full. Now a page ends as incomplete if it must begin again 15 s after it first had to.
+That command exits with 4 after 67 s (7224acf9: 45 s), and the app's line is quiet again 30 s after its answer. Only the tester's scripts show it, and no test. Asking only for the new addresses would let the page finish.
+
 **What is left.** `moot thread` fetches the replies at the thread's address, and then again among the channel's posts, to look for reactions. A first read of that thread took over 75 s and 4.7 MB, and a second 36 s and 2.3 MB. A page does not skip the ids that are on the disk.
