@@ -19,13 +19,14 @@ In 69 seconds of 100, some shard hardly slept. Niceness sets a share, but a thre
 | 61be40be | **Relays at `SCHED_RR`** | 20 | 557 | 3.9 | 22.1 |
 | 61be40be | That, and four shares for a thread of readers | 20 | 471 | 4.2 | 22.5 |
 
+With the product of 7224acf9 on other seeds and another machine, the lab as it is now had a p50 of 24 to 33 ms and a p99 of 1.5 to 2.2 s.
 With 10,000 connected, the first three never caught up. The last, with trimming, had a p99 of 4.3 s and came to rest after the load. The run of the third row waited 72 s for the host, and the fifth's 2 s.
 
 **We chose relays at `SCHED_RR`,** when there are 1,000 members or more, and 100 for each core. A relay then never waits for a member, as on a machine of its own, and nobody does less work. It needs root, and the report says whether it was on.
 Scenarios with a shortage or with strangers are left as they were. `SCHED_IDLE` needs no root, but was worse, and any other program on the machine would starve the run.
 
 **A thread of many members has four shares.** With 5,000 that gained nothing that one run can show. With 10,000, threads of readers hardly slept in 83 seconds even so.
-In that trial only readers had them, and idle members broke `adoption`, as they had in an earlier one at a low priority. So now idle members have them too. **That last step has not been measured.**
+In that trial only readers had them, and idle members broke `adoption`, as they had in an earlier one at a low priority. So now idle members have them too. That step was not measured alone, and with 10,000 `adoption` still breaks, 63 to 1,086 times where the trial had 3,951.
 
 | Wrong guess, or left out | Why |
 | --- | --- |
