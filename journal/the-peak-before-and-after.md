@@ -186,6 +186,6 @@ Single runs on four cores that compilers shared, at a load of 45 to 190. So they
 | --- | --- | --- |
 | `slow-ban`, `busy-stage`, `removed-keep-posting`, `relays-lose-power`, `relays-discard`, `eight-liars` | 61be40be | Passed |
 | `return-after-200-epochs` | 61be40be | Promises kept. Returns took 3.2 s of 2, and joins 6.5 of 5 |
-| `ban-wave` | 61be40be, and about 7cee5d61 | Promises kept. **Four epochs against a limit of three, both times,** and a p99 of 1.5 and 1.2 s against 1 |
+| `ban-wave` | 61be40be, and about 7cee5d61 | Promises kept. **Four epochs against a limit of three, both times,** and a p99 of 1.5 and 1.2 s against 1. 7224acf9 made four too, at a p99 of 11 s |
 | `evening-of-outages`, at half its members and rate | About 7cee5d61 | **`delivery` 87 times,** and a p99 of 10 s. The listed ones were sent just as a relay hung, which members gave up 15 s later |
 | `evening-of-new-ranks`, the same | About 7cee5d61 | **`adoption`, `delivery` and `sends_complete`,** with a p50 of 4 s. The machine was at its fullest |
