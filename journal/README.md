@@ -151,6 +151,7 @@ Each series names the commit that it applies to with `git am`.
 - [Pulling chat by its dates](trials/pulling-by-dates.mbox) in a burst, and [excusing the primary for removed authors](trials/removed-authors-and-the-primary.mbox). Neither helped
 - [Holding chat while the log is stale](trials/holding-chat-while-stale.patch), so that [it overtakes no ban](bugs/chat-overtakes-a-ban.md)
 - [Skimming large events](trials/skimming-large-events.mbox) on a thin line, with other changes that have since landed. It cut 30 s to 21, and cost every other join 25 requests
+- [A script that digests a run of the peak](trials/peak-digest.py.txt), by second, kind of thread and module
 - [Fewer announcers in lively chat](trials/fewer-announcers-in-lively-chat.patch), which [made some messages very late](repeats-and-frames.md#what-failed)
 
 ## Replaced
