@@ -108,9 +108,14 @@ pub(super) async fn give_way(running: Weak<Running>) {
     let mut is_closed = false;
     loop {
         tokio::select! {
-            _ = rung.changed() => sleep(REWRITE_POLL).await,
-            // Reading goes on after closing, for as long as somebody has a handle.
-            _ = closed.wait_for(Option::is_some).map(drop), if !is_closed => is_closed = true,
+            biased;
+            // Reading goes on after closing, for as long as somebody has a handle. To take one just then could leave the archive
+            // for us to close, under its lock, while the process is being suspended.
+            _ = closed.wait_for(Option::is_some).map(drop), if !is_closed => {
+                is_closed = true;
+                continue;
+            }
+            _ = rung.changed(), if !is_closed => sleep(REWRITE_POLL).await,
             () = sleep(CHORE_INTERVAL), if is_closed => {}
         }
         let Some(running) = running.upgrade() else { return };
