@@ -443,6 +443,7 @@ The [known issues](../../README.md#known-issues) say which are open, and [the gu
 
 ## Homes and devices
 
+- [An app that was suspended could keep the archive locked](suspended-app-keeps-the-archive-locked.md)
 - [`forget` in the app dropped queued work and the recovery key](api-forget-drops-queue-and-recovery-key.md)
 - [A command's post overtakes one that a running app holds](command-overtakes-a-queued-post.md)
 - [The app's `forget` dropped a queued leave, role drop or block](app-forget-drops-a-queued-wish.md)
